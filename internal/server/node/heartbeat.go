@@ -131,6 +131,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if b.Catalog != nil {
 		n.stopIfLeftBehind(b.Catalog.Nodes)
+		m.host.Brief(b.Catalog.LastTable, nil)
 		n.book.Learn(b.Catalog.Nodes)
 		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
 	}

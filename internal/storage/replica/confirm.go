@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// A leader answers a read only after a majority has acknowledged a heartbeat that left after the read came.
+// A leader answers a read only after a majority of confirmed voters has acknowledged a heartbeat that left after the read came.
 // No clock is involved, so it does not matter how long a machine was frozen, or whether its clocks noticed.
 // All the reads that come in one round of the Raft goroutine share one exchange.
 
@@ -37,7 +37,7 @@ func (r *Replica) Confirm(ctx context.Context) error {
 	r.host.steps.push(func() {
 		if g := r.group; g != nil {
 			g.wakeForRequest()
-			if g.leading {
+			if g.leading && !g.survives() {
 				g.confirmations.asking = append(g.confirmations.asking, confirmed)
 				return
 			}

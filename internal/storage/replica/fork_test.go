@@ -1,35 +1,35 @@
 package replica
 
 import (
-	"errors"
-	"runtime"
-	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func TestAWitnessStopsWhenALeaderLacksItsCommittedEntries(t *testing.T) {
+// An operator vouches for a disk that has gone back. Only node 1 then has the first writes.
+func TestAWitnessKeepsItsCommittedEntriesFromALeaderThatLacksThem(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		r.crash(3)
-		image := r.disks[2].CrashClone(vfs.CrashCloneCfg{})
+		image := r.image(2)
 		for range 3 {
 			r.check(propose(r.leader("k", 1), "k 1"))
 		}
 		r.isolate(1)
-		r.crash(2)
-		r.disks[2] = image
-		r.start(2)
+		r.putBack(2, image)
 		r.start(3)
-		r.check(propose(r.leader("k", 2, 3), "k 2"))
+		r.vouch(2, 3)
+		leader := r.leader("k", 2, 3)
+		r.check(propose(leader, "k 2"))
 
-		var failure atomic.Pointer[error]
-		h := r.host(1)
-		r.check(h.inRaft(func() { h.Fail = func(err error) { failure.Store(&err); runtime.Goexit() } }))
 		r.heal()
-		r.await("the witness to stop", func() bool { return failure.Load() != nil })
-		if err := *failure.Load(); !errors.Is(err, ErrForked) {
-			t.Fatal(err)
+		for range 5 {
+			r.check(propose(leader, "k ."))
+			time.Sleep(time.Second)
 		}
+		witness := r.host(1).Holding("k")
+		must.Equal(t, "the witness's value", value(witness, "k"), "111")
+		must.Equal(t, "the members that count as caught up", len(leader.CaughtUp()), 2)
+		must.Equal(t, "the witness's answer to a read", confirm(witness), ErrNotLeader)
 	})
 }

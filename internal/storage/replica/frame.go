@@ -44,6 +44,8 @@ const (
 	chokedLagging              // the same, from one that is lagging too
 	roster                     // asks which ranges count the sender as a member; or, in answer, lists them
 	changes                    // asks which records of a still have changed since some entry; or, in answer, names them
+	confirmation               // tells a replica that it is confirmed
+	needed                     // a heartbeat for a follower without which the unconfirmed members leave no quorum
 )
 
 type message struct {

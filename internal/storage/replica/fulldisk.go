@@ -33,6 +33,9 @@ func (h *Host) dispensable(d base.Descriptor) (byLive, byRoomy bool) {
 	if full == nil || d.ID == base.MetaRange {
 		return false, false
 	}
+	if r := h.Replica(d.ID); r != nil && r.needed.Load() {
+		return false, false
+	}
 	live := func(node base.NodeID) bool { return node != h.Node && h.Network.Alive(node) }
 	return d.HasQuorum(live), d.HasQuorum(func(node base.NodeID) bool { return live(node) && !slices.Contains(*full, node) })
 }

@@ -55,7 +55,7 @@ func (g *group) proposeGathered() {
 	}
 	g.gathered = gathered{dones: dones[:0]} // Raft may keep the entries
 	defer clear(dones)
-	if g.halted() || !g.leading || g.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(g.id), Entries: entries}) != nil {
+	if g.halted() || !g.leading || g.survives() || g.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(g.id), Entries: entries}) != nil {
 		for _, done := range dones {
 			done(nil, ErrNotLeader)
 		}

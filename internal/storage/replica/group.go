@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -23,6 +22,14 @@ type group struct {
 	appliedIndex uint64
 	hard         raftpb.HardState // the latest, of which the log may lack the commit index
 	deposed      time.Duration    // when it stopped leading, while proposals may be left
+
+	lastIndex uint64 // of the entries that Raft has handed out
+	peers     []*peer
+	ballot    ballot
+	votedFor  run  // that of the candidate which has this replica's vote
+	forked    bool // see [group.contradicts]
+
+	ticksWithoutQuorum, ticksUnsettled int
 
 	structural bool // this round has a proposal that was marked so
 	probing    bool // this round, an empty append may be what finds a follower's place
@@ -70,17 +77,28 @@ func (g *group) step(m raftpb.Message) {
 	if g.halted() {
 		return
 	}
-	_ = g.raft.Step(m) // it refuses only messages from replicas that have left the group
+	if isAgreement(&m) {
+		g.count(m)
+	} else {
+		_ = g.raft.Step(m) // it refuses only messages from replicas that have left the group
+	}
 	g.touch()
 }
 
 func (g *group) receive(m *message) {
+	if _, partner := g.pair(); g.forked || partner != nil && uint64(partner.id) == m.From {
+		return
+	}
 	switch m.kind {
 	case noReplica:
 		g.missing(base.ReplicaID(m.From))
 		return
 	case wakeUp:
+		g.hear(m)
 		g.wake()
+		return
+	case confirmation:
+		g.takeConfirmation(m)
 		return
 	case hints:
 		g.store.receive(m.Entries, int(g.stepper.applyShare()/2))
@@ -91,12 +109,17 @@ func (g *group) receive(m *message) {
 		return
 	}
 	g.found(base.ReplicaID(m.From))
+	g.hear(m)
 	g.held.streaming = m.Type == raftpb.MsgApp && len(m.Entries) > 0
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.Term >= g.raft.BasicStatus().Term {
 			g.promise = promise{leader: base.ReplicaID(m.From).Node(), since: g.stepper.now}
-			g.checkLog(m)
+			if m.Type == raftpb.MsgHeartbeat {
+				g.takeHeartbeat(m)
+			} else if g.forked = g.contradicts(m); g.forked {
+				return
+			}
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.mayVote(m) {
@@ -111,13 +134,21 @@ func (g *group) receive(m *message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		g.noteHeartbeatAnswer(m)
-		g.noteCondition(base.ReplicaID(m.From), m.kind)
+		if g.noteCondition(base.ReplicaID(m.From), m.kind); m.Vote != 0 {
+			m.Context = nil // an unconfirmed member confirms no read
+		}
 	case raftpb.MsgAppResp:
-		g.probing = g.probing || m.Reject
+		if m.Reject {
+			g.probing = true
+			g.noticeLoss(m)
+		}
 	}
-	if m.Type == raftpb.MsgHeartbeatResp {
+	switch m.Type {
+	case raftpb.MsgHeartbeatResp:
 		g.stepHeartbeatAnswer(m.Message)
-	} else {
+	case raftpb.MsgVote:
+		g.stepVoteRequest(m)
+	default:
 		g.step(m.Message)
 	}
 	if m.Type == raftpb.MsgHeartbeatResp || m.Type == raftpb.MsgAppResp {
@@ -131,38 +162,43 @@ func (g *group) receive(m *message) {
 	}
 }
 
-// checkLog stops the node if the leader counts on entries that it does not have.
-// A heartbeat's commit index never exceeds what its addressee has acknowledged.
-func (g *group) checkLog(m *message) {
-	if m.Type != raftpb.MsgHeartbeat {
-		g.checkLeader(m)
-		return
-	}
-	if last, _ := g.log.LastIndex(); m.Commit > last {
-		g.host.Fail(fmt.Errorf("%w: range %d ends at entry %d, not %d", ErrWentBack, g.rangeID, last, m.Commit))
+// takeHeartbeat keeps a heartbeat's commit index only if the log has that leader's own entry there. Raft takes it on trust,
+// since it never exceeds what the follower has acknowledged, but a disk that has gone back may have another entry, or none.
+func (g *group) takeHeartbeat(m *message) {
+	if g.needed.Store(m.kind == needed); m.Commit > g.hard.Commit {
+		if term, err := g.log.Term(m.Commit); err != nil || term != m.Term {
+			m.Commit = 0
+		}
 	}
 }
 
-// checkLeader stops the node if the leader has another entry in the place of a committed one.
-// Only voters that forgot entries can have elected it. Raft would answer as if the two logs matched.
-func (g *group) checkLeader(m *message) {
+// contradicts reports whether an append has another entry in the place of a committed one, which Raft would answer as if the two logs matched.
+// It takes several disks that went back, or a false word for one. The replica then ignores its group, and so keeps what the others have lost.
+func (g *group) contradicts(m *message) bool {
 	if m.Index >= g.hard.Commit {
-		return
+		return false
 	}
 	committed := max(g.appliedIndex, g.log.HardState().Commit) // the log may still have stale entries beyond that
 	index, theirs := m.Index, m.LogTerm
 	for i := 0; i < len(m.Entries) && m.Entries[i].Index <= committed; i++ {
 		index, theirs = m.Entries[i].Index, m.Entries[i].Term
 	}
-	if mine, err := g.log.Term(index); err == nil && index <= committed && mine != theirs && mine != 0 && theirs != 0 {
-		g.host.Fail(fmt.Errorf("%w: node %d leads range %d without its committed entry %d", ErrForked, base.ReplicaID(m.From).Node(), g.rangeID, index))
+	mine, err := g.log.Term(index)
+	if err != nil || index > committed || mine == theirs || mine == 0 || theirs == 0 {
+		return false
 	}
+	g.host.Logger.Error("a range has gone on without writes that it had acknowledged, and only this node may still have them",
+		"range", g.rangeID, "leader", base.ReplicaID(m.From).Node(), "entry", index)
+	return true
 }
 
 func (g *group) tick(diskStalled bool) {
 	g.unthrottle()
 	g.proposeGathered()
-	if g.sleep.asleep {
+	if g.forked {
+		return
+	}
+	if g.seekConfirmation(); g.sleep.asleep {
 		g.wakeIfNeeded()
 		return
 	}
@@ -171,7 +207,10 @@ func (g *group) tick(diskStalled bool) {
 	}
 	g.touch()
 	g.hurrySnapshots()
-	g.raft.Tick()
+	if g.raft.Tick(); g.leading {
+		g.checkQuorum()
+		g.settleMembers()
+	}
 	switch {
 	case g.leading && (diskStalled || g.host.leaving.Load()):
 		g.handOver(0)
@@ -206,7 +245,8 @@ func (g *group) process() {
 	if g.halted() {
 		return
 	}
-	if g.leading {
+	if g.release(); g.leading {
+		g.proposeForConfirmation()
 		g.beginRound()
 	}
 	if g.invitation != nil && g.appliedIndex >= g.raft.BasicStatus().Commit {
@@ -219,11 +259,14 @@ func (g *group) process() {
 		g.readsToApply = true
 		rd := g.raft.Ready()
 		g.readsToApply = false
+		if len(rd.Entries) > 0 {
+			g.lastIndex = rd.Entries[len(rd.Entries)-1].Index
+		}
 		if rd.SoftState != nil || !raft.IsEmptyHardState(rd.HardState) && rd.Term != g.hard.Term {
-			g.noteLeader(&rd)
+			g.noteLeader()
 		}
 		if g.structural && len(rd.Entries) > 0 {
-			g.confirmations.structural = rd.Entries[len(rd.Entries)-1].Index
+			g.confirmations.structural = g.lastIndex
 		}
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
@@ -236,7 +279,8 @@ func (g *group) process() {
 	g.scheduleHeld()
 	g.structural, g.probing, g.confirming = false, false, false
 	g.confirmations.grant(g.appliedIndex)
-	if awaits := g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.confirmations.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
+	confirming := g.leading && g.confirmMembers()
+	if awaits := confirming || g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.confirmations.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
 		g.host.steps.wake() // the news may be in the queue already
 	}
 }
@@ -244,6 +288,11 @@ func (g *group) process() {
 func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	switch m.Type {
 	case raftpb.MsgStorageAppend:
+		for i := range m.Responses {
+			if isAgreement(&m.Responses[i]) || m.Responses[i].Reject {
+				g.stamp(&m.Responses[i])
+			}
+		}
 		// A commit index alone is not worth a write: it goes with the next entries.
 		if mustSync || len(m.Responses) > 0 {
 			job := logJob{group: g, write: mustSync, hard: g.hard, entries: m.Entries, responses: m.Responses}
@@ -258,18 +307,27 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		if (len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural) && !g.probesTooSoon(m) {
 			g.trimProbe(m)
 			g.withholdCommit(m)
-			g.stepper.out.addOn(g.laneOf(m), g.rangeID, plain, m)
+			g.stepper.out.addOn(g.laneOf(m), g.rangeID, plain, g.stamp(m))
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
 		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load()
-		g.stepper.out.add(g.rangeID, answerKind(lags, g.pinch()), m)
+		g.stepper.out.add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(m))
+	case raftpb.MsgHeartbeat:
+		k := plain
+		if g.needs(base.ReplicaID(m.To)) {
+			k = needed
+		}
+		g.stepper.out.add(g.rangeID, k, g.stamp(m))
+	case raftpb.MsgPreVote:
+		g.openBallot(ballotOf(g.raft.BasicStatus())) // Raft forgets the answers to its last try, which was for the same term
+		fallthrough
 	default:
-		g.stepper.out.add(g.rangeID, plain, m)
+		g.stepper.out.add(g.rangeID, plain, g.stamp(m))
 	}
 }
 
-func (g *group) noteLeader(rd *raft.Ready) {
+func (g *group) noteLeader() {
 	status := g.raft.BasicStatus()
 	if g.leading {
 		g.confirmations.refuseAll()
@@ -277,13 +335,19 @@ func (g *group) noteLeader(rd *raft.Ready) {
 	}
 	if g.leading = status.RaftState == raft.StateLeader; g.leading {
 		// A new leader's first act is to append an empty entry.
-		first := rd.Entries[len(rd.Entries)-1].Index
+		first := g.lastIndex
 		g.confirmations = confirmations{termStart: first, structural: first, serial: g.confirmations.serial}
-		g.deposed = 0
+		g.openBallot(ballotOf(status))
+		g.deposed, g.ticksWithoutQuorum = 0, 0
 		clear(g.ready)
 		g.pinched = nil
 		clear(g.heavyUntil)
 		g.host.Changed()
+	}
+	for _, p := range g.peers {
+		if p.due = 0; g.leading && p.run != 0 {
+			p.due = g.confirmations.termStart // its run began before this term did
+		}
 	}
 	g.leadership.Store(&Leadership{Node: base.ReplicaID(status.Lead).Node(), Term: status.Term})
 }

@@ -7,6 +7,7 @@
 //   - A vote or an acknowledgement leaves only after the log has synced what it vouches for.
 //   - A command is answered only by the leader that proposed it, after applying it. So a
 //     leader that has applied the start of its term has applied all that was ever answered.
+//   - An election, a commit or a read needs a quorum by the rule of package quorum, so one disk that has gone back loses nothing.
 //   - No two replicas on a node overlap.
 //   - The log is cut only below what the store has flushed.
 //   - Nothing that a voter does waits for an observer, and an observer applies only committed entries.
@@ -77,6 +78,8 @@ type Config struct {
 	Memory memory.Scale
 	// Damaged says that a part of the store cannot be read. The replicas then vote and log, but give way to any other leader, and serve no scan.
 	Damaged bool
+	// TrustDisks is [Host.Vouch] from the start.
+	TrustDisks bool
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.
 	Peers []base.NodeID
 	// Open restores a state machine.
@@ -115,6 +118,7 @@ type Host struct {
 	seeding      sync.Mutex                         // held while sending an observer its snapshot
 	leaving      atomic.Bool                        // the node is shutting down or damaged, and wants no leadership
 	full         atomic.Pointer[[]base.NodeID]      // see [Host.SetFull]
+	briefing     atomic.Pointer[[]base.Expulsion]   // the last that [Host.Brief] was given
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex

@@ -36,6 +36,7 @@ func TestACrashKeepsEveryAcknowledgedCommand(t *testing.T) {
 			others := []base.NodeID{absent%3 + 1, (absent+1)%3 + 1}
 			r.start(others[0])
 			r.start(others[1])
+			r.vouch(others...)
 			r.reads(r.leader("k", others...), "k", want)
 			r.start(absent)
 			r.awaitValue(absent, "k", want)
@@ -108,6 +109,7 @@ func TestASplitNeedsNoTimeoutAndSurvivesACrash(t *testing.T) {
 		r.crash(1, 2, 3)
 		r.start(2)
 		r.start(3)
+		r.vouch(2, 3)
 		r.await("the split to be replayed", func() bool {
 			return r.host(2).Replica(secondRange) != nil && r.host(3).Replica(secondRange) != nil
 		})
@@ -137,6 +139,7 @@ func TestAReplicaThatMissedASplitAndTheLogCatchesUpBySnapshot(t *testing.T) {
 		// It now makes a majority, with nothing but what it has synced.
 		r.crash(2, 3)
 		r.start(3)
+		r.vouch(1, 3)
 		r.check(propose(r.leader("b", 1, 3), "b 3"))
 		r.awaitValue(3, "b", "123")
 		r.awaitValue(3, "x", "12")
@@ -185,6 +188,7 @@ func TestAChangeOfMembersSurvivesAPowerCut(t *testing.T) {
 			r.crash(1, 2, 4)
 			r.start(2)
 			r.start(4)
+			r.vouch(2, 4)
 			r.reads(r.leader("k", 2, 4), "k", "1")
 		})
 	})

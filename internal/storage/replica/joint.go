@@ -11,8 +11,34 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// A group of two voters needs both, so no change of members passes through one. A lone voter gives two learners
-// their votes at once, and a voter that is down is swapped for a learner. Each is a joint change, of two entries.
+// Every change of voters is a joint change, of two entries. After a simple one, a replica that had yet to apply it could share
+// only one voter with the others' majority, and that voter's disk might have gone back. No step of growth or repair
+// needs one particular node: a lone voter gives two learners their votes at once, and a voter that is down is swapped for a learner.
+
+// settleTicks is how long a leader leaves a joint change to whoever began it.
+const settleTicks = 10
+
+// settleMembers ends a joint change that was broken off, and removes a partner whose node has been given up.
+func (g *group) settleMembers() {
+	d := g.Descriptor()
+	pair, partner := g.pair()
+	if !d.IsJoint() && (partner == nil || !slices.Contains(g.stepper.rulings.givenUp, pair.Expelled)) {
+		g.ticksUnsettled = 0
+		return
+	}
+	if g.ticksUnsettled++; g.ticksUnsettled%settleTicks != 0 {
+		return
+	}
+	g.host.running.Go(func() { // if it fails, a later tick tries again
+		ctx, cancel := context.WithTimeout(g.host.ctx, settleTicks*tick)
+		defer cancel()
+		if d.IsJoint() {
+			_ = g.endJoint(ctx, d)
+		} else {
+			_ = g.RemoveMember(ctx, pair.Expelled)
+		}
+	})
+}
 
 // partnerOf returns another learner whose node is alive, and if it can, one that has caught up.
 func (r *Replica) partnerOf(learner base.Replica, d base.Descriptor, caughtUp []base.ReplicaID) (partner base.ReplicaID, found bool) {
@@ -26,6 +52,14 @@ func (r *Replica) partnerOf(learner base.Replica, d base.Descriptor, caughtUp []
 
 func promotion(learner base.ReplicaID) raftpb.ConfChangeSingle {
 	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(learner)}
+}
+
+func demotion(voter base.ReplicaID) raftpb.ConfChangeSingle {
+	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(voter)}
+}
+
+func removal(voter base.ReplicaID) raftpb.ConfChangeSingle {
+	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(voter)}
 }
 
 func (r *Replica) beginJoint(ctx context.Context, d base.Descriptor, changes ...raftpb.ConfChangeSingle) error {

@@ -12,27 +12,26 @@ import (
 
 // Node 4 takes the place of node 3. Only the leader learns that the last change is committed, and its disk is then lost.
 func TestALeaverIsKeptUntilTheOthersKnowThatItHasLeft(t *testing.T) {
-	for name, joint := range map[string]bool{"a joint change": true, "a removal": false} {
+	for name, swap := range map[string]bool{"a swap": true, "a removal": false} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 4, 3, func(t *testing.T, r *rig) {
 				leader, leaver := r.leader("k", 1), r.host(3).Holding("k")
-				last := func() error { return leader.RemoveMember(t.Context(), 3) }
-				if joint {
+				changes := []raftpb.ConfChangeSingle{removal(leaver.ID())}
+				if swap {
 					newcomer := base.NewReplicaID(base.FirstGeneration+1, 4)
 					r.check(leader.change(t.Context(), leader.Descriptor(), raftpb.ConfChangeAddLearnerNode, newcomer))
 					r.await("the copy", func() bool { return len(leader.CaughtUp()) == 4 })
-					removal := raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leaver.ID())}
-					r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(newcomer), removal))
-					last = func() error { return leader.endJoint(t.Context(), leader.Descriptor()) }
+					changes = append(changes, promotion(newcomer))
 				} else {
 					r.check(addVoter(leader, 4))
 				}
+				r.check(leader.beginJoint(t.Context(), leader.Descriptor(), changes...))
 				r.check(propose(leader, "k 1"))
 				r.awaitValue(4, "k", "1")
 
 				before := leader.Progress()
 				r.lose(func(from, _ base.NodeID, m *message) bool { return from == 1 && m.Commit > before })
-				r.check(last())
+				r.check(leader.endJoint(t.Context(), leader.Descriptor()))
 				removeIfSafe := func() {
 					if r.host(3).HaveReached(leader.Descriptor()) {
 						r.host(3).Remove(leaver)

@@ -193,6 +193,10 @@ func (r *Replica) start(heir base.NodeID) {
 	h.steps.push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g
 		g.promise = promise{leader: heir, since: h.raft.now}
+		g.peer(r.id)
+		if r.confirmed.Store(h.raft.trust.covers(r.Descriptor())); !r.Confirmed() {
+			g.announce()
+		}
 		g.touch()
 		if heir == h.Node || r.Descriptor().Voters() == 1 {
 			_ = node.Campaign() // a learner declines

@@ -26,6 +26,7 @@ const (
 
 var (
 	errChanged    = errors.New("the range changed meanwhile")
+	errLastPair   = errors.New("a range keeps at least two voters")
 	errUncopyable = errors.New("a bad block keeps the range from being copied")
 )
 
@@ -34,7 +35,8 @@ var (
 // No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
 // is swapped for it in a joint change, once it has its copy, and it stays a learner while too few of the others work.
 // One that is alive and only stays behind, as on a full disk, would catch up if it were needed, so it does not hold up a swap.
-// A lone voter's newcomer stays a learner too, and that is no error, until there is a second one.
+// A lone voter's newcomer stays a learner too, and that is no error, until there is a second one, unless the range has a demoted member.
+// The survivor of a pair swaps the newcomer for its expelled partner.
 func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error {
 	for waited := time.Duration(0); ; {
 		d, caughtUp := r.Descriptor(), r.CaughtUp()
@@ -42,7 +44,7 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 		leaving, toLeave := d.On(leaver)
 		voters, working := countWorking(d, caughtUp, member)
 		var err error
-		switch {
+		switch expelled := r.expelledPartner(); {
 		case !r.Leads():
 			return ErrNotLeader
 		case d.IsJoint():
@@ -57,8 +59,11 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			return errUncopyable
 		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
-		case voters == 1 && r.host.Damaged: // the range needs the newcomer already, and that must be able to lead
-			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
+		case expelled != 0:
+			err = r.beginJoint(ctx, d, promotion(member.ID), removal(expelled))
+		case voters == 1 && r.host.Damaged, // the range needs the newcomer already, and that must be able to lead
+			voters == 1 && slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return m.Demoted }): // or its writes should be on two disks again
+			err = r.beginJoint(ctx, d, promotion(member.ID))
 		case voters == 1:
 			switch partner, found := r.partnerOf(member, d, caughtUp); {
 			case !found:
@@ -69,9 +74,9 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 				return fmt.Errorf("the learner on node %d is behind", partner.Node())
 			}
 		case working > (voters+1)/2:
-			err = r.change(ctx, d, raftpb.ConfChangeAddNode, member.ID)
+			err = r.beginJoint(ctx, d, promotion(member.ID))
 		case working > voters/2 && toLeave && !leaving.Learner && (!slices.Contains(caughtUp, leaving.ID) || waited >= changeTime && r.allAlive(d)):
-			err = r.beginJoint(ctx, d, promotion(member.ID), raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leaving.ID)})
+			err = r.beginJoint(ctx, d, promotion(member.ID), removal(leaving.ID))
 		case waited < changeTime: // a voter that lags for a moment must not waste the copy
 			waited += pollEvery
 			err = wait.For(ctx, pollEvery)
@@ -103,23 +108,48 @@ func countWorking(d base.Descriptor, caughtUp []base.ReplicaID, besides base.Rep
 // RemoveMember takes a node's replica out of the range, if enough working voters would remain.
 // Asked to remove itself, a leader hands over and returns [ErrNotLeader].
 func (r *Replica) RemoveMember(ctx context.Context, node base.NodeID) error {
-	d := r.Descriptor()
-	member, present := d.On(node)
-	switch {
-	case !r.Leads():
-		return ErrNotLeader
-	case !present:
-		return nil
-	case node == r.host.Node:
-		return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
-	}
-	if voters, working := countWorking(d, r.CaughtUp(), member); working <= voters/2 {
-		return fmt.Errorf("only %d of the other %d voters are working", working, voters)
-	}
-	return r.change(ctx, d, raftpb.ConfChangeRemoveNode, member.ID)
+	return r.takeVote(ctx, node, false)
 }
 
-// change makes one change of members, provided that the range is still as d describes it.
+// Demote makes a learner of a node's voter, so that the others can confirm one another after a restart without it.
+// It is like [Replica.RemoveMember], but never leaves fewer than two voters. [Replica.AddVoter] undoes it.
+func (r *Replica) Demote(ctx context.Context, node base.NodeID) error {
+	return r.takeVote(ctx, node, true)
+}
+
+func (r *Replica) takeVote(ctx context.Context, node base.NodeID, stays bool) error {
+	for {
+		d := r.Descriptor()
+		member, present := d.On(node)
+		voters, working := countWorking(d, r.CaughtUp(), member)
+		var err error
+		switch {
+		case !r.Leads():
+			return ErrNotLeader
+		case d.IsJoint():
+			err = r.endJoint(ctx, d)
+		case !present || stays && member.Learner:
+			return nil
+		case node == r.host.Node:
+			return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
+		case working <= voters/2 && (!member.Learner || r.expelledPartner() == 0):
+			return fmt.Errorf("only %d of the other %d voters are working", working, voters)
+		case member.Learner:
+			err = r.change(ctx, d, raftpb.ConfChangeRemoveNode, member.ID)
+		case !stays:
+			err = r.beginJoint(ctx, d, removal(member.ID))
+		case voters < 2:
+			return errLastPair
+		default:
+			err = r.beginJoint(ctx, d, demotion(member.ID))
+		}
+		if err != nil && !errors.Is(err, errChanged) {
+			return err
+		}
+	}
+}
+
+// change adds or removes a learner, provided that the range is still as d describes it.
 func (r *Replica) change(ctx context.Context, d base.Descriptor, kind raftpb.ConfChangeType, id base.ReplicaID) error {
 	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: changeContext(d, d.Observer)})
 }
@@ -136,15 +166,19 @@ func (r *Replica) propose(ctx context.Context, change raftpb.ConfChange) error {
 }
 
 func (r *Replica) proposeAs(ctx context.Context, proposal uint64, change raftpb.ConfChangeI) error {
+	// Raft drops a change without a word if another is under way, or if the leader has yet to apply the earlier terms.
+	ctx, cancel := context.WithTimeout(ctx, changeTime)
+	defer cancel()
+	for r.Leads() && r.appliedTerm() < r.Leadership().Term {
+		if err := wait.For(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
 	result := make(chan error, 1)
 	r.host.steps.push(func() {
 		r.submit(proposal, true, func(_ []byte, err error) { result <- err },
 			func(g *group) error { return g.raft.ProposeConfChange(change) })
 	})
-
-	// Raft drops a change without a word if another is under way.
-	ctx, cancel := context.WithTimeout(ctx, changeTime)
-	defer cancel()
 	select {
 	case err := <-result:
 		return err
@@ -152,6 +186,11 @@ func (r *Replica) proposeAs(ctx context.Context, proposal uint64, change raftpb.
 		r.claim(proposal)
 		return ctx.Err()
 	}
+}
+
+func (r *Replica) appliedTerm() uint64 {
+	term, _ := r.host.Log.Group(r.rangeID).Term(r.Progress()) // the log always reaches back to what is applied
+	return term
 }
 
 // applyChange applies a change of members to the machine. It returns the change for Raft to make, or nil if that
@@ -194,18 +233,21 @@ func decodeChange(e *raftpb.Entry) (change raftpb.ConfChangeV2, proposal uint64,
 	return change, binary.BigEndian.Uint64(change.Context[8:]), nil
 }
 
-// membersAfter returns a new list. No change but the end of a joint one can come while members are joining.
+// membersAfter returns a new list. No change but the end of a joint one can come while that is under way.
+// Logs of disk formats up to 3 also change voters without one.
 func membersAfter(replicas []base.Replica, change raftpb.ConfChangeV2) []base.Replica {
-	replicas = slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool { return m.Leaving })
-	for i := range replicas {
-		replicas[i].Joining = false
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool { return m.Leaving && !m.Demoted })
+	for i, m := range replicas {
+		replicas[i] = base.Replica{ID: m.ID, Learner: m.Learner || m.Demoted, Demoted: m.Demoted}
 	}
 	_, joint := change.EnterJoint()
 	for _, c := range change.Changes {
-		id, removal := base.ReplicaID(c.NodeID), c.Type == raftpb.ConfChangeRemoveNode
+		id, votes, learns := base.ReplicaID(c.NodeID), c.Type == raftpb.ConfChangeAddNode, c.Type == raftpb.ConfChangeAddLearnerNode
 		replicas = slices.DeleteFunc(replicas, func(m base.Replica) bool { return m.ID == id })
-		if joint || !removal {
-			replicas = append(replicas, base.Replica{ID: id, Learner: c.Type == raftpb.ConfChangeAddLearnerNode, Joining: joint && !removal, Leaving: removal})
+		if joint {
+			replicas = append(replicas, base.Replica{ID: id, Joining: votes, Leaving: !votes, Demoted: learns})
+		} else if votes || learns {
+			replicas = append(replicas, base.Replica{ID: id, Learner: learns})
 		}
 	}
 	return replicas
@@ -302,7 +344,7 @@ func (h *Host) Leave(ctx context.Context) {
 // find this node idle, and a handover that the follower ignores keeps the range from writing for an election's time.
 func (g *group) declineToLead() {
 	if status := g.raft.BasicStatus(); !g.leading && status.Lead != raft.None {
-		g.stepper.out.add(g.rangeID, lagging, &raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term})
+		g.stepper.out.add(g.rangeID, lagging, g.stamp(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term}))
 	}
 }
 

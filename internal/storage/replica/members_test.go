@@ -78,6 +78,9 @@ func TestNoStepOfARepairNeedsBothVotersThatStay(t *testing.T) {
 					r.start(4)
 				}
 				r.start(3)
+				if changes < 2 || powerCut { // otherwise nodes 1 and 4 are a confirmed majority
+					r.vouch(1, 3, 4)
+				}
 				r.check(propose(r.leader("k", 1, 3, 4), "k 2"))
 				r.awaitValue(4, "k", "12")
 			})
@@ -91,8 +94,7 @@ func TestALeaverThatLeadsDoesNotEndItsOwnJointChange(t *testing.T) {
 		newcomer := base.NewReplicaID(base.FirstGeneration+1, 4)
 		r.check(leader.change(t.Context(), leader.Descriptor(), raftpb.ConfChangeAddLearnerNode, newcomer))
 		r.await("the copy", func() bool { return len(leader.CaughtUp()) == 4 })
-		removal := raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(leader.ID())}
-		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(newcomer), removal))
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(newcomer), removal(leader.ID())))
 		must.Equal(t, "whether it declines", errors.Is(leader.AddVoter(t.Context(), 4, 1), ErrNotLeader), true)
 		next := r.leader("k", 2, 3, 4)
 		r.check(propose(next, "k 1"))

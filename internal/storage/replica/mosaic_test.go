@@ -46,6 +46,7 @@ func withBadBlocks(t *testing.T, rows map[base.NodeID][]int, test func(r *rig, l
 			r.host(id).Checkpoint()
 		}
 		r.crash(1, 2, 3)
+		r.trusted = true // since one may be lost
 		for id, bad := range rows {
 			for _, i := range bad {
 				_, value := wideRow(i)

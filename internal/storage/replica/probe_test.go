@@ -31,6 +31,7 @@ func TestAFollowerThatSyncsNothingIsNotFlooded(t *testing.T) {
 				r.crash(1)
 				leader := r.leader("b", 2)
 				r.start(1)
+				r.host(1).Vouch() // or the range would wait for node 3
 				want := "."
 				for len(want) < 20<<10 {
 					text := strings.Repeat(".", size)

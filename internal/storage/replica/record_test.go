@@ -35,6 +35,7 @@ func TestALargeStateIsStoredInParts(t *testing.T) {
 			r.host(id).Checkpoint()
 			r.crash(id)
 			r.start(id)
+			r.awaitConfirmed(id)
 		}
 		// Node 2 saves each state itself. Node 3 is down meanwhile, and so gets it as a snapshot, over the one before.
 		for i, parts := range []int{4, 2, 1, 3} {

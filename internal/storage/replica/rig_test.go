@@ -30,6 +30,7 @@ import (
 const (
 	firstRange  = base.MetaRange + 1
 	secondRange = base.MetaRange + 2
+	lastTable   = 1 << 31 // the keys that are letters belong to earlier ones
 )
 
 // notebook is a machine with seven commands. "KEY TEXT" adds to a key's value, so that a command
@@ -123,6 +124,10 @@ type rig struct {
 	began    time.Time
 	logBytes int64
 	damaged  []base.NodeID // which start as such
+	// Unless unbriefed is set, a node hears at its start who is expelled.
+	expelled  []base.Expulsion
+	unbriefed bool
+	trusted   bool // the disks, by the nodes that start from now on
 
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
@@ -193,12 +198,14 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	db, log := r.open(id, disk)
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
-		LogBytes: r.logBytes, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
+		LogBytes: r.logBytes, TrustDisks: r.trusted, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
 	})
 	r.check(err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.hosts[id] = h
+	if r.hosts[id] = h; !r.unbriefed {
+		h.Brief(lastTable, r.expelled)
+	}
 }
 
 func (r *rig) peersOf(id base.NodeID) []base.NodeID {
@@ -250,6 +257,15 @@ func (r *rig) await(what string, done func() bool) {
 		if time.Now().After(deadline) {
 			r.t.Fatalf("gave up waiting for %s", what)
 		}
+	}
+}
+
+// vouch requires that the ranges of some nodes serve nothing and commit nothing until those nodes are vouched for, and then vouches.
+func (r *rig) vouch(ids ...base.NodeID) {
+	r.t.Helper()
+	r.servesNothing(ids...)
+	for _, id := range ids {
+		r.host(id).Vouch()
 	}
 }
 

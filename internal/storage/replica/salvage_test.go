@@ -284,6 +284,7 @@ func TestAVoterWithBadStateMakesAMajorityWithOneThatLacksASplit(t *testing.T) {
 		r.loseState("b", "x")
 		r.start(2)
 		r.start(1)
+		r.vouch(1, 2)
 		for _, key := range []base.Key{"b", "x"} {
 			r.await("a write", func() bool { return propose(r.leader(key, 1, 2), "keep it") == nil })
 			r.awaitValue(1, key, "12")

@@ -114,6 +114,7 @@ func TestAReleaseThatRanAheadIsReplayedWithoutALeader(t *testing.T) {
 		r.crash(1, 2)
 		r.start(1)
 		r.start(3)
+		r.vouch(1, 3)
 		r.check(propose(r.leader("b", 1, 3), "c 1"))
 		r.check(propose(r.leader("x", 1, 3), "x 2"))
 		r.awaitValue(3, "x", "12")

@@ -32,7 +32,7 @@ func (g *group) wake() {
 // does not answer, the follower's timer runs out in the ordinary way.
 func (g *group) wakeForRequest() {
 	if g.sleep.asleep && !g.leading {
-		g.stepper.out.add(g.rangeID, wakeUp, &raftpb.Message{From: uint64(g.id), To: g.raft.BasicStatus().Lead})
+		g.stepper.out.add(g.rangeID, wakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: g.raft.BasicStatus().Lead}))
 	}
 	g.wake()
 }
@@ -57,9 +57,11 @@ func (g *group) fallAsleep() bool {
 	status := g.raft.BasicStatus()
 	var level []uint64
 	var behind []base.NodeID
-	settled := status.Applied == status.Commit && status.LeadTransferee == raft.None
+	settled := status.Applied == status.Commit && status.LeadTransferee == raft.None && !g.survives() && !g.Descriptor().IsJoint()
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		switch node := base.ReplicaID(id).Node(); {
+		case !g.isConfirmed(g.peer(base.ReplicaID(id))) && g.hasHeard(g.peer(base.ReplicaID(id)), heardTime):
+			settled = false
 		case p.Match == status.Commit:
 			level = append(level, id)
 		case p.Match < status.Commit && !g.host.Network.Alive(node):
@@ -83,7 +85,7 @@ func (g *group) fallAsleep() bool {
 }
 
 func (g *group) followToSleep(m *message) {
-	if status := g.raft.BasicStatus(); status.Lead == m.From && status.Term == m.Term {
+	if status := g.raft.BasicStatus(); status.Lead == m.From && status.Term == m.Term && g.Confirmed() {
 		g.sleep.asleep = true
 	}
 }

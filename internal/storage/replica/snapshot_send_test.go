@@ -254,6 +254,7 @@ func TestARangeThatMostMembersSkippedGetsALeader(t *testing.T) {
 		r.crash(2)
 		r.heal()
 		r.start(3)
+		r.vouch(1, 3)
 		r.await("node 3 to catch up", func() bool { return r.host(3).Holding("x") == nil || r.host(3).Replica(secondRange) != nil })
 		r.check(errors.Join(propose(r.leader("b", 1, 3), "c 1"), propose(r.leader("x", 1, 3), "x 2")))
 		r.awaitValue(3, "x", "12")

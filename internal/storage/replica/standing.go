@@ -9,11 +9,12 @@ import (
 
 // Standing is how a range's members stand, as its leader sees them. It is empty on any other replica.
 type Standing struct {
-	CaughtUp []base.ReplicaID // alive, with nearly all of the log; the leader is one
-	Behind   []base.NodeID    // with a voter that is known to have much to get or to apply
+	CaughtUp    []base.ReplicaID // alive and confirmed, with nearly all of the log; the leader is one
+	Behind      []base.NodeID    // with a voter that is known to have much to get or to apply, or is not confirmed
+	Unconfirmed []base.NodeID    // with a member whose last message said so
 }
 
-// CaughtUp returns, on a leader, the members that are alive and close behind it, itself included.
+// CaughtUp returns, on a leader, the members that are alive, confirmed and close behind it, itself included.
 func (r *Replica) CaughtUp() []base.ReplicaID { return r.host.Standings([]*Replica{r})[0].CaughtUp }
 
 // Standings returns the standing of each of some replicas' ranges.
@@ -24,7 +25,7 @@ func (h *Host) Standings(replicas []*Replica) []Standing {
 		for i, r := range replicas {
 			if r.group != nil && r.group.leading {
 				r.group.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { all[i].CaughtUp = append(all[i].CaughtUp, id) })
-				all[i].Behind = r.group.behind()
+				all[i].Behind, all[i].Unconfirmed = r.group.behind(), r.group.unconfirmed()
 			}
 		}
 		found <- all
@@ -41,10 +42,24 @@ func (g *group) eachCaughtUp(visit func(base.ReplicaID, tracker.Progress)) {
 	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
 		id := base.ReplicaID(raftID)
 		near := p.State == tracker.StateReplicate && p.Match+closeEnough >= g.hard.Commit
-		if id == g.id || near && g.host.Network.Alive(id.Node()) && !g.isMissing(id) {
+		if id == g.id || near && g.host.Network.Alive(id.Node()) && !g.isMissing(id) && g.isConfirmed(g.peer(id)) && !g.isOut(id) {
 			visit(id, p)
 		}
 	})
+}
+
+func (g *group) saidUnconfirmed(id base.ReplicaID) bool {
+	p := g.peer(id)
+	return p != nil && p.run != 0 || id == g.id && !g.Confirmed()
+}
+
+func (g *group) unconfirmed() (nodes []base.NodeID) {
+	for _, member := range g.Descriptor().Replicas {
+		if g.saidUnconfirmed(member.ID) {
+			nodes = append(nodes, member.ID.Node())
+		}
+	}
+	return nodes
 }
 
 // behind gives a follower the benefit of the doubt while a new leader is finding its place.
@@ -59,7 +74,7 @@ func (g *group) behind() (nodes []base.NodeID) {
 		}
 		ready, heard := g.ready[id]
 		slow := heard && !ready && !g.sleep.asleep // a sleeping group's last news may be old
-		if slow || has+closeEnough < g.hard.Commit || g.isSendingSnapshot(id) || !g.host.Network.Alive(id.Node()) {
+		if slow || g.saidUnconfirmed(id) || has+closeEnough < g.hard.Commit || g.isSendingSnapshot(id) || !g.host.Network.Alive(id.Node()) {
 			nodes = append(nodes, id.Node())
 		}
 	})

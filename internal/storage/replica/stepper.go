@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,8 @@ type stepper struct {
 	appends []logJob
 	now     time.Duration // when this round began
 	ticks   int
+	trust   trust
+	rulings rulings
 
 	// early holds vote requests for ranges that do not exist here yet.
 	// The leader of a range that splits often gets there before its followers.
@@ -26,6 +29,7 @@ type stepper struct {
 
 func (s *stepper) init(h *Host) {
 	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: newOutbox(h), early: map[base.RangeID]message{}}
+	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks}
 }
 
 func (s *stepper) run() {
@@ -51,8 +55,8 @@ func (s *stepper) run() {
 			s.tick()
 			timer.Reset(tick)
 		}
-		for _, g := range s.touched {
-			g.process()
+		for i := 0; i < len(s.touched); i++ { // a group may touch itself again
+			s.touched[i].process()
 		}
 		s.touched = s.touched[:0]
 		if len(s.appends) > 0 {

@@ -34,6 +34,8 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 		}
 		if !r.Leaving {
 			conf.Voters = append(conf.Voters, id)
+		} else if r.Demoted {
+			conf.LearnersNext = append(conf.LearnersNext, id)
 		}
 		if !r.Joining && d.IsJoint() {
 			conf.VotersOutgoing = append(conf.VotersOutgoing, id)

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
+)
+
+// The confirmed survivor of a pair has every committed entry, so it may go on once its partner can never count again.
+// It elects itself, and commits changes of members, but takes no command and confirms no read until its partner is no longer a voter.
+
+// everyNode stands for any partner in [group.disowned].
+const everyNode base.NodeID = 0
+
+// rulings is what a host has been told of the replicas that will never count again. It belongs to the stepper.
+type rulings struct {
+	briefed  bool
+	expelled map[base.RangeID][]base.ReplicaID // in the order of the rulings
+	givenUp  []base.NodeID
+}
+
+// Brief passes on the catalog's last table and its expulsions, in their order. They must be those of some moment since the host started.
+// An expulsion must stay in the list for as long as its replica exists.
+func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
+	if last := h.briefing.Swap(new(slices.Clone(expelled))); last != nil && slices.Equal(*last, expelled) {
+		return
+	}
+	byRange := map[base.RangeID][]base.ReplicaID{}
+	for _, e := range expelled {
+		byRange[e.Range] = append(byRange[e.Range], e.Replica)
+	}
+	h.steps.push(func() {
+		s := &h.raft
+		if !s.rulings.briefed {
+			s.trust.addTablesAfter(lastTable)
+		}
+		s.rulings.briefed, s.rulings.expelled = true, byRange
+		s.wakeSurvivors()
+	})
+}
+
+// GiveUp takes an operator's word that another node will never run again. A confirmed replica that was paired with it goes on as a lone voter.
+func (h *Host) GiveUp(node base.NodeID) {
+	_ = h.inRaft(func() { // fails only when the host stops
+		if r := &h.raft.rulings; node != h.Node && !slices.Contains(r.givenUp, node) {
+			r.givenUp = append(r.givenUp, node)
+			h.raft.wakeSurvivors()
+		}
+	})
+}
+
+// Holds reports whether this node still has a replica that was expelled.
+func (h *Host) Holds(e base.Expulsion) bool {
+	r := h.Replica(e.Range)
+	return r != nil && r.id == e.Replica
+}
+
+func (s *stepper) wakeSurvivors() {
+	for _, g := range s.groups {
+		if g.survives() {
+			g.wake()
+		}
+	}
+}
+
+// isOut reports whether a member will never count again.
+func (g *group) isOut(id base.ReplicaID) bool {
+	r := &g.stepper.rulings
+	return slices.Contains(r.expelled[g.rangeID], id) || slices.Contains(r.givenUp, id.Node())
+}
+
+// pair returns the pair of which this replica is the survivor, and its partner, or nil.
+// It takes no advantage of a ruling that follows its own expulsion, since its partner may have gone on without it.
+func (g *group) pair() (quorum.Pair, *peer) {
+	r := &g.stepper.rulings
+	out := r.expelled[g.rangeID]
+	if len(out) == 0 && len(r.givenUp) == 0 {
+		return quorum.Pair{}, nil
+	}
+	d, own := g.Descriptor(), slices.Index(out, g.id)
+	for _, member := range d.Replicas {
+		pair := quorum.Pair{Survivor: g.host.Node, Expelled: member.ID.Node()}
+		if (own < 0 && g.isOut(member.ID) || own >= 0 && slices.Contains(out[:own], member.ID)) && pair.Votes(d) {
+			return pair, g.peer(member.ID)
+		}
+	}
+	return quorum.Pair{}, nil
+}
+
+func (g *group) survives() bool {
+	_, partner := g.pair()
+	return partner != nil
+}
+
+// expelledPartner returns the partner of a replica that is the survivor of a pair, or zero.
+func (r *Replica) expelledPartner() base.ReplicaID {
+	found := make(chan base.ReplicaID, 1)
+	_ = r.withGroup(func(g *group) { // fails only when the host stops
+		if _, partner := g.pair(); partner != nil {
+			found <- partner.id
+		}
+	})
+	select {
+	case id := <-found:
+		return id
+	default:
+		return 0
+	}
+}
+
+// disowned returns the nodes with which this replica must not count as a pair while it is unconfirmed. It may have gone on
+// without an expelled partner and forgotten that, and only the meta group would know. The meta group's own members are never expelled.
+func (g *group) disowned() (nodes []base.NodeID) {
+	r := &g.stepper.rulings
+	if !r.briefed && g.rangeID != base.MetaRange {
+		return []base.NodeID{everyNode}
+	}
+	d := g.Descriptor()
+	for _, id := range r.expelled[g.rangeID] {
+		if member, _ := d.On(id.Node()); member.ID <= id { // or else that node has a later replica
+			nodes = append(nodes, id.Node())
+		}
+	}
+	return nodes
+}
+
+// whileUnconfirmed returns how an unconfirmed member's answer counts.
+func (g *group) whileUnconfirmed(p *peer) quorum.State {
+	d, disowns := g.Descriptor(), p.disowns
+	if p.id == g.id {
+		disowns = g.disowned()
+	}
+	for _, node := range disowns {
+		if node == everyNode && quorum.HasPair(d) || (quorum.Pair{Survivor: p.id.Node(), Expelled: node}).Votes(d) {
+			return quorum.Silent
+		}
+	}
+	return quorum.Unconfirmed
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// withDemotedVoter has four nodes, of which 1 and 2 vote. Node 3 is down, and has been demoted.
+func withDemotedVoter(t *testing.T, test func(*testing.T, *rig)) {
+	withRig(t, 4, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.crash(3)
+		r.check(errors.Join(leader.Demote(t.Context(), 3), propose(leader, "k 1")))
+		member, _ := leader.Descriptor().On(3)
+		must.Equal(t, "node 3's replica", member, base.Replica{ID: member.ID, Learner: true, Demoted: true})
+		test(t, r)
+	})
+}
+
+// expel adds a ruling against a node's first replica, and tells some nodes.
+func (r *rig) expel(id base.NodeID, told ...base.NodeID) {
+	r.expelled = append(r.expelled, base.Expulsion{Range: firstRange, Replica: base.NewReplicaID(base.FirstGeneration, id)})
+	for _, id := range told {
+		r.host(id).Brief(lastTable, r.expelled)
+	}
+}
+
+func TestAPairRestartsWithoutItsDemotedVoterAndTakesItBack(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		must.Equal(t, "the answer to a second demotion", r.leader("k", 1).Demote(t.Context(), 2), errLastPair)
+		image := r.image(2)
+		r.check(propose(r.leader("k", 1), "k 2"))
+		r.crash(1)
+		r.putBack(2, image)
+		r.start(1)
+		r.reads(r.leader("k", 1, 2), "k", "12")
+
+		r.start(3)
+		leader := r.leader("k", 1, 2)
+		r.check(addVoter(leader, 3))
+		must.Equal(t, "the settled members", len(leader.Descriptor().Settled()), 3)
+		time.Sleep(2 * tick)
+		r.crash(1)
+		r.reads(r.leader("k", 2, 3), "k", "12")
+	})
+}
+
+func TestAGroupOfFiveDemotesTwoSilentVoters(t *testing.T) {
+	withRig(t, 5, 5, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.crash(4, 5)
+		r.check(errors.Join(leader.Demote(t.Context(), 4), leader.Demote(t.Context(), 5), propose(leader, "k 1")))
+		r.reboot(1, 2, 3)
+		r.reads(r.leader("k", 1, 2, 3), "k", "1")
+	})
+}
+
+func TestALeaderEndsADemotionThatARestartBrokeOff(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader, third := r.leader("k", 1), base.NewReplicaID(base.FirstGeneration, 3)
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), demotion(third)))
+		r.host(1).Checkpoint()
+		r.reboot(1, 2, 3)
+		r.await("the end of the change", func() bool {
+			member, _ := r.host(3).Holding("k").Descriptor().On(3)
+			return member == base.Replica{ID: third, Learner: true, Demoted: true}
+		})
+		r.check(addVoter(r.leader("k", 1, 2), 3))
+	})
+}
+
+func TestTheSurvivorOfAPairServesOnceItHasANewPartner(t *testing.T) {
+	for partner := base.NodeID(3); partner <= 4; partner++ {
+		withDemotedVoter(t, func(t *testing.T, r *rig) {
+			r.crash(1)
+			r.start(3)
+			r.servesNothing(2, 3)
+			must.Equal(t, "what the survivor waits for", r.waits(2), "range 2: unconfirmed [], for [1], vouching false")
+			r.expel(1, 2, 3, 4)
+			survivor := r.leader("k", 2)
+			r.servesNothing(2)
+			r.check(addVoter(survivor, partner))
+			r.check(propose(survivor, "k 2"))
+			r.reads(survivor, "k", "12")
+			r.awaitValue(partner, "k", "12")
+			_, present := survivor.Descriptor().On(1)
+			must.Equal(t, "whether the expelled replica is a member", present, false)
+		})
+	}
+}
+
+func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.start(3)
+		r.await("node 3", func() bool { return len(leader.CaughtUp()) == 3 })
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(base.NewReplicaID(base.FirstGeneration, 3))))
+		time.Sleep(tick)
+		r.crash(1)
+		r.servesNothing(2, 3)
+		r.expel(1, 2, 3)
+		r.await("a write", func() bool { return propose(r.leader("k", 2, 3), "k 2") == nil })
+		r.awaitValue(3, "k", "12")
+	})
+}
+
+func TestAnUnconfirmedSurvivorWaitsToBeVouchedFor(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		r.crash(1)
+		r.reboot(2)
+		r.host(2).GiveUp(1)
+		r.servesNothing(2)
+		must.Equal(t, "what it waits for", r.waits(2), "range 2: unconfirmed [2], for [1], vouching true")
+		r.host(2).Vouch()
+		r.await("a write", func() bool { return propose(r.leader("k", 2), "k 2") == nil })
+		survivor := r.leader("k", 2)
+		must.Equal(t, "the voters", survivor.Descriptor().Voters(), 1)
+
+		r.start(3)
+		r.check(addVoter(survivor, 3))
+		must.Equal(t, "the voters, once the demoted one is back", survivor.Descriptor().Voters(), 2)
+		r.reads(survivor, "k", "12")
+	})
+}
+
+func TestOnlyOneOfAPairGoesOnIfBothAreExpelled(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		r.isolate(1)
+		r.expel(1, 2)
+		r.expel(2, 1, 2)
+		time.Sleep(5 * time.Second)
+		must.Equal(t, "whether the first to be expelled leads", r.host(1).Holding("k").Leads(), false)
+		must.Equal(t, "whether the other leads", r.host(2).Holding("k").Leads(), true)
+	})
+}
+
+// Node 2 goes on with node 4, and then back to an image from when it was paired with node 1.
+func TestASurvivorOnAnOldImageDoesNotPairWithItsExpelledPartner(t *testing.T) {
+	for name, unbriefed := range map[string]bool{"once it has heard of the ruling": false, "before it has heard": true} {
+		t.Run(name, func(t *testing.T) {
+			withDemotedVoter(t, func(t *testing.T, r *rig) {
+				image := r.image(2)
+				r.isolate(1)
+				r.expel(1, 2, 4)
+				survivor := r.leader("k", 2)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				r.check(errors.Join(survivor.AddVoter(ctx, 4, 1), propose(survivor, "k 2")))
+				r.crash(4)
+				r.unbriefed = unbriefed
+				r.putBack(2, image)
+				r.heal()
+				r.servesNothing(1, 2)
+
+				r.unbriefed = false
+				r.host(2).Brief(lastTable, r.expelled)
+				r.start(4)
+				r.reads(r.leader("k", 2, 4), "k", "12")
+			})
+		})
+	}
+}

@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// A replica's disk may be an old image, so it begins unconfirmed, and says so in its answers. See package quorum for the rule.
+// This file is how it becomes confirmed: it names its host's run to the leader, which notes the next index of its log,
+// and sends the word once it has applied that entry and the replica has acknowledged it.
+//
+// What Raft leaves unused in its messages carries all this:
+//
+//	Vote     the sender's run, if it is unconfirmed
+//	Context  in a vote or an acknowledgement, the nodes with which an unconfirmed sender must not count as a pair (4 bytes each)
+//	Commit   in a request for a vote, the candidate's run, which the vote repeats
+
+// run names one start of a host. It is random, and never zero.
+type run = uint64
+
+// trust is what a host has learnt about its disk in this run. It belongs to the stepper.
+type trust struct {
+	run     run
+	vouched bool
+	meta    bool // its replica of the meta group has been confirmed
+	// spans, in the order of their starts, have only ranges that were confirmed here or were created after the run began.
+	// Ranges never merge, so no earlier run had any replica that lies within one.
+	spans []base.Span
+}
+
+func (t *trust) covers(d base.Descriptor) bool {
+	if t.vouched || d.ID == base.MetaRange {
+		return t.vouched || t.meta
+	}
+	i, found := t.place(d.Span)
+	if !found {
+		i--
+	}
+	return i >= 0 && d.Span.End <= t.spans[i].End
+}
+
+func (t *trust) place(s base.Span) (int, bool) {
+	return slices.BinarySearchFunc(t.spans, s.Start, func(s base.Span, start base.Key) int { return cmp.Compare(s.Start, start) })
+}
+
+func (t *trust) add(d base.Descriptor) {
+	switch i, found := t.place(d.Span); {
+	case d.ID == base.MetaRange:
+		t.meta = true
+	case found:
+		t.spans[i].End = max(t.spans[i].End, d.Span.End)
+	case !t.covers(d):
+		t.spans = slices.Insert(t.spans, i, d.Span)
+	}
+}
+
+// addTablesAfter covers every table that has yet to be created.
+func (t *trust) addTablesAfter(last base.TableID) {
+	t.add(base.Descriptor{Span: base.Span{Start: base.TableSpan(last).End, End: base.TableSpan(math.MaxUint32 - 1).End}})
+}
+
+// Confirmed reports whether the replica is known to have forgotten nothing that its range depends on.
+func (r *Replica) Confirmed() bool { return r.confirmed.Load() }
+
+// Unconfirmed lists the ranges whose replicas here are not yet confirmed.
+func (h *Host) Unconfirmed() (ranges []base.RangeID) {
+	for _, r := range h.Replicas() {
+		if !r.Confirmed() && !r.Observes() {
+			ranges = append(ranges, r.rangeID)
+		}
+	}
+	return ranges
+}
+
+// Vouch takes an operator's word that this node's disk has not gone back. All its replicas are confirmed until it stops.
+func (h *Host) Vouch() {
+	_ = h.inRaft(func() { // fails only when the host stops
+		h.raft.trust.vouched = true
+		for _, g := range h.raft.groups {
+			g.becomeConfirmed()
+		}
+	})
+}
+
+func (g *group) becomeConfirmed() {
+	if !g.confirmed.Swap(true) {
+		g.announce()
+		g.host.Changed()
+	}
+}
+
+// announce tells the other members whether this one is confirmed. It wakes them, since a sleeping leader would confirm nobody.
+func (g *group) announce() {
+	g.wake()
+	for _, member := range g.Descriptor().Replicas {
+		if member.ID != g.id {
+			g.stepper.out.add(g.rangeID, wakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: uint64(member.ID)}))
+		}
+	}
+}
+
+// seekConfirmation repeats the announcement of an unconfirmed replica that hears no leader.
+func (g *group) seekConfirmation() {
+	if !g.Confirmed() && !g.leading && g.stepper.ticks%livenessTicks == 0 && g.stepper.now-g.promise.since > 2*tick {
+		g.announce()
+	}
+}
+
+// stamp fills in the fields of an outgoing message that say how far its sender may be trusted.
+func (g *group) stamp(m *raftpb.Message) *raftpb.Message {
+	switch m.Type {
+	case raftpb.MsgVote:
+		m.Commit = g.stepper.trust.run
+	case raftpb.MsgVoteResp:
+		m.Commit = g.votedFor
+	}
+	if !g.Confirmed() {
+		if m.Vote = g.stepper.trust.run; isAgreement(m) {
+			for _, node := range g.disowned() {
+				m.Context = binary.BigEndian.AppendUint32(m.Context, uint32(node))
+			}
+		}
+	}
+	return m
+}
+
+// hear notes what a member's message says of that member.
+func (g *group) hear(m *message) {
+	p := g.peer(base.ReplicaID(m.From))
+	if p == nil {
+		return
+	}
+	if p.run != m.Vote {
+		p.run, p.due = m.Vote, 0
+	}
+	if p.heard, p.heardAt = true, g.stepper.now; p.run == 0 {
+		return
+	}
+	if g.wake(); p.due == 0 && g.leading {
+		p.due = g.lastIndex + 1
+	}
+	if p.asks = true; isAgreement(&m.Message) {
+		p.disowns = p.disowns[:0]
+		for node := range slices.Chunk(m.Context[:len(m.Context)/4*4], 4) {
+			p.disowns = append(p.disowns, base.NodeID(binary.BigEndian.Uint32(node)))
+		}
+	}
+}
+
+// proposeForConfirmation makes sure that the entries which members are waiting for exist.
+func (g *group) proposeForConfirmation() {
+	if slices.ContainsFunc(g.peers, func(p *peer) bool { return p.due > g.lastIndex }) {
+		_ = g.raft.Propose(nil) // if a handover drops it, the next round tries again
+	}
+}
+
+// confirmMembers confirms the leader, and those members that hold their entries. It reports whether one waits for the leader to apply.
+func (g *group) confirmMembers() (awaits bool) {
+	if !g.Confirmed() {
+		if awaits = g.appliedIndex < g.confirmations.termStart; !awaits {
+			g.stepper.trust.add(g.Descriptor())
+			g.becomeConfirmed()
+		}
+	}
+	for _, p := range g.peers {
+		switch {
+		case p.due == 0 || p.held < p.due || !p.asks:
+		case g.appliedIndex < p.due:
+			awaits = true
+		default:
+			p.asks = false
+			span := statemachine.Encode(nil, new(g.Descriptor().Span))
+			g.stepper.out.add(g.rangeID, confirmation, &raftpb.Message{From: uint64(g.id), To: uint64(p.id), Commit: p.run, Context: span})
+		}
+	}
+	return awaits
+}
+
+// takeConfirmation takes a leader's word, which has the keys that the range still had after the confirming entry.
+func (g *group) takeConfirmation(m *message) {
+	d := base.Descriptor{ID: g.rangeID}
+	if _, err := d.Span.UnmarshalMsg(m.Context); err == nil && m.Commit == g.stepper.trust.run {
+		g.stepper.trust.add(d)
+		g.becomeConfirmed()
+	}
+}
