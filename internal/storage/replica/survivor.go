@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -35,17 +36,15 @@ func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
 		if !s.rulings.briefed {
 			s.trust.addTablesAfter(lastTable)
 		}
-		s.rulings.briefed, s.rulings.expelled = true, byRange
-		s.wakeSurvivors()
+		s.noteRulings(func(r *rulings) { r.briefed, r.expelled = true, byRange })
 	})
 }
 
 // GiveUp takes an operator's word that another node will never run again. A confirmed replica that was paired with it goes on as a lone voter.
 func (h *Host) GiveUp(node base.NodeID) {
 	_ = h.inRaft(func() { // fails only when the host stops
-		if r := &h.raft.rulings; node != h.Node && !slices.Contains(r.givenUp, node) {
-			r.givenUp = append(r.givenUp, node)
-			h.raft.wakeSurvivors()
+		if node != h.Node && !slices.Contains(h.raft.rulings.givenUp, node) {
+			h.raft.noteRulings(func(r *rulings) { r.givenUp = append(r.givenUp, node) })
 		}
 	})
 }
@@ -56,11 +55,22 @@ func (h *Host) Holds(e base.Expulsion) bool {
 	return r != nil && r.id == e.Replica
 }
 
-func (s *stepper) wakeSurvivors() {
+// noteRulings wakes the replicas that have become survivors. One that leads steps down first, since it
+// would otherwise acknowledge the commands under way, which only its own disk has.
+func (s *stepper) noteRulings(change func(*rulings)) {
+	var others []*group
 	for _, g := range s.groups {
-		if g.survives() {
-			g.wake()
+		if !g.survives() {
+			others = append(others, g)
 		}
+	}
+	change(&s.rulings)
+	for _, g := range slices.DeleteFunc(others, func(g *group) bool { return !g.survives() }) {
+		if g.leading {
+			g.stepDown()
+		}
+		g.failPending(math.MaxUint64, ErrUnknown)
+		g.wake()
 	}
 }
 

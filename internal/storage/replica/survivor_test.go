@@ -94,6 +94,16 @@ func TestTheSurvivorOfAPairServesOnceItHasANewPartner(t *testing.T) {
 	}
 }
 
+func TestASurvivorAcknowledgesNoCommandThatOnlyItHas(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		r.crash(2)
+		answer := submit(r.leader("k", 1), "k 2")
+		time.Sleep(tick)
+		r.expel(2, 1)
+		must.Equal(t, "the answer", <-answer, ErrUnknown)
+	})
+}
+
 func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
 	withDemotedVoter(t, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
