@@ -64,6 +64,7 @@ type call struct {
 	doubt          *doubt        // set for a commit
 	settled        bool          // an answer has given that commit's outcome
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
+	ifMatch        string        // the etag of what it deletes, if it has one
 	sent           string        // the date of the present attempt, if it has one
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
@@ -248,6 +249,9 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	}
 	if call.idempotencyKey != "" {
 		req.Header["Idempotency-Key"] = []string{call.idempotencyKey}
+	}
+	if call.ifMatch != "" {
+		req.Header["If-Match"] = []string{call.ifMatch}
 	}
 	if call.sent != "" {
 		req.Header[base.SentHeader] = []string{call.sent}

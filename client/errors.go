@@ -21,24 +21,25 @@ type Code = base.Code
 
 // The error codes that a caller is likely to act on.
 const (
-	BadRequest       = base.BadRequest
-	Unauthorized     = base.Unauthorized
-	Forbidden        = base.Forbidden
-	TableNotFound    = base.TableNotFound
-	NotFound         = base.NotFound
-	RowNotFound      = base.RowNotFound
-	ExportNotFound   = base.ExportNotFound
-	SnapshotNotFound = base.SnapshotNotFound
-	ConditionFailed  = base.ConditionFailed
-	Overflow         = base.Overflow
-	Conflict         = base.Conflict
-	AlreadyExists    = base.AlreadyExists
-	InUse            = base.InUse
-	SnapshotExpired  = base.SnapshotExpired
-	TooLarge         = base.TooLarge
-	Busy             = base.Busy
-	Unavailable      = base.Unavailable
-	OutcomeUnknown   = base.OutcomeUnknown
+	BadRequest         = base.BadRequest
+	Unauthorized       = base.Unauthorized
+	Forbidden          = base.Forbidden
+	TableNotFound      = base.TableNotFound
+	NotFound           = base.NotFound
+	RowNotFound        = base.RowNotFound
+	ExportNotFound     = base.ExportNotFound
+	SnapshotNotFound   = base.SnapshotNotFound
+	ConditionFailed    = base.ConditionFailed
+	Overflow           = base.Overflow
+	Conflict           = base.Conflict
+	AlreadyExists      = base.AlreadyExists
+	InUse              = base.InUse
+	SnapshotExpired    = base.SnapshotExpired
+	PreconditionFailed = base.PreconditionFailed
+	TooLarge           = base.TooLarge
+	Busy               = base.Busy
+	Unavailable        = base.Unavailable
+	OutcomeUnknown     = base.OutcomeUnknown
 )
 
 // CodeOf returns the code of an error from this package, or "" for nil.

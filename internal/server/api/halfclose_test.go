@@ -25,6 +25,12 @@ func (n *node) begin(line, body string) *rawConn {
 	return c
 }
 
+func nextHeld(t *testing.T, held <-chan context.Context) context.Context {
+	t.Helper()
+	eventually(t, "the work begins", func() bool { return len(held) > 0 })
+	return <-held
+}
+
 func wantEnded(t *testing.T, work context.Context) {
 	t.Helper()
 	eventually(t, "the work ends", func() bool { return work.Err() != nil })
@@ -36,7 +42,7 @@ func TestAClientThatHasStoppedSendingGetsItsAnswer(t *testing.T) {
 	for line, body := range slowCalls {
 		held, release := n.holdCalls()
 		c := n.begin(line, body).stopSending()
-		work := <-held
+		work := nextHeld(t, held)
 		must.Get(c.in.Peek(2)) // the node has seen the end, and has looked for a reset
 		must.Equal(t, line, work.Err(), nil)
 		release()
@@ -62,7 +68,7 @@ func TestWorkEndsWhenItsClientHasGone(t *testing.T) {
 	for line, body := range slowCalls {
 		for _, readFirst := range []int{0, 1} { // with nothing unread, closing sends no reset
 			c := n.begin(line, body)
-			work := <-held
+			work := nextHeld(t, held)
 			if readFirst > 0 {
 				must.Get(c.stopSending().in.Peek(readFirst))
 			}
@@ -78,7 +84,7 @@ func TestAStreamThatHasStoppedSendingGetsItsAnswers(t *testing.T) {
 	s := n.dialStream()
 	held, release := n.holdCalls()
 	s.call(stream.Commit, 1, "", deleteOne).stopSending()
-	work := <-held
+	work := nextHeld(t, held)
 	var f stream.Frame
 	must.Equal(t, "the first frame", []any{s.frames.Next(&f), f.Kind}, []any{nil, stream.Ping})
 	time.Sleep(10 * time.Millisecond)

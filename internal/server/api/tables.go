@@ -13,18 +13,12 @@ import (
 
 const maxSplitKeys = 10_000
 
-// taggedTable is a table as lists give it.
-type taggedTable struct {
-	schema.Definition
-	ETag meta.ETag `json:"etag"`
-}
-
 func (s *server) createTable(c *call) error {
-	var def taggedTable // so that a table can be created from the description of another
+	var def client.TaggedTable // so that a table can be created from the description of another
 	if err := s.decode(c, &def); err != nil {
 		return err
 	}
-	table, err := schema.Compile(def.Definition)
+	table, err := schema.Compile(def.Table)
 	if err != nil {
 		return err
 	}
@@ -40,11 +34,11 @@ func (s *server) listTables(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
-	var tables []taggedTable
+	var tables []client.TaggedTable
 	columns := 0
 	for _, t := range c.view.Tables {
 		if c.key.MayUse(t.Definition.Name) {
-			tables, columns = append(tables, taggedTable{t.Definition, t.ETag()}), columns+len(t.Definition.Columns)
+			tables, columns = append(tables, client.TaggedTable{Table: t.Definition, ETag: string(t.ETag())}), columns+len(t.Definition.Columns)
 		}
 	}
 	return s.replyLong(c, columns, func() any { return listOf("tables", tables) })
@@ -60,7 +54,7 @@ func (s *server) getTable(c *call) error {
 	}
 	tag := t.ETag
 	c.w.Header().Set("ETag", `"`+string(tag)+`"`)
-	return s.replyLong(c, t.Schema.Width(), func() any { return taggedTable{t.Schema.Definition(), tag} })
+	return s.replyLong(c, t.Schema.Width(), func() any { return client.TaggedTable{Table: t.Schema.Definition(), ETag: string(tag)} })
 }
 
 func (s *server) deleteTable(c *call) error {

@@ -21,27 +21,27 @@ type watched struct {
 
 func limitRetransmission(tcp *net.TCPConn, socket syscall.RawConn, limit time.Duration) net.Conn {
 	c := &watched{Conn: Wrap(tcp)}
-	var look func(since time.Time)
-	look = func(since time.Time) {
+	var look func(since time.Time, acknowledged uint64)
+	look = func(since time.Time, acknowledged uint64) {
 		var info *unix.TCPInfo
 		var err error
 		if socket.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }) != nil || err != nil {
 			return // it has been closed
 		}
 		now := time.Now()
-		owed := info.Probes > 0 || info.Unacked > 0 && info.Last_data_sent < info.Last_ack_recv
-		if heard := now.Add(-time.Duration(info.Last_ack_recv) * time.Millisecond); !owed || heard.After(since) {
+		// The time of the last acknowledgement would not do, since a peer that hears nothing may go on repeating an old one.
+		if info.Probes == 0 && info.Retransmits == 0 || info.Bytes_acked != acknowledged {
 			since = now
 		}
 		if now.Sub(since) < limit {
-			time.AfterFunc(limit/looks, func() { look(since) })
+			time.AfterFunc(limit/looks, func() { look(since, info.Bytes_acked) })
 			return
 		}
 		c.timedOut.Store(true)
 		_ = tcp.SetLinger(0) // so that what is queued is not delivered later
 		_ = tcp.Close()
 	}
-	look(time.Now())
+	look(time.Now(), 0)
 	return c
 }
 

@@ -29,3 +29,16 @@ func deleting(cmd *cobra.Command, flags *clientFlags, argument string, remove fu
 	})
 	return cmd
 }
+
+// deletingTagged is deleting for a thing whose name can be used again.
+func deletingTagged(cmd *cobra.Command, flags *clientFlags,
+	remove func(*client.Client, context.Context, string) error, removeIfMatch func(*client.Client, context.Context, string, string) error,
+) *cobra.Command {
+	etag := cmd.Flags().String("if-match", "", "delete only what has this `etag`, which 'list --json' gives")
+	return deleting(cmd, flags, "NAME", func(c *client.Client, ctx context.Context, name string) error {
+		if cmd.Flags().Changed("if-match") {
+			return removeIfMatch(c, ctx, name, *etag)
+		}
+		return remove(c, ctx, name)
+	})
+}

@@ -40,11 +40,11 @@ func newKeysCommand() *cobra.Command {
 			return row
 		})
 	})
-	cmd.AddCommand(newKeysCreateCommand(flags), deleting(&cobra.Command{
+	cmd.AddCommand(newKeysCreateCommand(flags), deletingTagged(&cobra.Command{
 		Short:   "Revoke a key and end its exports",
 		Aliases: []string{"revoke"},
 		Example: `  tidemark keys delete acme`,
-	}, flags, "NAME", (*client.Client).DeleteKey))
+	}, flags, (*client.Client).DeleteKey, (*client.Client).DeleteKeyIfMatch))
 	return cmd
 }
 

@@ -58,9 +58,9 @@ so partners who start at different times of night all get the same instant.`,
 	create.Flags().StringVar(&req.TimeZone, "time-zone", "UTC", "the `zone` of those times, such as Europe/Berlin")
 	create.Flags().DurationVar(&lease, "lease", 0, "hold each snapshot for at most this long (default 8h)")
 
-	cmd.AddCommand(create, deleting(&cobra.Command{
+	cmd.AddCommand(create, deletingTagged(&cobra.Command{
 		Short:   "Stop a schedule; its snapshots live on under their own names",
 		Example: `  tidemark schedules delete nightly`,
-	}, flags, "NAME", (*client.Client).DeleteSchedule))
+	}, flags, (*client.Client).DeleteSchedule, (*client.Client).DeleteScheduleIfMatch))
 	return cmd
 }

@@ -63,9 +63,9 @@ func newSnapshotsCommand() *cobra.Command {
 	create.Flags().StringSliceVar(&tables, "tables", nil, "the `tables` to pin")
 	create.Flags().DurationVar(&lease, "lease", 0, "hold it for at most this long (default 8h)")
 
-	cmd.AddCommand(create, deleting(&cobra.Command{
+	cmd.AddCommand(create, deletingTagged(&cobra.Command{
 		Short:   "End a named snapshot; exports that use it run on",
 		Example: `  tidemark snapshots delete nightly-0105`,
-	}, flags, "NAME", (*client.Client).DeleteSnapshot))
+	}, flags, (*client.Client).DeleteSnapshot, (*client.Client).DeleteSnapshotIfMatch))
 	return cmd
 }

@@ -25,11 +25,11 @@ func newTablesCommand() *cobra.Command {
 	}
 	flags := addClientFlags(cmd)
 	listing(cmd, flags, func(cmd *cobra.Command, c *client.Client) error {
-		tables, err := c.Tables(cmd.Context())
+		tables, err := c.TaggedTables(cmd.Context())
 		if err != nil {
 			return err
 		}
-		return printList(cmd, flags, "tables", tables, []string{"NAME", "PRIMARY KEY", "COLUMNS"}, func(t client.Table) []string {
+		return printList(cmd, flags, "tables", tables, []string{"NAME", "PRIMARY KEY", "COLUMNS"}, func(t client.TaggedTable) []string {
 			return []string{t.Name, strings.Join(t.PrimaryKey, ","), strconv.Itoa(len(t.Columns))}
 		})
 	})
@@ -70,10 +70,10 @@ The types are int64, decimal, float64, bool, string and timestamp.`,
 			}
 			return printColumns(cmd.OutOrStdout(), describeColumns(table))
 		}),
-	}, deleting(&cobra.Command{
+	}, deletingTagged(&cobra.Command{
 		Short:   "Delete a table and all its rows",
 		Example: `  tidemark tables delete scratch`,
-	}, flags, "NAME", (*client.Client).DeleteTable))
+	}, flags, (*client.Client).DeleteTable, (*client.Client).DeleteTableIfMatch))
 	return cmd
 }
 
@@ -88,7 +88,8 @@ func readDefinition(cmd *cobra.Command, path string) (table client.Table, err er
 	}
 	dec := json.NewDecoder(in)
 	dec.DisallowUnknownFields()
-	if err := dec.Decode(&table); errors.Is(err, io.EOF) {
+	var listed client.TaggedTable // so that it may come from a list
+	if err := dec.Decode(&listed); errors.Is(err, io.EOF) {
 		return table, fmt.Errorf("%s is empty", path)
 	} else if err != nil {
 		return table, fmt.Errorf("%s is not a table's definition: %w", path, err)
@@ -96,7 +97,7 @@ func readDefinition(cmd *cobra.Command, path string) (table client.Table, err er
 	if dec.More() {
 		return table, fmt.Errorf("%s holds more than one table's definition", path)
 	}
-	return table, nil
+	return listed.Table, nil
 }
 
 func describeColumns(table client.Table) [][]string {
