@@ -360,8 +360,8 @@ func (z *pieces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -371,6 +371,11 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Generation)
 	o = msgp.AppendBytes(o, z.Body)
 	o = msgp.AppendInt64(o, z.Weight)
+	o, err = z.Era.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Era")
+		return
+	}
 	return
 }
 
@@ -427,6 +432,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Era.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,7 +454,7 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Body) + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Body) + msgp.Int64Size + z.Era.Msgsize()
 	return
 }
 

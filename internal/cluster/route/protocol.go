@@ -35,6 +35,8 @@ type request struct {
 	Generation uint32
 	Body       []byte `msg:",zerocopy"`
 	Weight     int64  // of an actBulk
+	// Era is that of the sender's entry. A replica of an earlier one has been replaced, though it may not know.
+	Era base.Era
 }
 
 type status uint8

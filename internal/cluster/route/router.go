@@ -64,7 +64,7 @@ type call struct {
 // pick returns the node to ask next: the leader, unless that was just tried, or else each replica in turn.
 func (r *Router) pick(c *call) base.NodeID {
 	entry, ok := r.Map.Find(c.Key)
-	c.Generation = entry.Descriptor.Generation
+	c.Generation, c.Era = entry.Descriptor.Generation, entry.Descriptor.Era()
 	switch {
 	case !ok:
 		c.asked = 0

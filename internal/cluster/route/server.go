@@ -51,7 +51,7 @@ func (r *Router) local(key base.Key) *replica.Replica {
 
 func (r *Router) serve(req *request, respond func(response)) {
 	rep := r.local(req.Key)
-	if rep == nil {
+	if rep == nil || req.Era.Replaces(rep.Descriptor().Era()) {
 		respond(response{Status: elsewhere})
 		return
 	}

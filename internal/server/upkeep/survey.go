@@ -48,7 +48,9 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 			}
 		}
 		report.Load, report.Bytes, report.Behind = w.load, w.report.Bytes, standing.Behind
-		survey.Led = append(survey.Led, report)
+		if !led[i].Stalled() { // a range that nobody claims counts as unavailable
+			survey.Led = append(survey.Led, report)
+		}
 		for _, pin := range w.report.Pins {
 			for _, e := range exportsAt[pin.TS] {
 				if e.Table == d.Span.Start.Table() && e.Needs < d.Span.End {

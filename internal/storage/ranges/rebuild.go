@@ -1,0 +1,109 @@
+package ranges
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Rebuild makes the state of a recovered range from those of the copies that were left, and from the rows that were taken from them.
+// The range has no pins and no history. Its totals are measured afresh, so they are right whatever the copies lacked.
+type Rebuild struct {
+	state     State
+	table     *schema.Table
+	prepared  map[TxnID]*Prepared
+	decisions map[TxnID]Decision
+}
+
+// NewRebuild begins with a range that has no rows.
+func NewRebuild(d base.Descriptor, table *schema.Table, segmentBytes int64) *Rebuild {
+	return &Rebuild{
+		state: State{Descriptor: d, Table: table.Definition(), SegmentBytes: segmentBytes, Segments: []Segment{{Start: d.Span.Start}}},
+		table: table, prepared: map[TxnID]*Prepared{}, decisions: map[TxnID]Decision{},
+	}
+}
+
+// Inherit takes what it can use of one copy's state. best says for which keys that copy is the best.
+// whole says for which of those it also has the row, without which a prepared write could not be applied.
+func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error {
+	old, err := decodeState(encoded)
+	if err != nil {
+		return err
+	}
+	s := &b.state
+	s.Now, s.KeepUntil, s.Veto = max(s.Now, old.Now), max(s.KeepUntil, old.KeepUntil), max(s.Veto, old.Veto)
+	s.HighestWrite, s.HighestDelete = max(s.HighestWrite, old.HighestWrite), max(s.HighestDelete, old.HighestDelete)
+	s.LastArmed, s.LastSeal = max(s.LastArmed, old.LastArmed), max(s.LastSeal, old.LastSeal)
+	s.Epochs, s.Lasting = union(s.Epochs, old.Epochs), union(s.Lasting, old.Lasting)
+	for _, d := range old.Decisions {
+		if best(d.Anchor) {
+			b.decisions[d.Txn] = d
+		}
+	}
+	for _, txn := range old.Prepared {
+		if part := txn.only(func(w Write) bool { return whole(w.Key) }); len(part.Writes) > 0 {
+			b.prepared[txn.Txn] = joinParts(b.prepared[txn.Txn], part)
+		}
+	}
+	return nil
+}
+
+func union(a, b []Epoch) []Epoch { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+
+// joinParts makes one attempt of two that were prepared in neighbouring ranges. What they disagree on counts as not yet known.
+func joinParts(a, b *Prepared) *Prepared {
+	if a == nil {
+		return b
+	}
+	a.Writes = slices.SortedFunc(slices.Values(slices.Concat(a.Writes, b.Writes)), func(x, y Write) int { return cmp.Compare(x.Key, y.Key) })
+	a.Receipt, a.Above = cmp.Or(a.Receipt, b.Receipt), min(a.Above, b.Above)
+	if a.TS != b.TS {
+		a.TS = 0
+	}
+	a.Voted = a.Voted && b.Voted && a.Vote == b.Vote
+	return a
+}
+
+// AddRow counts the next record of the range's rows.
+func (b *Rebuild) AddRow(key string, value []byte) {
+	s := &b.state
+	if 2*s.Segments[len(s.Segments)-1].bytes() > s.SegmentBytes {
+		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):])})
+	}
+	v := decodeVersion(value)
+	s.Segments[len(s.Segments)-1].Totals.Add(b.table.Measure(v.Row))
+	s.HighestWrite = max(s.HighestWrite, v.TS)
+}
+
+// IsLater reports whether one record of a row has a later version than another.
+func IsLater(value, than []byte) bool { return decodeVersion(value).TS > decodeVersion(than).TS }
+
+// OutcomePrefixes returns, in order, the prefixes under which the copies file the outcomes of transactions by their keys.
+func (b *Rebuild) OutcomePrefixes() (prefixes []string) {
+	for _, e := range slices.Concat(b.state.Epochs, b.state.Lasting) {
+		prefixes = append(prefixes, e.prefix())
+	}
+	return prefixes
+}
+
+// State returns the encoded state. Its prepared attempts are settled like any whose coordinator has gone, except that the range
+// decides none of them for a commit and casts no new vote, since it may have decided or voted otherwise in the entries that were lost.
+func (b *Rebuild) State() []byte {
+	s := b.state
+	s.Prepared = slices.SortedFunc(maps.Values(b.prepared), func(x, y *Prepared) int { return cmp.Compare(x.Serial, y.Serial) })
+	s.Prepares = uint64(len(s.Prepared))
+	for i, txn := range s.Prepared {
+		// The serials of different ranges cannot be compared. With the latest barrier, a commit merely waits for all of its undecided rivals.
+		if txn.Serial = uint64(i + 1); txn.TS != 0 {
+			txn.Barrier = s.Prepares
+		} else if !txn.Voted {
+			txn.Voted, txn.Vote = true, base.Abstention
+		}
+	}
+	s.Decisions = slices.SortedFunc(maps.Values(b.decisions), func(x, y Decision) int { return cmp.Compare(x.TS, y.TS) })
+	return statemachine.Encode(nil, &s)
+}

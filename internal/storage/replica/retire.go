@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Retire stops a replica whose range is being recovered, and keeps its data. It reports false if the host no longer has it.
+func (h *Host) Retire(r *Replica) bool {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if h.Replica(r.rangeID) != r {
+		return false
+	}
+	if r.Observes() {
+		r.Inspect(func(statemachine.Machine) { r.save(); r.stopped = true })
+	}
+	return r.halt() == nil
+}
+
+// Overlapping returns the replicas that hold some keys of a span.
+func (h *Host) Overlapping(span base.Span) []*Replica {
+	return slices.DeleteFunc(h.Replicas(), func(r *Replica) bool { return !r.Descriptor().Span.Overlaps(span) })
+}
+
+// HasHad reports whether this node has, or has had, its replica of a range.
+func (h *Host) HasHad(d base.Descriptor) bool {
+	member, _ := d.On(h.Node)
+	removed, _ := h.lastRemoved(d.ID) // if that is in a bad block, the range has still to be made, or its leader says so
+	return h.Replica(d.ID) != nil || removed >= member.ID
+}
+
+// Found makes the only replica of a recovered range. fill gives it its records in key order, and returns its state.
+// It takes the place of some retired replicas, which may be the only copies. So they go in the same atomic step in which it comes.
+func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(key string, value []byte) error) (state []byte, _ error)) error {
+	var cleared []statemachine.Interval
+	for _, r := range retired {
+		for id, rec := range h.records(r.rangeID, r.rangeID+1) {
+			cleared = append(cleared, h.open(id, rec).machine.Intervals()...)
+		}
+		founding := foundingKey(r.rangeID)
+		cleared = append(cleared, recordInterval(r.rangeID), statemachine.Interval{Start: founding, End: founding + "\x00"})
+	}
+	files := h.Store.NewReplacement(cleared)
+	defer files.Discard()
+	set := func(key string, value []byte) error { return files.Set([]byte(key), value) }
+	state, err := fill(set)
+	if err != nil {
+		return err
+	}
+	rec := record{d.Replicas[0].ID, origin, state}
+	for key, value := range rec.values(d.ID) {
+		err = errors.Join(err, set(key, value))
+	}
+	if err := errors.Join(err, files.Finish()); err != nil {
+		return err
+	}
+
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if !slices.Equal(h.Overlapping(d.Span), retired) || h.HasHad(d) {
+		return errChanged
+	}
+	for _, r := range retired {
+		h.bury(r.rangeID, r.id)
+		r.withdraw()
+		r.buffer.Discard()
+	}
+	h.Store.Flush()
+	files.Commit()
+	for _, r := range retired {
+		h.dropLog(r.rangeID, r.id)
+	}
+	h.add(d.ID, rec).start(h.Node)
+	h.Logger.Info("founded a recovered range", "range", d.ID)
+	return nil
+}
+
+// bury writes a replica's tombstone. It is durable after the next flush.
+func (h *Host) bury(id base.RangeID, replica base.ReplicaID) {
+	buffer := h.Store.NewBuffer()
+	buffer.Set(rangeKey(statemachine.TombstoneSpace, id), binary.BigEndian.AppendUint64(nil, uint64(replica)))
+	buffer.Commit()
+}
+
+// Abandon drops the log of a range that has been recovered, if its replica here is missing. Nothing would ever cut that log.
+func (h *Host) Abandon(id base.RangeID) {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	if h.Replica(id) == nil && slices.Contains(h.Log.Groups(), id) {
+		h.dropLog(id, h.Log.Group(id).Replica())
+	}
+}
+
+// Stalled reports whether a bad block keeps the replica from applying its next entry.
+func (r *Replica) Stalled() bool { return r.stopAt != 0 && r.Progress()+1 >= r.stopAt }
