@@ -10,7 +10,9 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -140,7 +143,7 @@ func (m *Machine) start() {
 			} else {
 				m.exited(p, errors.New("a fatal fault"))
 			}
-			runtime.Goexit()
+			abandon()
 		},
 	}
 	for _, tune := range []func(*node.Config){c.Tune, m.Tune} {
@@ -155,10 +158,19 @@ func (m *Machine) start() {
 		leftOpen.Lock()
 		defer leftOpen.Unlock()
 		for _, open := range slices.Backward(leftOpen.closers) {
-			go open.Close() // a store does not close if a fatal fault has ended one of its goroutines
+			go contain.Call(open.Close) //nolint:errcheck // a store may block or panic here, if a fatal fault has ended one of its goroutines
 		}
 		_ = os.RemoveAll(cfg.CacheDir) // so is the whole folder, in the end
 	})
+}
+
+// abandon stops a goroutine that has met a fatal fault. It should unwind, to let go of its mutexes.
+// But a compaction that is reading a bad block holds none, and its deferred calls would panic.
+func abandon() {
+	if stack := string(debug.Stack()); strings.Contains(stack, "reportCorruption") && strings.Contains(stack, "created by github.com/cockroachdb/pebble") {
+		select {}
+	}
+	runtime.Goexit()
 }
 
 // exit is do for something that a process does itself. It counts only while the process runs.
