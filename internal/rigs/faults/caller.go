@@ -26,6 +26,7 @@ const (
 // caller speaks plain HTTP to a cluster. It shares no code with the product's client.
 type caller struct {
 	key       string
+	pause     time.Duration // between two tries
 	record    *history.Recorder
 	transport *http.Transport
 	dates     Dates
@@ -35,7 +36,7 @@ type caller struct {
 }
 
 func newCaller(urls []string, key string, record *history.Recorder) *caller {
-	return &caller{key: key, record: record, nodes: urls, transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}}
+	return &caller{key: key, pause: retryPause, record: record, nodes: urls, transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}}
 }
 
 func (c *caller) setNodes(urls []string) {
@@ -125,7 +126,7 @@ func (c *caller) rounds(ctx context.Context) func(yield func(string, time.Durati
 		for timeout := firstTimeout; ctx.Err() == nil; {
 			for _, node := range c.shuffledNodes() {
 				began := time.Now()
-				if !yield(node, timeout) || !sleep(ctx, retryPause) {
+				if !yield(node, timeout) || !sleep(ctx, c.pause) {
 					return
 				}
 				if time.Since(began) >= timeout {

@@ -20,7 +20,9 @@ const (
 	smallRanges = 2
 	// Each of the costlier clients runs for spellTime, about once in spellEvery.
 	spellTime, spellEvery = 8 * time.Second, time.Minute
-	burstWrites           = 16
+	// smallPause is long, since tries during an outage would otherwise take most of the CPU time.
+	smallPause  = 250 * time.Millisecond
+	burstWrites = 16
 )
 
 // Small is a few of the suite's plain HTTP clients, on small tables. It is for a cluster that is simulated, where CPU time is short.
@@ -41,7 +43,7 @@ func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network,
 		return nil, err
 	}
 	w := newWorkload(newCaller(urls, key, record), Config{Seed: seed})
-	s.w, w.stride, w.transport.DialContext = w, smallStride, dial
+	s.w, w.stride, w.pause, w.transport.DialContext = w, smallStride, smallPause, dial
 	w.finish, s.giveUp = context.WithCancel(context.Background())
 	defer time.AfterFunc(patience, s.giveUp).Stop()
 	if err := w.load(); err != nil {

@@ -18,6 +18,9 @@ var Episodes = []Episode{
 	{"power-cut", (*Life).powerCut},
 	{"rolling-restart", (*Life).rollingRestart},
 	{"restart-in-outage", (*Life).restartInOutage},
+	{"can-stop", (*Life).canStop},
+	{"power-cut-one-dead", (*Life).powerCutOneDead},
+	{"pair-loses-member", (*Life).pairLosesMember},
 	{"old-disk", (*Life).oldDisk},
 	{"old-disk-unwitnessed", (*Life).oldDiskUnwitnessed},
 	{"long-absence", (*Life).longAbsence},
@@ -92,6 +95,62 @@ func (l *Life) restartInOutage() {
 		back.Start()
 		l.MustServe(2 * failoverTime)
 	}
+}
+
+// canStop stops nodes for as long as the cluster says that it can spare them, and holds it to that.
+func (l *Life) canStop() {
+	ids := map[*Machine]uint32{}
+	for _, m := range l.Storage {
+		ids[m] = l.ID(m)
+	}
+	for range 6 {
+		m := l.Pick(l.Storage)
+		switch {
+		case !m.Running():
+			m.Start()
+		case l.CanStop(ids[m]):
+			l.Note("the cluster can spare a node", ": ", m)
+			l.End(m)
+			l.MustServe(2 * failoverTime)
+		default:
+			l.Note("the cluster cannot spare a node", ": ", m)
+		}
+		l.Linger(40 * time.Second)
+	}
+}
+
+// powerCutOneDead stops every machine, and one does not return until an operator has vouched for the others.
+func (l *Life) powerCutOneDead() {
+	dead := l.Pick(l.Storage)
+	l.stir()
+	for _, m := range l.Machines() {
+		m.PowerOff()
+	}
+	for _, m := range l.Shuffled(Without(l.Machines(), dead)) {
+		l.Linger(3 * time.Second)
+		m.Start()
+	}
+	l.Clients.Write(l.between(time.Second, 20*time.Second))
+	l.Vouch()
+	l.MustServe(failoverTime)
+}
+
+// pairLosesMember loses one machine for good, when another has been silent for so long that it has stopped voting. Then that one returns.
+func (l *Life) pairLosesMember() {
+	m := l.Shuffled(l.Storage)
+	silent, lost, id := m[0], m[1], l.ID(m[1])
+	l.Silence(silent)
+	time.Sleep(30 * time.Second)
+	l.MustServe(failoverTime)
+	l.stir()
+	l.Retire(lost)
+	l.Linger(20 * time.Second)
+	l.Mend()
+	if !l.Clients.Write(failoverTime) {
+		l.GiveUp(id)
+		l.MustServe(2 * failoverTime)
+	}
+	l.successor(lost).Start()
 }
 
 // anyImage returns an image of a machine, from now or from an earlier episode.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
 const (
@@ -71,7 +70,7 @@ func (m *Machine) Change(method, path, body string, answer any) error {
 func (c *Cluster) Any(f func(*Machine) error) error {
 	failures := errors.New("no node could do it")
 	for _, m := range c.Machines() {
-		if m.Running() {
+		if m.Running() && !m.paused() {
 			err := f(m)
 			if err == nil {
 				return nil
@@ -92,8 +91,7 @@ func (c *Cluster) Must(f func(*Machine) error) {
 
 func (c *Cluster) init() {
 	var admin struct{ Key string }
-	c.key = signing.InitProof([]byte(Secret))
-	c.Must(func(m *Machine) error { return m.Call(http.MethodPost, "/v1/init", "", &admin) })
+	c.Must(func(m *Machine) error { return m.callWithSecret(http.MethodPost, "/v1/init", "", &admin) })
 	c.key = admin.Key
 }
 
@@ -114,6 +112,11 @@ func (c *Cluster) Oracle() *Machine {
 	return nil
 }
 
+func (m *Machine) paused() (held bool) {
+	m.cluster.net.change(func() { held = m.host.held })
+	return held
+}
+
 func (m *Machine) advertises(n client.Node) bool { return n.URL == "http://"+addrOf(m.Name()) }
 
 // ID returns the id of the latest member that has a machine's name.
@@ -131,6 +134,39 @@ func (c *Cluster) ID(m *Machine) uint32 {
 func (c *Cluster) Remove(id uint32) {
 	c.Note("remove a node", ": ", id)
 	c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "", nil) })
+}
+
+// Vouch gives the operator's word that no running node's disk has gone back.
+func (c *Cluster) Vouch() {
+	c.Note("vouch for the disks")
+	c.Must(func(m *Machine) error {
+		var runs json.RawMessage
+		if err := m.callWithSecret(http.MethodGet, "/v1/nodes/vouch", "", &runs); err != nil {
+			return err
+		}
+		return m.callWithSecret(http.MethodPost, "/v1/nodes/vouch", string(runs), nil)
+	})
+}
+
+// GiveUp gives the operator's word that a member will never run again.
+func (c *Cluster) GiveUp(id uint32) {
+	c.Note("give a node up", ": ", id)
+	c.Must(func(m *Machine) error {
+		return m.callWithSecret(http.MethodPost, fmt.Sprint("/v1/nodes/", id, "/give-up"), "", nil)
+	})
+}
+
+// CanStop reports whether the cluster says that it would serve without a member.
+func (c *Cluster) CanStop(id uint32) bool {
+	var check client.StopCheck
+	err := c.Any(func(m *Machine) error {
+		return m.Call(http.MethodGet, fmt.Sprint("/v1/nodes/can-stop?ids=", id), "", &check)
+	})
+	return err == nil && check.CanStop
+}
+
+func (m *Machine) callWithSecret(method, path, body string, answer any) error {
+	return m.Call(method, path, body, answer, "Authorization", "Bearer "+client.SecretProof([]byte(Secret)))
 }
 
 // Flaw says what is wrong, unless every machine serves and every range has all of its replicas.
