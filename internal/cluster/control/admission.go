@@ -143,7 +143,7 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	for _, e := range a.active {
 		s := lookup(l.exports, e.ID).speed
-		d := download{bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), lease: e.Deadline.Sub(a.now).Seconds(), most: math.Inf(1)}
+		d := download{bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), lease: e.LeaseLeft(a.now, l.lastWalls).Seconds(), most: math.Inf(1)}
 		switch young := a.now.Sub(e.Created) < samplesAveraged*sampleEvery; {
 		case !d.running() || s.samples == 0 && !young:
 			continue

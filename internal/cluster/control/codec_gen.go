@@ -12,23 +12,23 @@ import (
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Silences == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x1000
 	}
 	if z.Outages == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x4000
 	}
 	if z.Shared == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -43,6 +43,16 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Clock.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		// string "Era"
+		o = append(o, 0xa3, 0x45, 0x72, 0x61)
+		o = msgp.AppendUint32(o, z.Era)
+		// string "Walls"
+		o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
+		o, err = z.Walls.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Walls")
 			return
 		}
 		// string "Catalog"
@@ -108,7 +118,7 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Silences"
 			o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Silences)))
@@ -133,7 +143,7 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Outages"
 			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 			if z.Outages == nil {
@@ -168,7 +178,7 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 			o = msgp.AppendUint64(o, z.Marks[za0006].Seq)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Shared"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint32(o, z.Shared)
@@ -211,6 +221,18 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Clock.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Clock")
+				return
+			}
+		case "Era":
+			z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Era")
+				return
+			}
+		case "Walls":
+			bts, err = z.Walls.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Walls")
 				return
 			}
 		case "Catalog":
@@ -502,7 +524,7 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Briefing) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + z.Clock.Msgsize() + 8
+	s = 3 + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + z.Clock.Msgsize() + 4 + msgp.Uint32Size + 6 + z.Walls.Msgsize() + 8
 	if z.Catalog == nil {
 		s += msgp.NilSize
 	} else {
@@ -611,17 +633,20 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Seq)
 		// string "Clock"
 		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
-		// map header, size 2
+		// map header, size 3
 		// string "Time"
-		o = append(o, 0x82, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = append(o, 0x83, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 		o, err = z.Clock.Time.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Clock", "Time")
 			return
 		}
-		// string "Counted"
-		o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
-		o = msgp.AppendBool(o, z.Clock.Counted)
+		// string "Era"
+		o = append(o, 0xa3, 0x45, 0x72, 0x61)
+		o = msgp.AppendUint32(o, z.Clock.Era)
+		// string "Running"
+		o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Clock.Running)
 		// string "Wall"
 		o = append(o, 0xa4, 0x57, 0x61, 0x6c, 0x6c)
 		o = msgp.AppendTime(o, z.Wall)
@@ -806,10 +831,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Clock", "Time")
 						return
 					}
-				case "Counted":
-					z.Clock.Counted, bts, err = msgp.ReadBoolBytes(bts)
+				case "Era":
+					z.Clock.Era, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Clock", "Counted")
+						err = msgp.WrapError(err, "Clock", "Era")
+						return
+					}
+				case "Running":
+					z.Clock.Running, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Clock", "Running")
 						return
 					}
 				default:
@@ -1034,7 +1065,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 4 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
 	for za0003 := range z.Unconfirmed {
 		s += z.Unconfirmed[za0003].Msgsize()
 	}
@@ -1652,17 +1683,20 @@ func (z *PartID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reckoning) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Time"
-	o = append(o, 0x82, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = append(o, 0x83, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
-	// string "Counted"
-	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Counted)
+	// string "Era"
+	o = append(o, 0xa3, 0x45, 0x72, 0x61)
+	o = msgp.AppendUint32(o, z.Era)
+	// string "Running"
+	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Running)
 	return
 }
 
@@ -1690,10 +1724,16 @@ func (z *Reckoning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Time")
 				return
 			}
-		case "Counted":
-			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+		case "Era":
+			z.Era, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Counted")
+				err = msgp.WrapError(err, "Era")
+				return
+			}
+		case "Running":
+			z.Running, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Running")
 				return
 			}
 		default:
@@ -1710,7 +1750,7 @@ func (z *Reckoning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reckoning) Msgsize() (s int) {
-	s = 1 + 5 + z.Time.Msgsize() + 8 + msgp.BoolSize
+	s = 1 + 5 + z.Time.Msgsize() + 4 + msgp.Uint32Size + 8 + msgp.BoolSize
 	return
 }
 

@@ -145,7 +145,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	defer l.mu.Unlock()
 	l.record(hb)
 	l.news = append(l.news, news...)
-	b.Clock = l.timeFor(hb, catalog, logged)
+	l.tellTime(hb, b, catalog.Era, logged)
 	if hb.Outages != l.outages.Hash {
 		b.Outages = new(l.outages)
 	}

@@ -72,8 +72,9 @@ type Leader struct {
 	mu        sync.Mutex
 	clock     clock
 	presence  presence
-	firstTime base.Time // at which the clock was settled, or the leader woke from a long stop
-	lastTime  base.Time // of the last briefing
+	firstTime base.Time       // at which the clock was settled, or the leader woke from a long stop
+	lastTime  base.Time       // of the last briefing
+	lastWalls meta.WallClocks // likewise
 	nodes     map[base.NodeID]*nodeReport
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport

@@ -76,7 +76,7 @@ type Heartbeat struct {
 	Token   string    // since a cluster that is rolled back gives its ids out again
 	Seq     uint64    // of its log
 	Clock   Reckoning // carries the cluster's time over a failover
-	Wall    time.Time // its time of day, for schedules
+	Wall    time.Time // its time of day, for schedules and for leases after an outage
 	Refuses bool      // its view is out of date, so it answers users with 503
 
 	// These are the versions of the catalog and the range map that the node has.
@@ -106,8 +106,9 @@ type Seat struct {
 // Reckoning is a node's own idea of the cluster's time.
 type Reckoning struct {
 	Time base.Time // zero if it has none
-	// Counted says that this process was told the time, and has counted since. Otherwise it has guessed by its wall clock.
-	Counted bool
+	Era  uint32    // the number of the [meta.Era] in which it was last told the time
+	// Running says that this process was told the time. Otherwise its machine has counted on from an earlier one.
+	Running bool
 }
 
 // Survey describes the ranges that a node leads.
@@ -148,6 +149,8 @@ type Briefing struct {
 	Removed  bool
 	// Clock is zero until a new leader has worked out the time.
 	Clock base.Time
+	Era   uint32          // goes with Clock
+	Walls meta.WallClocks // likewise
 	// None of these is set if the node has the latest catalog. An Outline stands in for a large Catalog, and Progress applies after either.
 	Catalog  *meta.Catalog
 	Outline  *Outline

@@ -69,7 +69,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.claim(ctx, *req.Claim)
 	case req.Export != "":
 		resp.Result = l.export(req.Export)
-		resp.Lapsed = resp.Result.Export != nil && resp.Result.Export.LapsesBy(l.now())
+		resp.Lapsed = resp.Result.Export != nil && resp.Result.Export.LapsesBy(l.now(), l.voterClocks())
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
 	case req.Usage:

@@ -48,7 +48,7 @@ func (l *Leader) supervise() {
 	var sent []meta.Sent // the machine replaces it whole
 	l.inspect(func(m *meta.Machine) { active, sent = activeExports(m), m.Sent })
 	members := l.members()
-	commands := slices.Concat(l.overdue(active, members), []meta.Command{{Sent: l.countsToLog(active, sent), Epoch: l.epoch(members)}}, l.forgettings(), l.spentExpulsions())
+	commands := slices.Concat(l.overdue(active, members), []meta.Command{{Sent: l.countsToLog(active, sent)}}, l.forgettings(), l.spentExpulsions())
 	for i := range commands {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return
@@ -75,7 +75,7 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	for _, e := range active {
 		ids[e.ID] = true
 		r := lookup(l.exports, e.ID)
-		refused := e.Doubt > 0 && e.Deadline.Add(-e.Doubt) <= l.lastTime
+		refused := e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls)
 		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
 			r.excused = now
 		}

@@ -141,12 +141,13 @@ func TestADeadExportNodeDoesNotKeepAnEarlierLeadersExportForGood(t *testing.T) {
 	})
 }
 
-func TestADoubtStopsTheIdleTimeOnlyWhileTheExportIsRefused(t *testing.T) {
-	for doubt, ends := range map[time.Duration]bool{10 * time.Second: true, time.Hour: false} {
+func TestAGapStopsTheIdleTimeOnlyWhileTheExportIsRefused(t *testing.T) {
+	for ahead, ends := range map[time.Duration]bool{10 * time.Second: true, 2 * time.Hour: false} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newIdleRig()
-			r.export.Deadline, r.export.Doubt = base.Time(time.Hour), doubt
-			must.Equal(t, "it ends with a doubt of "+doubt.String(), r.endsWithin(time.Minute, one, two, three), ends)
+			r, now := newIdleRig(), time.Now()
+			r.export.Deadline, r.export.ExpiresAt, r.export.CrossedGap = base.Time(time.Hour), now.Add(time.Hour), true
+			r.lastWalls = meta.WallClocks{Readings: []time.Time{now, now.Add(ahead)}, Voters: 3}
+			must.Equal(t, "it ends with one of two clocks ahead by "+ahead.String(), r.endsWithin(time.Minute, one, two, three), ends)
 		})
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 func (l *Leader) usage() *meta.Usage {
 	s := l.situation()
-	u := &meta.Usage{Now: l.now(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
+	u := &meta.Usage{Now: l.now(), Walls: l.voterClocks(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
 
 	l.mu.Lock()

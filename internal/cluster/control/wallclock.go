@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // wallClock returns the time of day on which the nodes agree, or false if too few have been heard lately.
-// No lease or transaction depends on it: it sets off schedules, and tells people when an instant was.
+// No transaction depends on it: it sets off schedules, and says when an instant was and when a lease expires.
 func (l *Leader) wallClock() (time.Time, bool) {
 	members := l.members()
 	l.mu.Lock()
@@ -20,7 +21,7 @@ func (l *Leader) wallClock() (time.Time, bool) {
 func (l *Leader) wallClocks(members []meta.Node) (readings []time.Time) {
 	for _, n := range members {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) && !r.wall.IsZero() {
-			readings = append(readings, r.wall.Add(l.Host.Clock()-r.wallAt))
+			readings = append(readings, l.wallOf(r))
 		}
 	}
 	return readings
@@ -34,4 +35,38 @@ func agreedTime(readings []time.Time, members int) (time.Time, bool) {
 	}
 	slices.SortFunc(readings, time.Time.Compare)
 	return readings[(len(readings)-1)/2], true
+}
+
+// voters returns the nodes that vote in the meta group.
+func (l *Leader) voters() (nodes []base.NodeID) {
+	for _, r := range l.replica.Descriptor().Replicas {
+		if !r.Learner && !slices.Contains(nodes, r.ID.Node()) {
+			nodes = append(nodes, r.ID.Node())
+		}
+	}
+	return nodes
+}
+
+// voterClocks returns the wall clocks by which leases go once they have crossed a gap.
+func (l *Leader) voterClocks() meta.WallClocks {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clocksOf(l.voters())
+}
+
+// clocksOf returns the present time of day by each of some voters that has been heard in this term. The caller holds l.mu.
+func (l *Leader) clocksOf(voters []base.NodeID) meta.WallClocks {
+	walls := meta.WallClocks{Voters: len(voters)}
+	for _, id := range voters {
+		if r := l.nodes[id]; r != nil && !r.wall.IsZero() {
+			walls.Readings = append(walls.Readings, l.wallOf(r))
+		}
+	}
+	slices.SortFunc(walls.Readings, time.Time.Compare)
+	return walls
+}
+
+// wallOf brings the time of day that a node reported up to the present. It has no monotonic reading, by which it would be compared instead.
+func (l *Leader) wallOf(r *nodeReport) time.Time {
+	return r.wall.Round(0).Add(l.Host.Clock() - r.wallAt)
 }

@@ -34,7 +34,8 @@ type Catalog struct {
 
 	Expelled []base.Expulsion `msg:",omitempty"` // in the order of the rulings, for as long as those replicas exist
 
-	Doubt *Doubt `msg:",omitempty"` // the sum of those that no witness has settled
+	Era   Era
+	Doubt *Doubt `msg:",omitempty"` // only in format 3
 }
 
 // Node is a member of the cluster.
@@ -131,12 +132,13 @@ type Snapshot struct {
 	TS        base.Timestamp
 	Tables    []base.TableID
 	Deadline  base.Time
-	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+	ExpiresAt time.Time // Deadline by the wall clocks, as they were when it was created
 
 	TakenAt  time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
 	Schedule string    `msg:",omitempty"` // the schedule that took it, while that exists
 
-	Doubt time.Duration `msg:",omitempty"` // how much sooner the lease may really end; see [Doubt]
+	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
+	Doubt      time.Duration `msg:",omitempty"` // only in format 3
 }
 
 // ExportID names an export. It has a stem, which all repeats of a request share, and then a random ending.
@@ -172,7 +174,7 @@ type Export struct {
 	Via       base.NodeID `msg:",omitempty"` // the node at which it was asked for
 	Created   base.Time
 	Deadline  base.Time
-	ExpiresAt time.Time // Deadline by the creator's wall clock, for display only
+	ExpiresAt time.Time // Deadline by the wall clocks, as they were when it was created
 	Idle      time.Duration
 	Budget    int64 // zero means none
 
@@ -181,8 +183,9 @@ type Export struct {
 	Ended     base.EndReason // empty while it is active
 	SHA256    string         `msg:",omitempty"` // of the whole file, if the client that deleted the export gave it
 
-	Doubt  time.Duration `msg:",omitempty"` // how much sooner the lease may really end; see [Doubt]
-	Lapsed bool          `msg:"-"`          // only in a node's copy; see [View.At]
+	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
+	Doubt      time.Duration `msg:",omitempty"` // only in format 3
+	Lapsed     bool          `msg:"-"`          // only in a node's copy; see [View.At]
 }
 
 // ExportSpec asks for an export.

@@ -350,8 +350,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -367,7 +367,7 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Doubt == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -506,7 +506,17 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		// string "Era"
+		o = append(o, 0xa3, 0x45, 0x72, 0x61)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Era.Number)
+		o, err = z.Era.Began.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Era", "Began")
+			return
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -771,6 +781,27 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Era":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Era")
+				return
+			}
+			if zb0013 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0013}
+				return
+			}
+			z.Era.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Era", "Number")
+				return
+			}
+			bts, err = z.Era.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Era", "Began")
+				return
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -842,7 +873,7 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0010 := range z.Expelled {
 		s += z.Expelled[za0010].Msgsize()
 	}
-	s += 6
+	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 6
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
@@ -1036,144 +1067,152 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
-	if z.Doubt == nil {
+	if z.Gap == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Epoch == (time.Time{}) {
+	if z.Passed == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.KeepTables == false {
+	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Format == 0 {
+	if z.Epoch == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Origin == nil {
+	if z.KeepTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RaiseCeiling == false {
+	if z.Format == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.BeginPin == nil {
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.RaiseCeiling == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Sections == nil {
+	if z.BeginPin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.FinishPin == nil {
+	if z.Sections == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
-	if z.Witness == nil {
+	if z.FinishPin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Claim == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4000
-	}
-	if z.EndExport == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Confirm == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Sent == nil {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CreateSchedule == nil {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.DeleteSchedule == "" {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.CreateTable == nil {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.DeleteTable == "" {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.CloseFirst == false {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.CreateKey == nil {
+	if z.DeleteTable == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
+	}
+	if z.CloseFirst == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.DeleteKey == "" {
-		zb0001Len--
-		zb0001Mask |= 0x4000000
-	}
-	if z.Answering == nil {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.BeginLoad == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.RenewLoad == "" {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.FinishLoad == "" {
+	if z.BeginLoad == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.AbandonLoad == "" {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Verdict == nil {
+	if z.FinishLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Join == nil {
+	if z.AbandonLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.IsDown == false {
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
+	}
+	if z.Join == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.KeepOut == false {
+	if z.IsDown == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
+	if z.KeepOut == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000
+		zb0001Mask |= 0x40000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000
+		zb0001Mask |= 0x80000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1188,6 +1227,16 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Gap"
+			o = append(o, 0xa3, 0x47, 0x61, 0x70)
+			o = msgp.AppendUint8(o, uint8(z.Gap))
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Passed"
+			o = append(o, 0xa6, 0x50, 0x61, 0x73, 0x73, 0x65, 0x64)
+			o = msgp.AppendTime(o, z.Passed)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -1200,22 +1249,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendTime(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Format"
 			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
 			o = msgp.AppendUint8(o, uint8(z.Format))
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Origin"
 			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
 			if z.Origin == nil {
@@ -1228,7 +1277,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
@@ -1240,7 +1289,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Skip")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
@@ -1259,7 +1308,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1272,7 +1321,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1292,7 +1341,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1311,7 +1360,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1324,7 +1373,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1337,7 +1386,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1352,7 +1401,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -1364,12 +1413,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1382,12 +1431,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1400,12 +1449,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1417,7 +1466,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1430,12 +1479,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1448,7 +1497,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1461,22 +1510,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1502,7 +1551,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1522,7 +1571,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1534,7 +1583,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1553,7 +1602,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1565,7 +1614,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -1587,7 +1636,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -1627,6 +1676,22 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Now")
 				return
 			}
+		case "Gap":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gap")
+					return
+				}
+				z.Gap = Gap(zb0002)
+			}
+		case "Passed":
+			z.Passed, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed")
+				return
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1658,13 +1723,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Format":
 			{
-				var zb0002 uint8
-				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Format")
 					return
 				}
-				z.Format = Format(zb0002)
+				z.Format = Format(zb0003)
 			}
 		case "Origin":
 			if msgp.IsNil(bts) {
@@ -1696,16 +1761,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BeginPin":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BeginPin")
 				return
 			}
-			if cap(z.BeginPin) >= int(zb0003) {
-				z.BeginPin = (z.BeginPin)[:zb0003]
+			if cap(z.BeginPin) >= int(zb0004) {
+				z.BeginPin = (z.BeginPin)[:zb0004]
 			} else {
-				z.BeginPin = make([]base.TableID, zb0003)
+				z.BeginPin = make([]base.TableID, zb0004)
 			}
 			for za0001 := range z.BeginPin {
 				bts, err = z.BeginPin[za0001].UnmarshalMsg(bts)
@@ -1771,14 +1836,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -1851,14 +1916,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -1867,13 +1932,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0006 string
-							zb0006, bts, err = msgp.ReadStringBytes(bts)
+							var zb0007 string
+							zb0007, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0006)
+							z.Confirm.ID = ExportID(zb0007)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1891,16 +1956,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0007) {
-				z.Sent = (z.Sent)[:zb0007]
+			if cap(z.Sent) >= int(zb0008) {
+				z.Sent = (z.Sent)[:zb0008]
 			} else {
-				z.Sent = make([]Sent, zb0007)
+				z.Sent = make([]Sent, zb0008)
 			}
 			for za0002 := range z.Sent {
 				bts, err = z.Sent[za0002].UnmarshalMsg(bts)
@@ -2032,33 +2097,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0008 string
-				zb0008, bts, err = msgp.ReadStringBytes(bts)
+				var zb0009 string
+				zb0009, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0008)
+				z.RenewLoad = LoadID(zb0009)
 			}
 		case "FinishLoad":
-			{
-				var zb0009 string
-				zb0009, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FinishLoad")
-					return
-				}
-				z.FinishLoad = LoadID(zb0009)
-			}
-		case "AbandonLoad":
 			{
 				var zb0010 string
 				zb0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "FinishLoad")
+					return
+				}
+				z.FinishLoad = LoadID(zb0010)
+			}
+		case "AbandonLoad":
+			{
+				var zb0011 string
+				zb0011, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0010)
+				z.AbandonLoad = LoadID(zb0011)
 			}
 		case "Verdict":
 			if msgp.IsNil(bts) {
@@ -2071,14 +2136,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Verdict == nil {
 					z.Verdict = new(Verdict)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Verdict")
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Verdict")
@@ -2166,16 +2231,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0012) {
-				z.Ranges = (z.Ranges)[:zb0012]
+			if cap(z.Ranges) >= int(zb0013) {
+				z.Ranges = (z.Ranges)[:zb0013]
 			} else {
-				z.Ranges = make([]Range, zb0012)
+				z.Ranges = make([]Range, zb0013)
 			}
 			for za0003 := range z.Ranges {
 				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
@@ -2185,26 +2250,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Expel":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0013) {
-				z.Expel = (z.Expel)[:zb0013]
+			if cap(z.Expel) >= int(zb0014) {
+				z.Expel = (z.Expel)[:zb0014]
 			} else {
-				z.Expel = make([]Expel, zb0013)
+				z.Expel = make([]Expel, zb0014)
 			}
 			for za0004 := range z.Expel {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expel", za0004)
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expel", za0004)
@@ -2233,16 +2298,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0015) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0015]
+			if cap(z.ForgetExpulsions) >= int(zb0016) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0016]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0015)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0016)
 			}
 			for za0005 := range z.ForgetExpulsions {
 				bts, err = z.ForgetExpulsions[za0005].UnmarshalMsg(bts)
@@ -2265,7 +2330,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 3 + 4 + z.Now.Msgsize() + 6
+	s = 3 + 4 + z.Now.Msgsize() + 4 + msgp.Uint8Size + 7 + msgp.TimeSize + 6
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
@@ -3041,6 +3106,52 @@ func (z *EndExport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Era) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Number)
+	o, err = z.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Era) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	bts, err = z.Began.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Era) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Expel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -3113,8 +3224,8 @@ func (z *Expel) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -3124,9 +3235,13 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Doubt == 0 {
+	if z.CrossedGap == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3237,6 +3352,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.SHA256)
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "CrossedGap"
+			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
+			o = msgp.AppendBool(o, z.CrossedGap)
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -3397,6 +3517,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SHA256")
 				return
 			}
+		case "CrossedGap":
+			z.CrossedGap, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CrossedGap")
+				return
+			}
 		case "Doubt":
 			z.Doubt, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -3417,7 +3543,7 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 6 + msgp.DurationSize
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 11 + msgp.BoolSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -4044,6 +4170,34 @@ func (z *Format) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Format) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Gap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Gap(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Gap) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }
@@ -7051,8 +7205,8 @@ func (z *Sent) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -7062,9 +7216,13 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Doubt == 0 {
+	if z.CrossedGap == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7112,6 +7270,11 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Schedule)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "CrossedGap"
+			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
+			o = msgp.AppendBool(o, z.CrossedGap)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -7193,6 +7356,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Schedule")
 				return
 			}
+		case "CrossedGap":
+			z.CrossedGap, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CrossedGap")
+				return
+			}
 		case "Doubt":
 			z.Doubt, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -7217,7 +7386,7 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 6 + msgp.DurationSize
+	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 11 + msgp.BoolSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -7443,8 +7612,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -7454,25 +7623,29 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.DoubtTerm == 0 {
+	if z.GapTerm == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Epoch == (time.Time{}) {
+	if z.DoubtTerm == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Sent == nil {
+	if z.Epoch == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.KeepTables == false {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Format == 0 {
+	if z.KeepTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Format == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7544,16 +7717,21 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x4b, 0x65, 0x79)
 		o = msgp.AppendUint64(o, uint64(z.LastKey))
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "GapTerm"
+			o = append(o, 0xa7, 0x47, 0x61, 0x70, 0x54, 0x65, 0x72, 0x6d)
+			o = msgp.AppendUint64(o, z.GapTerm)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "DoubtTerm"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x54, 0x65, 0x72, 0x6d)
 			o = msgp.AppendUint64(o, z.DoubtTerm)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendTime(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -7565,12 +7743,12 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Format"
 			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
 			o = msgp.AppendUint8(o, uint8(z.Format))
@@ -7698,6 +7876,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LastKey = KeyID(zb0006)
 			}
+		case "GapTerm":
+			z.GapTerm, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GapTerm")
+				return
+			}
 		case "DoubtTerm":
 			z.DoubtTerm, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -7771,7 +7955,7 @@ func (z *State) Msgsize() (s int) {
 	for za0003 := range z.Former {
 		s += msgp.StringPrefixSize + len(z.Former[za0003])
 	}
-	s += 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 6 + msgp.TimeSize + 5 + msgp.ArrayHeaderSize
+	s += 8 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 6 + msgp.TimeSize + 5 + msgp.ArrayHeaderSize
 	for za0004 := range z.Sent {
 		s += z.Sent[za0004].Msgsize()
 	}
@@ -7927,31 +8111,43 @@ func (z *Table) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "Now"
-	o = append(o, 0x8a, 0xa3, 0x4e, 0x6f, 0x77)
+	o = append(o, 0x8b, 0xa3, 0x4e, 0x6f, 0x77)
 	o, err = z.Now.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Now")
 		return
 	}
+	// string "Walls"
+	o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
+	// map header, size 2
+	// string "Readings"
+	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Walls.Readings)))
+	for za0001 := range z.Walls.Readings {
+		o = msgp.AppendTime(o, z.Walls.Readings[za0001])
+	}
+	// string "Voters"
+	o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
+	o = msgp.AppendInt(o, z.Walls.Voters)
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o, err = z.Nodes[za0001].MarshalMsg(o)
+	for za0002 := range z.Nodes {
+		o, err = z.Nodes[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0001)
+			err = msgp.WrapError(err, "Nodes", za0002)
 			return
 		}
 	}
 	// string "Exports"
 	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0002 := range z.Exports {
-		o, err = z.Exports[za0002].MarshalMsg(o)
+	for za0003 := range z.Exports {
+		o, err = z.Exports[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0002)
+			err = msgp.WrapError(err, "Exports", za0003)
 			return
 		}
 	}
@@ -7967,10 +8163,10 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Outages"
 	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
-	for za0003 := range z.Outages {
-		o, err = z.Outages[za0003].MarshalMsg(o)
+	for za0004 := range z.Outages {
+		o, err = z.Outages[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0003)
+			err = msgp.WrapError(err, "Outages", za0004)
 			return
 		}
 	}
@@ -8010,41 +8206,89 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Now")
 				return
 			}
-		case "Nodes":
+		case "Walls":
 			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Walls")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Walls")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Readings":
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Walls", "Readings")
+						return
+					}
+					if cap(z.Walls.Readings) >= int(zb0003) {
+						z.Walls.Readings = (z.Walls.Readings)[:zb0003]
+					} else {
+						z.Walls.Readings = make([]time.Time, zb0003)
+					}
+					for za0001 := range z.Walls.Readings {
+						z.Walls.Readings[za0001], bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Walls", "Readings", za0001)
+							return
+						}
+					}
+				case "Voters":
+					z.Walls.Voters, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Walls", "Voters")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Walls")
+						return
+					}
+				}
+			}
+		case "Nodes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0002) {
-				z.Nodes = (z.Nodes)[:zb0002]
+			if cap(z.Nodes) >= int(zb0004) {
+				z.Nodes = (z.Nodes)[:zb0004]
 			} else {
-				z.Nodes = make([]NodeUsage, zb0002)
+				z.Nodes = make([]NodeUsage, zb0004)
 			}
-			for za0001 := range z.Nodes {
-				bts, err = z.Nodes[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Nodes {
+				bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0001)
+					err = msgp.WrapError(err, "Nodes", za0002)
 					return
 				}
 			}
 		case "Exports":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Exports")
 				return
 			}
-			if cap(z.Exports) >= int(zb0003) {
-				z.Exports = (z.Exports)[:zb0003]
+			if cap(z.Exports) >= int(zb0005) {
+				z.Exports = (z.Exports)[:zb0005]
 			} else {
-				z.Exports = make([]ExportUsage, zb0003)
+				z.Exports = make([]ExportUsage, zb0005)
 			}
-			for za0002 := range z.Exports {
-				bts, err = z.Exports[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Exports {
+				bts, err = z.Exports[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Exports", za0002)
+					err = msgp.WrapError(err, "Exports", za0003)
 					return
 				}
 			}
@@ -8067,21 +8311,21 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Outages":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outages")
 				return
 			}
-			if cap(z.Outages) >= int(zb0004) {
-				z.Outages = (z.Outages)[:zb0004]
+			if cap(z.Outages) >= int(zb0006) {
+				z.Outages = (z.Outages)[:zb0006]
 			} else {
-				z.Outages = make([]Outage, zb0004)
+				z.Outages = make([]Outage, zb0006)
 			}
-			for za0003 := range z.Outages {
-				bts, err = z.Outages[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Outages {
+				bts, err = z.Outages[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Outages", za0003)
+					err = msgp.WrapError(err, "Outages", za0004)
 					return
 				}
 			}
@@ -8117,17 +8361,17 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 4 + z.Now.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Nodes {
-		s += z.Nodes[za0001].Msgsize()
+	s = 1 + 4 + z.Now.Msgsize() + 6 + 1 + 9 + msgp.ArrayHeaderSize + (len(z.Walls.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Nodes {
+		s += z.Nodes[za0002].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Exports {
-		s += z.Exports[za0002].Msgsize()
+	for za0003 := range z.Exports {
+		s += z.Exports[za0003].Msgsize()
 	}
 	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 20 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Outages {
-		s += z.Outages[za0003].Msgsize()
+	for za0004 := range z.Outages {
+		s += z.Outages[za0004].Msgsize()
 	}
 	s += 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
@@ -8208,6 +8452,83 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
 	s = 1 + 12 + z.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.TS.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WallClocks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Readings"
+	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
+	for za0001 := range z.Readings {
+		o = msgp.AppendTime(o, z.Readings[za0001])
+	}
+	// string "Voters"
+	o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
+	o = msgp.AppendInt(o, z.Voters)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WallClocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Readings":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Readings")
+				return
+			}
+			if cap(z.Readings) >= int(zb0002) {
+				z.Readings = (z.Readings)[:zb0002]
+			} else {
+				z.Readings = make([]time.Time, zb0002)
+			}
+			for za0001 := range z.Readings {
+				z.Readings[za0001], bts, err = msgp.ReadTimeBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Readings", za0001)
+					return
+				}
+			}
+		case "Voters":
+			z.Voters, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voters")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WallClocks) Msgsize() (s int) {
+	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize
 	return
 }
 

@@ -10,9 +10,12 @@ import (
 // Command is one entry of the meta group's log. At most one field after Origin is set;
 // with none, it only moves the clock.
 type Command struct {
-	Now   base.Time
-	Doubt *Doubt `msg:",omitempty"` // goes with Now
-	// Epoch, unless it is zero, is when the cluster's time began, by wall clocks that agree now.
+	Now base.Time
+	Gap Gap `msg:",omitempty"` // goes with Now
+	// Passed is a time of day that most voters' wall clocks have reached, or zero.
+	Passed time.Time `msg:",omitempty"`
+	// Only format 3 has these: see [Doubt].
+	Doubt *Doubt    `msg:",omitempty"`
 	Epoch time.Time `msg:",omitempty"`
 	// KeepTables has the tables of every snapshot that ends from now on recorded, and partners' exports counted, which older logs do not expect.
 	KeepTables bool   `msg:",omitempty"`
@@ -30,7 +33,7 @@ type Command struct {
 	FinishPin *FinishPin     `msg:",omitempty"`
 	// EvictPin ends every export and snapshot that uses a pin, to free disk space.
 	EvictPin base.Timestamp `msg:",omitempty"`
-	Witness  *Witness       `msg:",omitempty"`
+	Witness  *Witness       `msg:",omitempty"` // only in format 3
 
 	Claim          *Claim     `msg:",omitempty"` // without a new pin
 	EndExport      *EndExport `msg:",omitempty"`
@@ -85,7 +88,7 @@ type Claim struct {
 	Export     *ExportSpec
 	Snapshot   *SnapshotSpec
 	MaxExports int       // in the whole cluster
-	WallTime   time.Time // now, for display
+	WallTime   time.Time // now, by the wall clocks
 	TakenAt    time.Time `msg:",omitempty"` // when its new instant was cut, for display
 }
 

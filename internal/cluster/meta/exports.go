@@ -148,6 +148,9 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	if named != nil {
 		e.Doubt = max(0, e.Deadline.Sub(named.Deadline.Add(-named.Doubt)))
 	}
+	if e.CrossedGap = named != nil && named.CrossedGap; e.CrossedGap && named.ExpiresAt.Before(e.ExpiresAt) {
+		e.ExpiresAt = named.ExpiresAt
+	}
 	header := mustCompile(m.pinnedTable(table).Definition).Header(spec.Format)
 	e.Size.Bytes += int64(len(header))
 	e.Size.Checksum += schema.Checksum(header)

@@ -13,5 +13,6 @@ func (m *Machine) upgrade(to Format) {
 		return
 	}
 	m.Format = to
+	m.dropDoubts()
 	m.endOrphanedGrants()
 }

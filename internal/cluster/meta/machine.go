@@ -43,6 +43,7 @@ type State struct {
 	Removed    []base.NodeID `msg:",omitempty"` // by an operator, and forgotten since
 	Former     []string      `msg:",omitempty"` // the tokens of all members that have been forgotten
 	LastKey    KeyID
+	GapTerm    uint64    `msg:",omitempty"` // of the last [Gap]
 	DoubtTerm  uint64    `msg:",omitempty"` // of the last [Doubt]
 	Epoch      time.Time `msg:",omitempty"` // the last [Command.Epoch] from before any doubt that stands
 	Sent       []Sent    `msg:",omitempty"` // the last leader's counts, for the next
@@ -128,6 +129,8 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.logged.Store(int64(m.Now))
 	m.upgrade(c.Format)
 	m.expireLeases()
+	m.crossGap(term, c.Gap)
+	m.expireByWall(c.Passed)
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
 	apply := m.dispatch

@@ -9,6 +9,7 @@ import (
 // Usage is what the meta leader has gathered from the nodes' last reports.
 type Usage struct {
 	Now                 base.Time
+	Walls               WallClocks
 	Nodes               []NodeUsage
 	Exports             []ExportUsage // the active ones
 	Ranges              int

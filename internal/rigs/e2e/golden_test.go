@@ -17,6 +17,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -60,6 +61,9 @@ type members map[string]string
 
 func TestGoldenClusters(t *testing.T) {
 	t.Parallel()
+	needLongTests(t) // it builds the standard library anew
+	executable, err := faults.BuildRebooting(t.Context(), t.TempDir())
+	noError(t, err)
 	awaitGoldenPorts(t)
 	if *writeGolden != "" && !t.Run("write", func(t *testing.T) { writeGoldenCluster(t, *writeGolden) }) {
 		return
@@ -69,7 +73,7 @@ func TestGoldenClusters(t *testing.T) {
 		t.Fatal("there is no golden cluster in", goldenDir)
 	}
 	for _, archive := range archives {
-		t.Run(strings.TrimSuffix(filepath.Base(archive), goldenSuffix), func(t *testing.T) { collectDebts(t, archive) })
+		t.Run(strings.TrimSuffix(filepath.Base(archive), goldenSuffix), func(t *testing.T) { collectDebts(t, executable, archive) })
 	}
 }
 
@@ -93,19 +97,21 @@ func awaitGoldenPorts(t *testing.T) {
 	}
 }
 
-func startGolden(t *testing.T, dir string) *rig {
-	cfg := localcluster.Config{Dir: dir, Nodes: goldenNodes, Port: goldenPort, NodeFlags: []string{"--split-bytes", "65536"}}
+func startGolden(t *testing.T, cfg localcluster.Config) *rig {
+	cfg.Nodes, cfg.Port, cfg.NodeFlags = goldenNodes, goldenPort, []string{"--split-bytes", "65536"}
 	return &rig{Cluster: startWatched(t, cfg), t: t}
 }
 
-func collectDebts(t *testing.T, archive string) {
+func collectDebts(t *testing.T, executable, archive string) {
 	dir := t.TempDir()
 	unpack(t, archive, dir)
 	var owed debts
 	noError(t, json.Unmarshal([]byte(readText(t, filepath.Join(dir, debtsFile))), &owed))
-	skipDowntime(t, dir, time.Since(owed.Killed))
 
-	r := startGolden(t, dir)
+	// The nodes' clocks are set back to the kill, or the leases would have run out.
+	r := startGolden(t, localcluster.Config{Dir: dir, Binary: executable, OnNew: func(n *localcluster.Node) error {
+		return errors.Join(faults.GiveClock(n), faults.SetClock(n, time.Until(owed.Killed)+time.Second))
+	}})
 	for i, d := range owed.Calls {
 		d.collect(r, r.Nodes()[i%goldenNodes])
 	}
@@ -120,19 +126,6 @@ func collectDebts(t *testing.T, archive string) {
 		if identity.Format < 4 {
 			t.Errorf("node %d's folder still has format %d, so an earlier release would open it", n.Number, identity.Format)
 		}
-	}
-}
-
-// skipDowntime hides the time since the kill from the nodes, or leases and idempotency records would have run out.
-func skipDowntime(t *testing.T, dir string, downtime time.Duration) {
-	for node := 1; node <= goldenNodes; node++ {
-		path := filepath.Join(dir, fmt.Sprint(node), "data", "identity.json")
-		var identity map[string]json.RawMessage
-		var epoch time.Time
-		noError(t, json.Unmarshal([]byte(readText(t, path)), &identity))
-		noError(t, json.Unmarshal(identity["epoch"], &epoch))
-		identity["epoch"] = toJSON(t, epoch.Add(downtime))
-		noError(t, os.WriteFile(path, toJSON(t, identity), 0o600))
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 const (
@@ -35,14 +37,14 @@ type story struct {
 
 func writeGoldenCluster(t *testing.T, name string) {
 	dir := t.TempDir()
-	s := &story{rig: startGolden(t, dir), balances: map[int]int64{}}
+	s := &story{rig: startGolden(t, localcluster.Config{Dir: dir}), balances: map[int]int64{}}
 	s.createTables()
 	s.createAndEndThings()
 	s.live("stored", 1)
 
 	// Stopping puts all of that into the stores. What follows is only in the logs, as no store flushes so little.
 	noError(t, s.Stop())
-	s.rig = startGolden(t, dir)
+	s.rig = startGolden(t, localcluster.Config{Dir: dir})
 	s.live("logged", 2)
 	s.killAmidTransfers()
 	killed := time.Now()

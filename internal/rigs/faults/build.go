@@ -53,10 +53,26 @@ var offsets = func() *clockOffsets {
 // Build compiles a tidemark executable into dir, whose wall clock the suite can step, and whose monotonic
 // clock it can hold back. The product has no hook for that: the change is an overlay on the standard library,
 // so it also holds for every dependency. Timers are left alone.
-func Build(ctx context.Context, dir string) (string, error) { return build(ctx, dir, false) }
+func Build(ctx context.Context, dir string) (string, error) { return build(ctx, dir, nil) }
 
 // BuildFreezable is [Build], except that [Suspend] holds back the clock that counts suspensions too, as a hypervisor can.
-func BuildFreezable(ctx context.Context, dir string) (string, error) { return build(ctx, dir, true) }
+func BuildFreezable(ctx context.Context, dir string) (string, error) {
+	return build(ctx, dir, map[string]string{"boottime.go": frozenBoottime})
+}
+
+// BuildRebooting is [Build], except that each start of a node seems to follow one of its machine, whose uptime then tells it nothing.
+func BuildRebooting(ctx context.Context, dir string) (string, error) {
+	return build(ctx, dir, map[string]string{"boot.go": unknownBoot})
+}
+
+const unknownBoot = `package boottime
+
+import "time"
+
+func Boot() string { return "" }
+
+func Uptime() time.Duration { return read() }
+`
 
 // frozenBoottime replaces the source of that clock.
 const frozenBoottime = `package boottime
@@ -68,12 +84,13 @@ var processStart = time.Now()
 func Now() time.Duration { return time.Since(processStart) + 1 }
 `
 
-func build(ctx context.Context, dir string, freezable bool) (string, error) {
+// build takes new sources for some files of package boottime.
+func build(ctx context.Context, dir string, boottimeFiles map[string]string) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err
 	}
-	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"), freezable)
+	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"), boottimeFiles)
 	if err != nil {
 		return "", err
 	}
@@ -83,7 +100,7 @@ func build(ctx context.Context, dir string, freezable bool) (string, error) {
 }
 
 // writeOverlay returns the file to give to go build -overlay.
-func writeOverlay(ctx context.Context, dir string, freezable bool) (string, error) {
+func writeOverlay(ctx context.Context, dir string, boottimeFiles map[string]string) (string, error) {
 	library, err := goTool(ctx, "list", "-f", "{{.Dir}}", "time")
 	if err != nil {
 		return "", err
@@ -102,12 +119,12 @@ func writeOverlay(ctx context.Context, dir string, freezable bool) (string, erro
 		return "", err
 	}
 	files := map[string][]byte{filepath.Join(library, "time.go"): source, filepath.Join(library, "offset.go"): []byte(offsetSource)}
-	if freezable {
-		boottime, err := goTool(ctx, "list", "-f", "{{.Dir}}", "github.com/quarrytide/tidemark/internal/system/boottime")
-		if err != nil {
-			return "", err
-		}
-		files[filepath.Join(boottime, "boottime.go")] = []byte(frozenBoottime)
+	boottime, err := goTool(ctx, "list", "-f", "{{.Dir}}", "github.com/quarrytide/tidemark/internal/system/boottime")
+	if err != nil {
+		return "", err
+	}
+	for name, content := range boottimeFiles {
+		files[filepath.Join(boottime, name)] = []byte(content)
 	}
 	replace := map[string]string{}
 	for name, content := range files {

@@ -42,7 +42,8 @@ func changeClock(node *localcluster.Node, change func(*clockOffsets)) error {
 	return errors.Join(err, file.Close())
 }
 
-func setClock(node *localcluster.Node, offset time.Duration) error {
+// SetClock makes the wall clock of a node, which must have been given one by [GiveClock], wrong by some whole seconds.
+func SetClock(node *localcluster.Node, offset time.Duration) error {
 	return changeClock(node, func(o *clockOffsets) { o.WallSeconds = int64(offset / time.Second) })
 }
 
@@ -70,7 +71,7 @@ func (n *nemesis) suspend(ctx context.Context, b *injection) error {
 
 // stepClock sets a node's wall clock, and makes sure by its Date header that the node sees that.
 func (n *nemesis) stepClock(ctx context.Context, node *localcluster.Node, offset time.Duration) error {
-	if err := setClock(node, offset); err != nil {
+	if err := SetClock(node, offset); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
@@ -93,7 +94,7 @@ func (n *nemesis) stepClock(ctx context.Context, node *localcluster.Node, offset
 }
 
 // wrongClock steps a clock by more than any lease of the workload, in a direction of 1 or -1.
-// Then the node restarts, since that is when it consults its wall clock, and it finds that stepped once more.
+// Then the node restarts, since leases go by wall clocks only after a gap, and it finds that stepped once more.
 func wrongClock(direction time.Duration) func(*nemesis, context.Context, *injection) error {
 	return func(n *nemesis, ctx context.Context, b *injection) error {
 		step := direction * between(b.Rand, 2*longLease, 12*longLease).Truncate(time.Second)
@@ -103,7 +104,7 @@ func wrongClock(direction time.Duration) func(*nemesis, context.Context, *inject
 		sleep(ctx, time.Second)
 		b.hold(ctx)
 		b.node.Kill()
-		if err := errors.Join(setClock(b.node, 2*step), b.node.Start(), n.stepClock(ctx, b.node, 2*step)); err != nil {
+		if err := errors.Join(SetClock(b.node, 2*step), b.node.Start(), n.stepClock(ctx, b.node, 2*step)); err != nil {
 			return err
 		}
 		sleep(ctx, time.Second)

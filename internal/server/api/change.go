@@ -42,9 +42,16 @@ func (s *server) identify(c *call) (change, error) {
 	if dates == nil {
 		return ch, nil
 	}
-	if ch.sent, ch.dated = base.ParseTime(dates[0]); !ch.dated {
+	date, ok := base.ParseTime(dates[0])
+	if !ok {
 		return ch, base.Errorf(base.BadRequest, "%s must be a number from the header %s, not %.100q", base.SentHeader, base.TimeHeader, dates[0])
 	}
+	if c.view == nil { // a signed URL needs no key
+		if err := c.adopt(s.Cluster.View()); err != nil {
+			return ch, err
+		}
+	}
+	ch.sent, ch.dated = c.view.Era.TimeOf(date), true
 	return ch, s.awaitDate(c, ch.sent)
 }
 
@@ -63,7 +70,7 @@ func (s *server) awaitDate(c *call, sent base.Time) error {
 		return nil
 	case ahead > base.DateTolerance:
 		return base.Errorf(base.Conflict, "%s is in the future. It must be the cluster's time, which is not a time of day: take it from the header %s, which is now %s",
-			base.SentHeader, base.TimeHeader, s.Cluster.Now().Header())
+			base.SentHeader, base.TimeHeader, s.date(c.view))
 	}
 	defer s.tellTime(c) // or a client whose clock runs fast would wait for every commit
 	return wait.For(c.ctx(), ahead)
@@ -90,15 +97,18 @@ func (s *server) requireDate(c *call) error {
 		return nil
 	}
 	return base.Errorf(base.PreconditionRequired, "a transaction with an %s needs a date too, so that a late copy cannot be applied again: send the header %q, with the time that answers give as %s",
-		idempotencyHeader, s.exampleDate(), base.TimeHeader)
+		idempotencyHeader, s.exampleDate(c), base.TimeHeader)
 }
 
-func (s *server) exampleDate() string { return base.SentHeader + ": " + s.Cluster.Now().Header() }
+// date returns the present time as clients see it.
+func (s *server) date(v *meta.View) string { return v.Era.Date(s.Cluster.Now()).Header() }
+
+func (s *server) exampleDate(c *call) string { return base.SentHeader + ": " + s.date(c.view) }
 
 // tableToWrite returns a table, unless the transaction may be meant for an earlier one of that name. That one's records of outcomes went with it.
 func (s *server) tableToWrite(c *call, name string) (*meta.OpenTable, error) {
 	t, err := s.table(c, name)
-	if err == nil && t.Succeeded > c.change.sent {
+	if err == nil && t.Succeeded > max(c.change.sent, 0) {
 		return nil, base.Errorf(base.Conflict, "table %q was created again after this request was sent: if it is meant for the new table, "+
 			"send it again, with the present time if it has %s", name, base.SentHeader)
 	}
@@ -134,7 +144,7 @@ func (s *server) deletion(c *call, name string) (*meta.Origin, error) {
 		_, path, _ := strings.Cut(c.r.Pattern, " ")
 		list, _, _ := strings.Cut(path, "/{")
 		return nil, base.Errorf(base.PreconditionRequired, `a deletion must say which %.200q it means, since a repeat could delete the next of that name: `+
-			`send "If-Match: ETAG", with its etag from GET %s, or else both "%s: RANDOM-TEXT" and %q`, name, list, idempotencyHeader, s.exampleDate())
+			`send "If-Match: ETAG", with its etag from GET %s, or else both "%s: RANDOM-TEXT" and %q`, name, list, idempotencyHeader, s.exampleDate(c))
 	}
 	o := c.origin(name)
 	if tags != nil {
@@ -163,7 +173,7 @@ func ifMatch(h http.Header) (tags []meta.ETag) {
 
 // tellTime gives the client the cluster's time, if this node knows it.
 func (s *server) tellTime(c *call) {
-	if _, err := s.Cluster.View(); err == nil {
-		c.w.Header().Set(base.TimeHeader, s.Cluster.Now().Header())
+	if view, err := s.Cluster.View(); err == nil {
+		c.w.Header().Set(base.TimeHeader, s.date(view))
 	}
 }

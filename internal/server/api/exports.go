@@ -147,7 +147,7 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 	}
 	left := time.Until(e.ExpiresAt)
 	if usage != nil {
-		left = e.Deadline.Sub(max(usage.Now, e.Created))
+		left = e.LeaseLeft(max(usage.Now, e.Created), usage.Walls)
 		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
 			u := usage.Exports[i]
 			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, e.SentBytes(u), u.Rate

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -41,8 +40,6 @@ type Identity struct {
 	// Proposal is the name that a moving store wants for the next lineage, or zero. Once it is Firm, others may act on it.
 	Proposal uint32 `json:"proposal,omitempty"`
 	Firm     bool   `json:"firm,omitempty"`
-	// Epoch is when the cluster's clock began, by this machine's wall clock.
-	Epoch time.Time `json:"epoch,omitzero"`
 	// Boot ties the cluster's clock to one that nobody can set, until the machine starts again.
 	Boot    Boot `json:"boot,omitzero"`
 	Removed bool `json:"removed,omitempty"`
@@ -85,7 +82,8 @@ type FormerMember struct {
 // Boot is one run of a machine.
 type Boot struct {
 	ID    string    `json:"id"`
-	Began base.Time `json:"began"` // on the cluster's clock
+	Began base.Time `json:"began"`         // on the cluster's clock
+	Era   uint32    `json:"era,omitempty"` // of that clock; see [meta.Era]
 }
 
 // Gaps lists the Seqs that the log skipped at its latest starts, each as the one before and the one after.
@@ -102,7 +100,7 @@ func (g Gaps) With(before, after uint64) Gaps {
 	return append(slices.Clone(g[max(len(g)+1-keptGaps, 0):]), [2]uint64{before, after})
 }
 
-// checksumOf covers every field of an identity's text, known or not, but for the epoch, which is only ever taken for a guess.
+// checksumOf covers every field of an identity's text, known or not, but for the epoch, which format 3 left out.
 func checksumOf(text []byte) (uint32, error) {
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(text, &fields); err != nil {

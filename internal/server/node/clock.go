@@ -8,93 +8,77 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
 // clock is a node's copy of the cluster's time. It runs on [boottime.Now] between heartbeats.
 type clock struct {
 	machine boottime.Clock
-	offset  atomic.Int64
-	known   atomic.Bool
-	counted atomic.Bool  // it has been told the time since the process started
-	told    atomic.Int64 // the time that it was last told
-	leapt   atomic.Int64 // the time that it was told when it last passed over some that it had not counted, or had counted alone
+	last    atomic.Pointer[setting] // nil while it has no idea of the time
 }
 
-// aloneAfter is how far a node may count beyond the time that it was told, before that is taken for a leap. Meanwhile the others may have
-// left an outage out of the cluster's time, and recorded outcomes by that. It is within the margin for which ranges keep those.
-const aloneAfter = base.ClockSkew
-
-func (c *clock) hasCountedAlone(now base.Time) bool {
-	return now.Sub(base.Time(c.told.Load())) > aloneAfter
+// setting is how the clock was last set.
+type setting struct {
+	offset base.Time
+	era    uint32
+	told   base.Time       // by the meta leader, or zero if the count is from before the process started
+	walls  meta.WallClocks // as they were then
 }
 
-func (c *clock) now() base.Time { return base.Time(c.offset.Load()).Add(c.machine.Now()) }
-
-func (c *clock) set(now base.Time) {
-	c.offset.Store(int64(now.Add(-c.machine.Now())))
-	c.known.Store(true)
+func (c *clock) setting() setting {
+	if s := c.last.Load(); s != nil {
+		return *s
+	}
+	return setting{}
 }
 
-// hear takes in a time that the leader read at some moment of a round trip that has just ended.
+func (c *clock) now() base.Time { return c.setting().offset.Add(c.machine.Now()) }
+
+// hear takes in a briefing's time, which the leader read at some moment of a round trip that has just ended.
 // A clock that fits that is left alone, since an answer that was slow to come would otherwise set it back.
-func (c *clock) hear(told base.Time, roundTrip time.Duration) {
-	now := told
-	if c.counted.Load() {
-		now = min(max(c.now(), told), told.Add(roundTrip))
+func (c *clock) hear(b *control.Briefing, roundTrip time.Duration) {
+	now := b.Clock
+	if s := c.setting(); s.told != 0 && s.era == b.Era {
+		now = min(max(c.now(), b.Clock), b.Clock.Add(roundTrip))
 	}
-	if !c.counted.Load() || now.Sub(c.now()) > meta.Agreement || c.hasCountedAlone(told) {
-		c.leapt.Store(int64(now)) // first, so that nobody has the new time without this
-	}
-	c.told.Store(int64(told))
-	c.set(now)
-	c.counted.Store(true)
+	c.last.Store(&setting{now.Add(-c.machine.Now()), b.Era, b.Clock, b.Walls})
 }
 
-// stamp returns the time to send some commands with, and tells them if it has leapt lately. logged is a time that is known to have passed.
-func (c *clock) stamp(commands []ranges.Command, logged base.Time) base.Time {
-	counted, own := c.counted.Load(), c.now()
-	now := max(own, logged)
-	leapt := now
-	if counted && now.Sub(own) <= meta.Agreement && !c.hasCountedAlone(now) {
-		leapt = base.Time(c.leapt.Load())
-	}
-	for i := range commands {
-		commands[i].KeepUntil = ranges.KeepUntil(now, leapt)
-	}
-	return now
+// stamp returns the time to send to ranges. logged is a time that is known to have passed.
+//
+// Ranges drop outcomes by it, and the others may have left out an outage that this node has counted through. So it stops soon after the last time that the node was told.
+func (c *clock) stamp(logged base.Time) base.Time {
+	return max(min(c.now(), c.setting().told.Add(control.ViewTime)), logged)
 }
 
 func (c *clock) reckoning() control.Reckoning {
-	if !c.known.Load() {
+	s := c.last.Load()
+	if s == nil {
 		return control.Reckoning{}
 	}
-	return control.Reckoning{Time: c.now(), Counted: c.counted.Load()}
+	return control.Reckoning{Time: s.offset.Add(c.machine.Now()), Era: s.era, Running: s.told != 0}
 }
 
-// resume guesses the cluster's time after a restart. This is the only place where the
-// wall clock counts, and a new meta leader goes by one node's guess only if the cluster has no other node.
-//
-// If the machine has kept running, its uptime shows the least time that has passed, whatever the wall clock says.
-// That is no upper bound, since a virtual machine may have been frozen.
-func (c *clock) resume(epoch time.Time, last folder.Boot) {
-	if epoch.IsZero() {
-		return
-	}
-	guess := base.Time(c.machine.Wall().Sub(epoch))
+// resume goes on with the count of an earlier process, if the machine has kept running since.
+func (c *clock) resume(last folder.Boot) {
 	if last.ID != "" && last.ID == c.machine.Boot() {
-		guess = max(guess, last.Began.Add(c.machine.Uptime()))
+		c.last.Store(&setting{offset: last.Began.Add(c.machine.Uptime() - c.machine.Now()), era: last.Era})
 	}
-	c.set(guess)
 }
 
-// boot returns the machine's present run.
+// boot returns the machine's present run, or nothing if the clock has not been set.
 func (c *clock) boot() folder.Boot {
-	return folder.Boot{ID: c.machine.Boot(), Began: c.now().Add(-c.machine.Uptime())}
+	r := c.reckoning()
+	if r.Time == 0 {
+		return folder.Boot{}
+	}
+	return folder.Boot{ID: c.machine.Boot(), Began: r.Time.Add(-c.machine.Uptime()), Era: r.Era}
 }
 
-// epoch returns when the cluster's time began, by the wall clock as it is now.
-func (c *clock) epoch() time.Time {
-	return c.machine.Wall().Round(0).Add(-time.Duration(c.now())).UTC()
+// upToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
+func (c *clock) upToNow(view *meta.View) *meta.View {
+	if s := c.setting(); s.told != 0 {
+		return view.At(c.now(), s.walls)
+	}
+	return view
 }

@@ -40,7 +40,7 @@ func (m *member) LastTimestamp() base.Timestamp { return m.node.meta.LastTimesta
 
 func (m *member) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
 	defer m.steps.observe(commands, time.Now())
-	return m.router.Send(ctx, m.node.clock.stamp(commands, m.node.meta.Logged()), patience, commands)
+	return m.router.Send(ctx, m.node.clock.stamp(m.node.meta.Logged()), patience, commands)
 }
 
 func (m *member) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []txn.Reply {
@@ -54,5 +54,5 @@ func (m *member) Post(commands ...ranges.Command) {
 }
 
 func (m *member) SendThen(patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
-	m.router.SendThen(m.node.life, m.node.clock.stamp(commands, m.node.meta.Logged()), patience, commands, done)
+	m.router.SendThen(m.node.life, m.node.clock.stamp(m.node.meta.Logged()), patience, commands, done)
 }

@@ -86,7 +86,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	old := n.briefing.view.Load()
 	if old != nil {
 		hb.Catalog = old.Version
-		n.briefing.view.Store(n.upToNow(old))
+		n.briefing.view.Store(n.clock.upToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())
 	defer cancel()
@@ -101,7 +101,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		n.leave(resp.Briefing.Removed)
 	}
 	if resp.Briefing.Clock != 0 {
-		n.clock.hear(resp.Briefing.Clock, n.Clock.Now()-sent)
+		n.clock.hear(resp.Briefing, n.Clock.Now()-sent)
 	}
 	incomplete, err := x.catalog.Complete(resp.Briefing)
 	if err != nil {
@@ -117,7 +117,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	case incomplete:
 		return partial
 	}
-	n.briefing.view.Store(n.upToNow(n.briefing.view.Load()))
+	n.briefing.view.Store(n.clock.upToNow(n.briefing.view.Load()))
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
 	if !resp.Briefing.More || int64(sent) < n.briefing.goodTo.Load() {
 		n.briefing.goodTo.Store(int64(sent + control.ViewTime))
@@ -153,7 +153,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		}
 		return
 	}
-	view := n.upToNow(meta.NewView(*b.Catalog))
+	view := n.clock.upToNow(meta.NewView(*b.Catalog))
 	if b.Progress != nil {
 		view = view.With(b.Progress)
 	}
@@ -168,14 +168,6 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		n.briefing.request() // the leader waits to hear that every node knows
 		m.keeper.Nudge()
 	}
-}
-
-// upToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
-func (n *Node) upToNow(view *meta.View) *meta.View {
-	if r := n.clock.reckoning(); r.Counted {
-		return view.At(r.Time)
-	}
-	return view
 }
 
 // sameTables reports whether two views have the same tables. Counting is
@@ -209,16 +201,16 @@ func (n *Node) load(m *member) meta.Load {
 
 // remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
 func (n *Node) remember(view *meta.View) error {
-	id, epoch, boot := n.folder.Identity(), n.clock.epoch(), n.clock.boot()
+	id, boot := n.folder.Identity(), n.clock.boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
 		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
 			return err
 		}
 	}
 	members := n.book.Latest(view.Nodes)
-	drift := max(epoch.Sub(id.Epoch).Abs(), boot.Began.Sub(id.Boot.Began).Abs())
-	if slices.Equal(id.Members, members) && boot.ID == id.Boot.ID && drift < time.Second/2 {
+	drift := boot.Began.Sub(id.Boot.Began).Abs()
+	if slices.Equal(id.Members, members) && boot.ID == id.Boot.ID && boot.Era == id.Boot.Era && drift < time.Second/2 {
 		return nil
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Epoch, id.Boot = members, epoch, boot })
+	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Boot = members, boot })
 }

@@ -37,7 +37,7 @@ type member struct {
 func (n *Node) startMember(db *store.Store) (*member, error) {
 	id := n.folder.Identity()
 	n.book.Learn(id.Members)
-	n.clock.resume(id.Epoch, id.Boot)
+	n.clock.resume(id.Boot)
 	disk, err := n.FS.GetDiskUsage(n.Dir)
 	if err != nil {
 		return nil, err

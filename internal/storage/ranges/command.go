@@ -33,7 +33,7 @@ type Command struct {
 
 	Vote *Vote
 
-	// KeepUntil goes with Now: see [KeepUntil]. Entries of disk formats 1 and 2 lack it.
+	// KeepUntil is a time before which no outcome is dropped. Only format 3 set it, since its time could leap. Formats 1 and 2 lack it.
 	KeepUntil base.Time
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.

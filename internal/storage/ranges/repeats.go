@@ -17,17 +17,6 @@ type Epoch uint32
 // An outcome is kept until the epoch after its own has ended.
 const epochLength, longestFlight = base.OutcomeLifetime, base.LongestFlight
 
-// KeepUntil returns what a command must carry whose sender's clock last leapt at some time, or zero if that is long ago.
-//
-// After an outage, the cluster's time leaps by as much as wall clocks say, and those may be hours ahead. An outcome
-// that seems old may then be seconds old, so none is dropped until the sender has itself counted the time for which they are kept.
-func KeepUntil(now, leapt base.Time) base.Time {
-	if until := leapt.Add(epochLength); now < until {
-		return until
-	}
-	return 0
-}
-
 // overdue reports whether an attempt may have outlasted the outcome of another copy. If so, it vetoes
 // the attempt. The next one then passes even if it is the range's clock that is wrong.
 func (r *Range) overdue(began base.Time) bool {

@@ -61,6 +61,7 @@ func TestAnAttemptThatWasHeldUpDoesNotCommit(t *testing.T) {
 	r.expect(OK, held)
 }
 
+// Only a log of format 3 has such commands.
 func TestOutcomesOutlastALeapOfTheClock(t *testing.T) {
 	r := newRig(t)
 	dated := undated(1, "dated")
@@ -70,13 +71,13 @@ func TestOutcomesOutlastALeapOfTheClock(t *testing.T) {
 
 	r.now = r.now.Add(72 * time.Hour)
 	leapt := r.now
-	r.expect(OK, Command{KeepUntil: KeepUntil(r.now, leapt)})
+	r.expect(OK, Command{KeepUntil: leapt.Add(epochLength)})
 	r.buffer.Commit()
 	right := r.splitAt(3)
 	right.now = leapt.Add(epochLength - 1)
 	right.expect(Repeated, dated)
 	right.expect(Repeated, undated(3, "undated"))
 	right.now++
-	right.expect(OK, Command{KeepUntil: KeepUntil(right.now, leapt)})
+	right.expect(OK, Command{})
 	must.Equal(t, "outcomes", right.stored(statemachine.RepeatSpace), 0)
 }

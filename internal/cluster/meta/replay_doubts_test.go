@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// refusal returns what a node would answer for an export, at the machine's time.
+// refusal returns what a node of format 3 would answer for an export, at the machine's time.
 func (r *rig) refusal(id ExportID) base.Code {
-	if err := NewView(r.Catalog).At(r.now).Export(id).Refusal(); err != nil {
-		return base.CodeOf(err)
+	switch e, _ := r.Export(id); {
+	case e.Ended != "":
+		return base.SnapshotExpired
+	case e.Deadline.Add(lapseSlack-e.Doubt) <= r.now:
+		return base.Unavailable
 	}
 	return ""
 }
@@ -44,8 +46,8 @@ func TestAWitnessWhoseClockIsBehindRevivesNoLease(t *testing.T) {
 		words words
 		want  base.Code
 	}{
-		"every clock has gone back":          {Doubt{By: MostDoubt}, words{back, back}, base.Unavailable},
-		"all but the last have":              {Doubt{By: MostDoubt}, words{back, outage}, base.SnapshotExpired},
+		"every clock has gone back":          {Doubt{By: mostDoubt}, words{back, back}, base.Unavailable},
+		"all but the last have":              {Doubt{By: mostDoubt}, words{back, outage}, base.SnapshotExpired},
 		"one against one that has gone back": {Doubt{By: outage, Lone: true}, words{back}, base.Unavailable},
 		"one against one that lost a part":   {Doubt{By: outage, Lone: true}, words{time.Minute}, base.Unavailable},
 		"two against one that lost a part":   {Doubt{By: outage, Lone: true}, words{time.Minute, outage}, base.SnapshotExpired},
@@ -73,7 +75,7 @@ func TestOnlyANodeThatMissedEveryDoubtedOutageIsAWitness(t *testing.T) {
 	r.pin(export("e", ""))
 	for _, absent := range [][]base.NodeID{{3}, {2, 3}, {2, 3}} {
 		r.term++
-		r.expect("", Command{Doubt: &Doubt{By: MostDoubt, Absent: absent}})
+		r.expect("", Command{Doubt: &Doubt{By: mostDoubt, Absent: absent}})
 	}
 	r.expect("", Command{Witness: &Witness{Node: 2}})
 	must.Equal(t, "after a node that saw the first", r.refusal("e"), base.Unavailable)
@@ -87,15 +89,6 @@ func TestAnExportInheritsTheDoubtOfItsSnapshot(t *testing.T) {
 	r.expect("", Command{Doubt: &Doubt{By: time.Hour, Absent: []base.NodeID{3}}})
 	r.expect("", Command{Claim: new(export("e", "s"))})
 	must.Equal(t, "the answer", r.refusal("e"), base.Unavailable)
-}
-
-func TestANodeServesNoExportLongPastALeaseWhoseEndIsNotLogged(t *testing.T) {
-	r := newRig(t)
-	r.pin(export("e", ""))
-	r.now = base.Time(time.Hour - time.Second)
-	must.Equal(t, "within the lease", r.refusal("e"), "")
-	r.now = base.Time(time.Hour + lapseSlack)
-	must.Equal(t, "after it", r.refusal("e"), base.Unavailable)
 }
 
 func TestClocksThatAgreeAgainSettleADoubtThatHasNoWitness(t *testing.T) {
@@ -142,7 +135,7 @@ func TestALeaseLosesOnlyTheTimeThatWasLostSinceItBegan(t *testing.T) {
 	}{
 		"the wrong clock is set right":        {[]Doubt{outage(5 * m), restart(20 * m)}, 5 * m, times{5 * m, 0}},
 		"it had gone back to 1970":            {[]Doubt{outage(5 * m), restart(57 * 365 * 24 * time.Hour)}, 5 * m, times{5 * m, 0}},
-		"the doubts are too long to add up":   {[]Doubt{outage(5 * m), restart(MostDoubt - m)}, 5 * m, times{5 * m, 5 * m}},
+		"the doubts are too long to add up":   {[]Doubt{outage(5 * m), restart(mostDoubt - m)}, 5 * m, times{5 * m, 5 * m}},
 		"it had lost just the outage":         {[]Doubt{outage(5 * m), restart(5 * m)}, 5 * m, times{5 * m, 0}},
 		"it is set right in another outage":   {[]Doubt{outage(5 * m), outage(20 * m)}, 5 * m, times{5 * m, 0}},
 		"that outage may be the one that was": {[]Doubt{outage(5 * m), outage(5 * m)}, 5 * m, times{5 * m, 5 * m}},
@@ -151,7 +144,7 @@ func TestALeaseLosesOnlyTheTimeThatWasLostSinceItBegan(t *testing.T) {
 		"neither was":                         {[]Doubt{outage(5 * m), restart(20 * m)}, 25 * m, times{25 * m, 20 * m}},
 		"nothing accounts for the time":       {[]Doubt{outage(5 * m), restart(20 * m)}, 7 * m, times{7 * m, 7 * m}},
 		"a second is left over":               {[]Doubt{outage(5 * m), restart(20 * m)}, 5*m + time.Second, times{5*m + time.Second, time.Second}},
-		"every clock went back the next time": {[]Doubt{outage(5 * m), outage(MostDoubt)}, 5 * m, times{5 * m, 5 * m}},
+		"every clock went back the next time": {[]Doubt{outage(5 * m), outage(mostDoubt)}, 5 * m, times{5 * m, 5 * m}},
 		"there are more doubts than are kept": {
 			append(slices.Repeat([]Doubt{outage(m)}, 9), outage(20*m)), 9 * m, times{9 * m, 8 * m, 7 * m, 6 * m, 5 * m, 4 * m, 3 * m, 2 * m, m, 0},
 		},
@@ -184,21 +177,4 @@ func TestALeaseLosesOnlyTheTimeThatWasLostSinceItBegan(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestALeaseLosesNothingWhenAClockIsSetRightInASecondOutage(t *testing.T) {
-	const outage = 2 * time.Hour
-	r, epoch := newRig(t), time.Unix(1_800_000_000, 0)
-	r.expect("", Command{Epoch: epoch})
-	r.term++
-	r.expect("", Command{Doubt: &Doubt{By: outage}})
-	r.pin(export("e", ""))
-	r.term++
-	r.expect("", Command{Doubt: &Doubt{By: outage}, Epoch: epoch.Add(outage)})
-	known.Bug(t, "second-doubt-ends-new-lease", func() error {
-		if code := r.refusal("e"); code != "" {
-			return known.Broken("an export that was made after the lost time gets %s", code)
-		}
-		return nil
-	})
 }

@@ -7,8 +7,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// Doubt says that an outage may have been longer than the cluster's time allows for. That happens when the clocks of the nodes that are up
-// disagree about it, or have all gone back. Each lease then runs on, but is not served while it may have run out.
+// Format 3 took the length of an outage from wall clocks, and kept doubts about it until a witness or the clocks settled them.
+// This file does the same when such a log is replayed. No command that is proposed now has a doubt, a witness or an epoch.
+
+// Doubt says that an outage may have been longer than the cluster's time allows for.
 type Doubt struct {
 	By     time.Duration
 	Absent []base.NodeID // any of these may settle it
@@ -39,9 +41,9 @@ func (d *Doubt) partsWith(later *Doubt) (parts []DoubtPart) {
 		parts = slices.Clone(d.Parts)
 	}
 	if len(parts) == mostDoubtParts {
-		parts[1].By, parts = min(parts[0].By+parts[1].By, MostDoubt), parts[1:]
+		parts[1].By, parts = min(parts[0].By+parts[1].By, mostDoubt), parts[1:]
 	}
-	return append(parts, DoubtPart{min(later.By, MostDoubt), later.Counted})
+	return append(parts, DoubtPart{min(later.By, mostDoubt), later.Counted})
 }
 
 // disproved returns how much of the latest doubt was needless, because earlier parts account for all the time that was lost.
@@ -53,7 +55,7 @@ func (d *Doubt) disproved(lost time.Duration) (needless time.Duration) {
 	for last, part := range slices.Backward(d.Parts) {
 		var run time.Duration
 		for i := last; i >= 0; i-- {
-			if run += d.Parts[i].By; later+run > MostDoubt { // a lease's doubt is then no true sum
+			if run += d.Parts[i].By; later+run > mostDoubt { // a lease's doubt is then no true sum
 				break
 			}
 			if (lost - run).Abs() <= 2*Agreement {
@@ -62,32 +64,22 @@ func (d *Doubt) disproved(lost time.Duration) (needless time.Duration) {
 				}
 			}
 		}
-		later = min(later+part.By, MostDoubt)
+		later = min(later+part.By, mostDoubt)
 	}
 	return needless
 }
 
-const (
-	// Agreement is how close two wall clocks must be for both to be taken as right.
-	Agreement = time.Second
-	// GoneBack is how far a clock must be behind a time that is known to have passed, for it to show nothing.
-	GoneBack = time.Minute
-)
+// awaits reports whether a node is a witness that has yet to be heard. d may be nil.
+func (d *Doubt) awaits(node base.NodeID) bool { return d != nil && slices.Contains(d.Absent, node) }
 
-// Awaits reports whether a node is a witness that has yet to be heard. d may be nil.
-func (d *Doubt) Awaits(node base.NodeID) bool { return d != nil && slices.Contains(d.Absent, node) }
-
-// MostDoubt is longer than any lease.
-const MostDoubt = 100 * 365 * 24 * time.Hour
+// mostDoubt is longer than any lease.
+const mostDoubt = 100 * 365 * 24 * time.Hour
 
 // Witness is the word of a node that was absent when a [Doubt] arose.
 type Witness struct {
 	Node  base.NodeID
 	Ahead time.Duration // of the cluster's time, by that node's reckoning
 }
-
-// lapseSlack is how long the end of a lease may take to be logged, and to reach a node.
-const lapseSlack = 2 * time.Second
 
 // doubtLeases takes in a term's doubt, once.
 func (m *Machine) doubtLeases(term uint64, d *Doubt) {
@@ -97,11 +89,11 @@ func (m *Machine) doubtLeases(term uint64, d *Doubt) {
 	m.DoubtTerm = term
 	standing := m.doubtsALease()
 	d.Parts = m.Catalog.Doubt.partsWith(d)
-	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt = min(*doubt+min(d.By, MostDoubt), MostDoubt) })
+	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt = min(*doubt+min(d.By, mostDoubt), mostDoubt) })
 	if earlier := m.Catalog.Doubt; standing && earlier != nil {
 		// A witness settles all doubt, so it must have been absent each time. Any other has been told a time that may be short.
-		d.Absent = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return !earlier.Awaits(n) })
-		d.By, d.Lone, d.Least = min(earlier.By+min(d.By, MostDoubt), MostDoubt), d.Lone || earlier.Lone, earlier.Least
+		d.Absent = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return !earlier.awaits(n) })
+		d.By, d.Lone, d.Least = min(earlier.By+min(d.By, mostDoubt), mostDoubt), d.Lone || earlier.Lone, earlier.Least
 	}
 	m.Catalog.Doubt = d
 }
@@ -109,13 +101,13 @@ func (m *Machine) doubtLeases(term uint64, d *Doubt) {
 // hearWitness takes from each doubted lease the time that two clocks say it has lost, if the witness settles that.
 func (m *Machine) hearWitness(w *Witness) {
 	d := m.Catalog.Doubt
-	if !d.Awaits(w.Node) {
+	if !d.awaits(w.Node) {
 		return
 	}
 	d.Absent = slices.DeleteFunc(d.Absent, func(n base.NodeID) bool { return n == w.Node })
 	m.changed()
 	switch ahead := max(w.Ahead, d.Least); {
-	case w.Ahead < -GoneBack:
+	case w.Ahead < -goneBack:
 	case d.Lone && ahead < d.By-Agreement:
 		d.Lone, d.Least = false, ahead
 	default:
@@ -166,32 +158,8 @@ func (m *Machine) eachLease(change func(deadline *base.Time, doubt *time.Duratio
 	m.changed()
 }
 
-// LapsesBy reports whether an export is still active although its lease may have run out by now.
-func (e *Export) LapsesBy(now base.Time) bool {
-	return e.Ended == "" && e.Deadline.Add(lapseSlack-e.Doubt) <= now
-}
-
-// At returns a view in which the exports whose leases may have run out by now have lapsed. It may be v itself.
-func (v *View) At(now base.Time) *View {
-	lapses := func(e Export) bool { return !e.Lapsed && e.LapsesBy(now) }
-	if !slices.ContainsFunc(v.Exports, lapses) {
-		return v
-	}
-	next := *v
-	next.Exports = slices.Clone(v.Exports)
-	for i, e := range next.Exports {
-		next.Exports[i].Lapsed = e.Lapsed || lapses(e)
-	}
-	return &next
-}
-
-// Refusal returns why an export may not be served, or nil.
-func (e *Export) Refusal() error {
-	switch {
-	case e.Ended != "":
-		return base.Expired(e.Ended)
-	case e.Lapsed:
-		return base.Errorf(base.Unavailable, "the lease of export %s may have run out, and the cluster has yet to settle that: ask again", e.ID)
-	}
-	return nil
+// dropDoubts ends the doubts at the upgrade. Its term has a [Gap], so those leases go by wall clocks from then on.
+func (m *Machine) dropDoubts() {
+	m.Catalog.Doubt = nil
+	m.eachLease(func(_ *base.Time, doubt *time.Duration) { *doubt = 0 })
 }

@@ -1,0 +1,143 @@
+package whole
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// addCounter makes a table of one row that the rig's clients leave alone.
+func (c *Cluster) addCounter() {
+	c.Must(func(m *Machine) error {
+		return m.Change(http.MethodPost, "/v1/tables", `{"name":"counter","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"n","type":"int64"}]}`, nil)
+	})
+	c.Must(func(m *Machine) error {
+		return m.Change(http.MethodPost, "/v1/txn", `{"ops":[{"op":"put","table":"counter","row":{"id":1,"n":0}}]}`, nil)
+	})
+}
+
+// lease returns the path of a new export's file.
+func (c *Cluster) lease(length time.Duration) string {
+	var e client.Export
+	c.Must(func(m *Machine) error {
+		return m.Call(http.MethodPost, "/v1/exports", fmt.Sprintf(`{"table":"counter","lease_s":%.0f}`, length.Seconds()), &e)
+	})
+	return e.URL[strings.Index(e.URL, "/download/"):]
+}
+
+// wantLease fails unless each node's first answer about an export, once it serves, has some text, or is its file if the text is empty.
+func (c *Cluster) wantLease(path, want string) {
+	for _, m := range c.Storage {
+		Await(HealTime, func() bool { return m.Call(http.MethodGet, "/healthz", "", nil) == nil })
+		if err := m.Call(http.MethodGet, path, "", nil); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			c.Fatalf("the export gives %v, want %q", err, want)
+		}
+	}
+}
+
+func (c *Cluster) release(path string) {
+	c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, path, "", nil) })
+}
+
+const served, ended, unsure = "", ": 410 ", ": 503 "
+
+// cutPower has some machines lose their power for a while.
+func cutPower(length time.Duration, machines ...*Machine) {
+	for _, m := range machines {
+		m.PowerOff()
+	}
+	time.Sleep(length)
+	for _, m := range machines {
+		m.Start()
+	}
+}
+
+func TestOneWrongClockNeitherEndsNorRevivesALease(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter()
+		for i, skew := range []time.Duration{24 * time.Hour, -30 * time.Second, -24 * time.Hour} {
+			c.Storage[i].SetSkew(skew)
+			short, long := c.lease(20*time.Second), c.lease(time.Hour)
+			cutPower(25*time.Second, c.Storage...)
+			c.wantLease(short, ended)
+			c.wantLease(long, served)
+			c.release(long)
+			c.Storage[i].SetSkew(0)
+		}
+	})
+}
+
+func TestALeaseIsNeitherServedNorEndedWhileMostClocksAreWrongInDifferentWays(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter()
+		path := c.lease(time.Hour)
+		c.Storage[0].SetSkew(24 * time.Hour)
+		c.Storage[1].SetSkew(-24 * time.Hour)
+		cutPower(time.Second, c.Storage...)
+		c.wantLease(path, unsure)
+		c.Storage[0].SetSkew(0)
+		time.Sleep(time.Second)
+		c.wantLease(path, served)
+		c.release(path)
+		c.Storage[1].SetSkew(0)
+	})
+}
+
+func TestALeaseKeepsItsLengthWhenAClockIsSetRightInASecondOutage(t *testing.T) {
+	const outage, length = 30 * time.Second, 50 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter()
+		c.Storage[0].SetSkew(-outage)
+		cutPower(outage, c.Storage...)
+		path, granted := c.lease(length), time.Now()
+		c.Storage[0].SetSkew(0)
+		cutPower(5*time.Second, c.Storage...)
+		time.Sleep(time.Until(granted.Add(length - 3*time.Second)))
+		c.wantLease(path, served)
+		time.Sleep(5 * time.Second)
+		c.wantLease(path, ended)
+	})
+}
+
+func TestALoneNodesClockThatIsBehindRevivesNoLease(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.addCounter()
+		m, path := c.Storage[0], c.lease(20*time.Second)
+		m.Kill()
+		time.Sleep(25 * time.Second)
+		m.SetSkew(-25 * time.Second) // its machine has counted all the same
+		m.Start()
+		c.wantLease(path, ended)
+
+		m.SetSkew(0)
+		time.Sleep(time.Second)
+		path = c.lease(time.Hour)
+		m.SetSkew(-24 * time.Hour)
+		cutPower(time.Second, m)
+		c.wantLease(path, unsure)
+		c.release(path)
+		m.SetSkew(0)
+	})
+}
+
+// A client counts through an outage that the cluster leaves out. A proxy holds its first copy until the cluster's time has caught up with that.
+func TestACopyThatWasDatedAcrossAnOutageIsNeverApplied(t *testing.T) {
+	const outage, add = 20 * time.Second, `{"ops":[{"op":"add","table":"counter","key":{"id":1},"column":"n","delta":1}]}`
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter()
+		header, _ := c.Storage[0].call(http.MethodGet, "/healthz", "", nil)
+		told, _ := base.ParseTime(header.Get(base.TimeHeader))
+		cutPower(outage, c.Storage...)
+		c.MustServe(HealTime)
+		time.Sleep(outage)
+		err := c.Storage[0].Call(http.MethodPost, "/v1/txn", add, nil, "Idempotency-Key", "held", base.SentHeader, told.Add(outage).Header())
+		if err == nil || !strings.Contains(err.Error(), `"conflict"`) {
+			c.Fatalf("the copy gives %v, want a conflict", err)
+		}
+	})
+}
