@@ -104,7 +104,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
-| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | |
+| [confirmed-replicas](confirmed-replicas.md) | A quorum that no old disk can mislead, its model, and its price | |
+| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md) |
 
 ## Clients and tools
 

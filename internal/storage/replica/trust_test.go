@@ -189,6 +189,20 @@ func TestARestartIsConfirmedAtOnceAndKeepsTheLeader(t *testing.T) {
 	})
 }
 
+func TestAReplicaIsNotConfirmedUntilItHasCaughtUp(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.lose(func(_, to base.NodeID, m *message) bool { return to == 2 && m.Type == raftpb.MsgApp })
+		r.reboot(2)
+		time.Sleep(5 * time.Second)
+		r.check(propose(leader, "k 1"))
+		must.Equal(t, "whether it is confirmed", r.host(2).Holding("k").Confirmed(), false)
+		must.Equal(t, "the unconfirmed nodes", fmt.Sprint(r.host(1).Standings([]*Replica{leader})[0].Unconfirmed), "[2]")
+		r.heal()
+		r.awaitConfirmed(2)
+	})
+}
+
 func TestAGroupServesAfterAPowerCutOnceALargerSetIsBack(t *testing.T) {
 	for voters, needs := range map[base.NodeID]base.NodeID{2: 2, 3: 3, 4: 3, 5: 4} {
 		withRig(t, voters, voters, func(_ *testing.T, r *rig) {
@@ -289,7 +303,7 @@ func TestVotesForAnEarlierRunElectNobody(t *testing.T) {
 		first, image := r.leader("k", 1), r.image(2)
 		r.check(propose(first, "k 1"))
 		var late []message
-		r.lose(func(from, _ base.NodeID, m *message) bool {
+		r.lose(func(_, _ base.NodeID, m *message) bool {
 			if m.Type == raftpb.MsgVoteResp && !m.Reject {
 				late = append(late, *m)
 			}

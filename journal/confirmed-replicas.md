@@ -1,0 +1,146 @@
+# A restarted replica counts only once it is confirmed
+
+## The problem
+
+C is down. A and B take writes, and lose power. B comes back on an old image of its disk, and starts beside C. They are a majority, and neither has the writes.
+
+Three releases tried to catch this when a node starts: peers remembered how far its log had come, starts left gaps, witnesses objected, and a node waited 3 s for silent peers.
+That took about 1,900 lines, and [still lost the writes](bug-old-disk.md) whenever the witness stayed silent for longer. That entry proves that no rule can both restart unattended without a dead node and survive an old disk.
+The earlier releases chose the first. This one chooses the second, and has no timeout in it.
+
+## The rule
+
+A replica starts *unconfirmed*. It is *confirmed* once it holds a committed entry that was proposed after it started. The flag is only in memory.
+
+| Voters | A quorum is so many confirmed voters | Or so many of any |
+|--:|--:|--:|
+| 1 | 1 | 1 |
+| 2 | 2 | 2 |
+| 3 | 2 | 3 |
+| 4 | 3 | 3 |
+| 5 | 3 | 4 |
+
+The larger set shares two voters with every majority, so one of the two remembers. Only confirmed voters confirm a read. Every change of voters is a joint change.
+
+**Why an entry, and not a round of heartbeats.** The first design confirmed a replica that had the leader's whole log, once a larger set had answered the leader. That is safe with three voters, and loses a commit with five:
+B votes for X, forgets it, and is confirmed by the old leader, and X then wins with B's forgotten vote and one more. The usual cure is a vector of every peer's latest run in every message.
+An entry does the same job for nothing. X stood before the entry existed, so its log lacks it, and every quorum that X could gather has an honest voter that holds the entry and refuses.
+Under load the entry would have been proposed anyway, and after an election the leader's first entry serves.
+
+## The model
+
+`internal/storage/quorum` has the arithmetic, which the product and the model both call. The model has terms, logs, learners, changes that take effect when they are applied, reads, the commit index in heartbeats,
+answers that stay in flight after their sender has forgotten them, and late appends from a process that has ended. An image can be taken in any state and put back in any later one.
+
+| Search | Terms | Entries | Rollbacks | States |
+|---|--:|--:|--:|--:|
+| A pair | 3 | 3 | 2 | 95,002 |
+| Three | 3 | 3 | 1 | 783,046 |
+| Three, with two disks going back in turn | 3 | 2 | 2 | 4,050,011 |
+| Four | 2 | 3 | 1 | 575,735 |
+| Five, of which three may stand | 2 | 2 | 1 | 6,570,162 |
+| A split | 2 | 3 | 1 | 25,925 |
+| A demotion and then a promotion | 2 | 6 | 1 | 3,641,747 |
+| Two rival demotions | 2 | 4 | 1 | 22,889,152 |
+| A swap | 2 | 4 | 1 | 26,211,089 |
+| The survivor of a pair, where either or both are expelled | 2 | 4 | 1 | 1,100,089 |
+| The same during a promotion | 2 | 4 | 1 | 2,998,566 |
+| The same after a demotion | 2 | 6 | 1 | 3,947,581 |
+| A survivor that stays alone | 3 | 5 | 1 | 3,802,761 |
+
+None breaks an invariant. The larger searches take three minutes on one core. These are small bounds, and the model leaves out pre-votes, snapshots and Raft's flow control, which the tests of `storage/replica` cover.
+A split is modelled only as far as the question whether the new replica may begin confirmed. A new range that an image lacks is otherwise a replica that has gone back to its first state, which every search includes.
+
+Each of these planted flaws gives a counterexample, in `TestEachPartOfTheRuleIsNeeded`. Those marked † were part of some draft.
+
+| Flaw | What goes wrong |
+|---|---|
+| Plain Raft | The bug above. |
+| Only votes wait | A deposed leader commits with the old disk's acknowledgement. |
+| A replica is confirmed before it holds the entry † | With fixed members that is safe, since the others made a quorum without it. But its image may name old members, with whom it then makes a majority, or a pair whose survivor it takes itself to be. |
+| Heartbeats confirm † | The forgotten vote among five, as above. |
+| A voter gives the same candidate its vote again, as Raft does | A leader that forgot its term wins it twice, and writes other entries under the same numbers. |
+| Votes that were sent to an earlier run count | They were given for a longer log. |
+| An unconfirmed voter confirms reads | A deposed leader serves an old row. |
+| A follower takes a heartbeat's commit index on trust, as Raft does | The image has an entry there that was never committed. With no entry there, Raft panics. |
+| A voter is demoted by a simple change † | Entries just after the change are committed by the old majority, so they are not on both of the pair. |
+| A voter is promoted by a simple change † | A member that has yet to apply it makes 2 of 2 with the old disk, and shares only that disk with the new majority. |
+| A new range inherits its parent's confirmation † | The parent is confirmed before it replays a split whose other half it has forgotten. |
+| Another replica counts the survivor's answer for the whole pair † | The survivor may have forgotten that answer since. |
+| An expelled voter takes advantage of a later expulsion | Both halves of a pair go on. |
+| A restarted survivor does not know of the expulsion † | Its old image and its old partner make 2 of 2. |
+
+The model found two flaws after the argument on paper had seemed complete. Any replica could count the survivor's answer for the pair. And a restarted survivor at first only ignored its expelled partner,
+so a third replica, in a joint change, could still count both of them. The survivor's answers now say with whom they must not be counted.
+
+## How it is built
+
+etcd's Raft has no hook for quorums, and a fork would have to be kept up for good. So `replica` stands between Raft and the answers.
+
+- **Holding back.** An unconfirmed member's vote reaches Raft only once a quorum has voted. Its acknowledgement is cut down to the last index that a quorum has. Dropping it would have stalled Raft's flow control, and so the catching up.
+  Raft's own vote and acknowledgement come back as messages after the sync, so they take the same path.
+- **A follower that went back.** Raft never lowers its record of what a follower has. Removing and adding the member would reset it, but passes through a smaller group, which in a pair commits alone.
+  A snapshot for every range would be far too much. So the leader begins a new term, which takes two round trips, and only in ranges where the follower has really lost an entry.
+- **New replicas.** If each began unconfirmed, one node going down could stop a range that had just split, with no restart anywhere. So a confirmation names the keys that the range had after the confirming entry,
+  and any later replica of those keys begins confirmed. So does any of a table that is newer than the node's first catalog. Ranges never merge, so no earlier run had either.
+- **Sleep.** An unconfirmed replica wakes its group until it is confirmed.
+- **A full disk.** A full follower used to decline entries while the other two were up. It now takes them when the leader says that an unconfirmed member makes it needed.
+- **No quorum.** A leader that hears only a plain majority steps down, so that requests fail quickly and the range shows as down.
+
+## Pairs and survivors
+
+Two of three voters cannot confirm each other, so a silent voter is demoted to a learner. That brings back the groups of two which [an earlier fix](bug-repair-drops-returning-voter.md) removed. The cure this time is that
+the confirmed survivor of a pair has every committed entry.
+
+| Option for letting it go on | Against |
+|---|---|
+| The meta group names the survivor for one generation of the descriptor | The two may be a generation apart, so both can be named. An old image of the survivor later pairs with its partner again. |
+| The partner's whole node is given up | It throws away a disk that has been silent for only half a minute. |
+| The survivor becomes a lone voter | Acknowledged writes are then on one disk, where plain Raft would have refused them. |
+| **The partner's replica is expelled for good** | Chosen. It costs that node a snapshot of each such range. |
+
+The survivor elects itself, and commits changes of members, but takes no command and confirms no read until a new partner has replaced the old. An operator's `give-up` lets it go on as a lone voter.
+Until a restarted node has had its first catalog, and so the expulsions, its unconfirmed replicas count in no pair.
+
+## What else trusts a replica's disk
+
+| Who | Why an old image is harmless |
+|---|---|
+| Previews | Only a replica that has led a term in this run gives one, of a commit that is already decided. |
+| Pinned instants, served by any replica | An image holds a state that the range really had. It has the instant whole, or does not offer it. |
+| Observers | They fetch only committed entries. A source on an old image looks like one that lags. |
+| Leavers | A leaver waits until a majority has applied its removal, for the sake of their next election. No answer depends on that. |
+| Replicas that the image still has, though they were removed | Their old members cannot make a quorum, and the node deletes them once it has the map. A later replica on that node has a higher id. |
+| Ids of proposals, transactions and ranges | They are random in each run. Those of replicas, tables and nodes, and the oracle's ceiling, come from a replicated log. |
+
+## Where this is less available than plain Raft
+
+| Case | It ends when |
+|---|---|
+| A voter restarts while another is down and not yet demoted, or in the moment in which that demotion or a swap is still joint | The other returns, or an operator vouches. |
+| A voter goes down while another, which has just restarted, is still catching up | The same. |
+| All of a range's nodes restart, and one stays down. In a group of five, two do. | The same. |
+| A voter restarts while another is far behind, slow to sync, or cut off from the leader | Writes go on if the third has caught up and the leader is confirmed, but otherwise wait for the slowest of the three. |
+| The same, but the other's disk has no room even for a vote | It has room, it is demoted, or an operator vouches. |
+| After a power cut, a range waits for its last node and not its second | That node is up. |
+| One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
+| The same, and the survivor has restarted since it last heard its partner | An operator vouches. |
+| One of a pair is lost in the middle of a joint change, and the newcomer's log is longer than the survivor's | The lost one returns. |
+| A pair of a table's range has restarted, and the meta group is down | The meta group is back, without which no node serves in any case. |
+
+## What no rule can reach
+
+Each proof gives two histories in which every running node holds the same bits and gets the same messages. In the first the cluster must serve, so it serves in the second.
+
+**Two disks of a range go back together.** C is down. In one history, all power fails, and all three nodes return. In the other, A and B are imaged at that moment, take more writes, and are both put back before all three start.
+A cluster must serve after a power cut from which every node returns. The same holds if the second disk goes back before the first is confirmed, since the first then has nothing that the image lacked.
+A group of five could outlast two such disks by waiting for all five, but it could then never restart with a node down.
+
+**A lone voter goes back.** In one history, its power fails. In the other it is imaged at that moment, takes writes that no other node hears of, and is put back. It acknowledges a write without any other node, so none need know.
+This covers a cluster of one, the writes that the second node of two has not yet been sent, and an image from before a node had peers, for as long as those are silent.
+
+**A machine is restored with its memory, while the witness is down.** C is down. In one history, B is paused, A fails for good, and B resumes beside C. In the other, B is saved at that moment, A and B take writes, A fails, and B resumes from what was saved.
+No process has started, and a cluster must outlast one failure and one pause. If A is still up, B simply catches up.
+
+**The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bug-old-disk.md). If the witness returns, its replica sees that the leader contradicts a committed entry,
+logs an error and ignores its group, so that the lost writes stay on its disk.
