@@ -99,7 +99,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n), Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
+			Silent: n.Lost || l.wholeSilence(n.ID) > silentAfter, Lost: n.Lost, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
 	return nodes
@@ -161,7 +161,7 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	var err error
 	var leader base.NodeID
 	for _, step := range move.Steps() {
-		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: cmp.Or(step.Remove, step.Replacing), Lead: step.Lead, Observer: step.Observer})
+		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: cmp.Or(step.Remove, step.Replacing), Lead: step.Lead, Demote: step.Demote, Observer: step.Observer})
 		if err != nil {
 			break
 		}

@@ -49,6 +49,7 @@ func CallMembers(ctx context.Context, t *transport.Transport, members []meta.Nod
 
 // Describe adds a node's replicas to its report.
 func (r *Report) Describe(host *replica.Host) {
+	r.Unconfirmed = host.Unconfirmed()
 	for _, rep := range host.Replicas() {
 		d := rep.Descriptor()
 		if d.Generation == 0 || rep.Observes() {

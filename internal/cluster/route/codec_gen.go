@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -50,6 +50,11 @@ func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "CopyWithout")
 			return
 		}
+	}
+	o, err = z.Demote.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Demote")
+		return
 	}
 	return
 }
@@ -133,6 +138,14 @@ func (z *Members) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Demote.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Demote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -158,6 +171,7 @@ func (z *Members) Msgsize() (s int) {
 	} else {
 		s += z.CopyWithout.Msgsize()
 	}
+	s += z.Demote.Msgsize()
 	return
 }
 

@@ -64,6 +64,7 @@ type Members struct {
 	Observer          *base.NodeID // the new one, or zero for none
 	// CopyWithout changes nothing. It asks whether the range can be copied without that node, or without any that is down if it is zero.
 	CopyWithout *base.NodeID
+	Demote      base.NodeID
 }
 
 // pieces asks for the pieces of an instant from a key up to End,

@@ -23,7 +23,7 @@ type rangeLeader interface {
 // a link to a member may never be able to replace a leaver. It then hands over, and the planner asks its successor.
 func (b *Book) addVoter(ctx context.Context, leader rangeLeader, node, leaver base.NodeID) error {
 	err := leader.AddVoter(ctx, node, leaver)
-	if err == nil || leaver == 0 {
+	if err == nil || leaver == 0 && leader.Descriptor().Voters() != 2 { // a pair has a replica to make up too
 		return err
 	}
 	isCutOff := func(m base.Replica) bool {

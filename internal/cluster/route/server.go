@@ -196,6 +196,8 @@ func (r *Router) serveMembers(rep *replica.Replica, body []byte) error {
 		return r.book.addVoter(ctx, rep, m.Add, m.Remove)
 	case m.Remove != 0:
 		return rep.RemoveMember(ctx, m.Remove)
+	case m.Demote != 0:
+		return rep.Demote(ctx, m.Demote)
 	case m.Observer != nil:
 		return rep.SetObserver(ctx, *m.Observer)
 	case m.CopyWithout != nil:

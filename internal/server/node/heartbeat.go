@@ -81,11 +81,11 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
-	hb.Seat, hb.Outages = n.reportedSeat(), m.router.Outages.Hash()
+	hb.Seat, hb.Outages, hb.Unconfirmed = n.reportedSeat(), m.router.Outages.Hash(), m.host.Unconfirmed()
 	hb.Parts, hb.News = x.catalog.Has(), x.news.page(hb.Survey)
 	old := n.briefing.view.Load()
 	if old != nil {
-		hb.Catalog = old.Version
+		hb.Catalog, hb.Deleted = old.Version, m.deletedReplicas(old.Expelled)
 		n.briefing.view.Store(n.clock.upToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())
@@ -131,7 +131,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if b.Catalog != nil {
 		n.stopIfLeftBehind(b.Catalog.Nodes)
-		m.host.Brief(b.Catalog.LastTable, nil)
+		m.host.Brief(b.Catalog.LastTable, b.Catalog.Expelled)
 		n.book.Learn(b.Catalog.Nodes)
 		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
 	}

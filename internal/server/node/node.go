@@ -61,6 +61,9 @@ type Config struct {
 	// PublicURL, unless it is empty, is what partners are given in place of URL.
 	PublicURL url.URL
 
+	// TrustDisks gives at every start the word that the disk was not put back from an image.
+	TrustDisks bool
+
 	SplitBytes int64
 	MaxExports int
 	DeadAfter  time.Duration

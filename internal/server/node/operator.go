@@ -170,9 +170,21 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 // takeVouch acts on an operator's word that this node's disk has not gone back.
 func (n *Node) takeVouch() {
 	logging.Audit(n.Logger, "an operator has vouched for this node's disk")
+	if m := n.member.Load(); m != nil {
+		m.host.Vouch()
+		n.briefing.request()
+	}
 }
 
 // takeGiveUp acts on an operator's word that another node will never run again.
 func (n *Node) takeGiveUp(id base.NodeID) {
 	logging.Audit(n.Logger, "an operator has given up a node", "target", id)
+	if m := n.member.Load(); m != nil {
+		m.host.GiveUp(id)
+	}
+}
+
+// deletedReplicas returns those of this node's expelled replicas that it no longer has.
+func (m *member) deletedReplicas(expelled []base.Expulsion) []base.Expulsion {
+	return slices.DeleteFunc(slices.Clone(expelled), func(e base.Expulsion) bool { return e.Replica.Node() != m.host.Node || m.host.Holds(e) })
 }

@@ -14,10 +14,13 @@ import (
 // makeSurvey describes the ranges that this node leads, for the meta leader.
 func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	var led []*replica.Replica
+	var leaderless []meta.Range // their last leaders may have died before they reported a change of members
 	var history int64
 	for r, w := range k.replicas {
 		if history += w.report.HistoryBytes; r.Leads() {
 			led = append(led, r)
+		} else if known := route.Describe(r); known.Leader == 0 && !r.Observes() && known.Descriptor.Generation != 0 && known.Descriptor.ID != base.MetaRange {
+			leaderless = append(leaderless, known)
 		}
 	}
 	k.historyBytes.Store(history)
@@ -30,7 +33,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 			exportsAt[e.TS] = append(exportsAt[e.TS], e)
 		}
 	}
-	survey := &control.Survey{Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
+	survey := &control.Survey{Ranges: leaderless, Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
 	held := map[meta.ExportID]int64{}
 	for i, standing := range k.Host.Standings(led) {
 		w, described := k.replicas[led[i]], route.Describe(led[i])
@@ -45,6 +48,11 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 		for _, member := range d.Settled() {
 			if slices.Contains(standing.CaughtUp, member.ID) {
 				report.CaughtUp++
+			}
+		}
+		for _, member := range d.Replicas {
+			if member.Demoted && slices.Contains(standing.CaughtUp, member.ID) {
+				report.Ready = append(report.Ready, member.ID.Node())
 			}
 		}
 		report.Load, report.Bytes, report.Behind = w.load, w.report.Bytes, standing.Behind

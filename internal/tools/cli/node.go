@@ -99,7 +99,7 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 		return err
 	}
 	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter = int64(s.splitBytes), s.maxExports, s.deadAfter
-	cfg.CacheBytes, cfg.Memory = int64(s.cacheBytes), s.memory
+	cfg.CacheBytes, cfg.Memory, cfg.TrustDisks = int64(s.cacheBytes), s.memory, s.trustDisks
 	cfg.PublicURL, cfg.ExportDiskBytes = s.publicURL.URL, int64(s.exportDiskBytes)
 	secret, err := os.ReadFile(f.secretFile)
 	if err != nil {

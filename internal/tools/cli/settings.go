@@ -29,6 +29,7 @@ type nodeSettings struct {
 	memory                              memory.Plan // made by check
 	maxExports                          int
 	deadAfter                           time.Duration
+	trustDisks                          bool
 	publicURL                           urlValue
 	level                               slog.Level
 }
@@ -39,6 +40,9 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.Lookup("split-bytes").DefValue = "256MiB"
 	s.flags.IntVar(&s.maxExports, "max-exports", 256, "most active exports in the cluster")
 	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
+	// With this, a cluster that has lost power comes back by itself although a node stays dead. It is off because a disk that is put back from an image
+	// can then lose acknowledged writes. Turn it on where images are never restored. journal/demoting-silent-voters.md has the cases.
+	s.flags.BoolVar(&s.trustDisks, "trust-disks", false, "vouch at every start that this node's disk was not put back from an image")
 	s.flags.Var(&s.exportDiskBytes, "export-disk-bytes", "the most disk that a node spends on exports, history and cache together (default: a third of the disk, or all of an export node's)")
 	s.flags.Var(&s.cacheBytes, "cache-bytes", "the most of --export-disk-bytes that goes to the cache (default: up to a fifth of the disk, or two thirds of an export node's)")
 	s.flags.Var(&s.memoryLimit, "memory-limit", "the memory that a node keeps within, but for indexes that grow with its data; at least 512MiB (default: "+defaultMemory+")")
