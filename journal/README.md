@@ -76,6 +76,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | |
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |
 | [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | |
+| [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each batch of reads](bug-frozen-clocks.md) |
 | [at-most-once](at-most-once.md) | Changes that are repeated, or come late | |
 | [peer-identity](peer-identity.md) | Telling who is at an address | |

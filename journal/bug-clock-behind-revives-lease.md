@@ -1,5 +1,7 @@
 # One wall clock that was behind hid an outage
 
+The doubts below have since been replaced by [one rule](counted-time.md). That entry has the proof of [what is left](counted-time.md#what-no-rule-can-tell).
+
 **Found by** a model-run test of leases, schedules and disk limits.
 
 **How it showed.** All three nodes restarted after an outage that had outlasted a lease, and one had a wall clock that was an hour behind. The export was served again in four tries of six.

@@ -1,5 +1,7 @@
 # An export lost the length of an outage that came before it
 
+The doubts below have since been replaced by [one rule](counted-time.md), which closes this bug.
+
 Fixed in part. What is left takes a second outage or restart before the first doubt is settled.
 
 **Found by** a model-run test of exports.

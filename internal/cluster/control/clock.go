@@ -88,6 +88,9 @@ func (c *clock) settle(voters int, late bool) {
 		return
 	case len(counts) >= most:
 		c.offset, c.gap = max(c.offset, counts[most-1].offset), meta.PartlyCounted
+		if counts[0].offset.Sub(c.offset) > meta.Agreement {
+			c.gap = meta.Uncounted
+		}
 	case c.offset != 0: // or the cluster is new
 		c.gap = meta.Uncounted
 	}

@@ -55,7 +55,7 @@ func TestANewLeaderSetsTheClock(t *testing.T) {
 		"nor are counts from an earlier era":      {3, all{leftOut(1, right, ms), leftOut(2, right, ms), rebooted(3, ms)}, logged, meta.Uncounted},
 		"machines count while their nodes do not": {3, all{restarted(1, right, ms), restarted(2, right, ms), rebooted(3, ms)}, right, meta.PartlyCounted},
 		"one frozen machine is outvoted":          {3, all{ran(1, logged, ms), ran(2, right, ms), ran(3, right, ms)}, right, meta.NoGap},
-		"two are followed, but not trusted":       {3, all{ran(3, right, ms), ran(1, 2*logged, ms), ran(2, 2*logged, ms)}, 2 * logged, meta.PartlyCounted},
+		"two are followed, but not trusted":       {3, all{ran(3, right, ms), ran(1, 2*logged, ms), ran(2, 2*logged, ms)}, 2 * logged, meta.Uncounted},
 		"the time never goes back":                {1, all{restarted(1, ms, ms)}, logged, meta.PartlyCounted},
 		"it is set only once":                     {3, all{ran(1, logged, ms), ran(2, logged, ms), ran(3, right, ms)}, logged, meta.NoGap},
 		"nobody has spoken":                       {3, nil, unset, meta.NoGap},

@@ -19,7 +19,7 @@ const (
 	NoGap Gap = iota
 	// PartlyCounted means that the time goes on from a count which may be short, as that of a machine that was frozen is.
 	PartlyCounted
-	// Uncounted means that the time goes on from the log, in a new [Era].
+	// Uncounted means that the time goes on from the log, or from a count that is known to be short, in a new [Era].
 	Uncounted
 )
 
