@@ -43,7 +43,7 @@ func serve(t *testing.T, secure bool, h http.HandlerFunc) string {
 	server, conns := NewServer(h, slog.New(slog.DiscardHandler), 0, memory.Scale{}), newConnections(burst, memory.Scale{})
 	conns.unauthenticatedLimit = burst * maxUnauthenticatedBytes / maxConnections
 	server.ConnContext, server.ConnState = conns.admit, conns.track
-	go func() { _ = server.Serve(l) }()
+	go func() { _ = server.Serve(WithHalfClose(l)) }()
 	t.Cleanup(func() { server.Close() })
 	return l.Addr().String()
 }

@@ -65,8 +65,8 @@ func ConnectionLimit() int {
 
 // admit is an [http.Server.ConnContext].
 func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {
-	c := &Conn{all: cs}
-	c.probed, c.Conn = probed(conn)
+	c := &Conn{Conn: conn, all: cs}
+	c.probed, _ = probed(conn)
 	c.MarkIdle()
 	c.meter()
 	cs.mu.Lock()

@@ -89,6 +89,9 @@ func (c *probedConn) Write(p []byte) (int, error) {
 	return sent + n, err
 }
 
+// NetConn returns the connection underneath.
+func (c *probedConn) NetConn() net.Conn { return c.Conn }
+
 // CloseWrite lets net/http deliver an error to a client that is still sending.
 func (c *probedConn) CloseWrite() error {
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {

@@ -25,7 +25,8 @@ func (c *Conn) meter() {
 	if socket, ok := UnderTLS(c.Conn).(metered); ok {
 		socket.Meter(c.readRecords)
 	}
-	if text, ok := c.Conn.(metered); ok { // without TLS, this is the socket again
+	_, beneath := probed(c.Conn)
+	if text, ok := beneath.(metered); ok { // without TLS, this is the socket again
 		text.Meter(c.readText)
 	}
 }

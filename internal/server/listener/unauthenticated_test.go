@@ -14,8 +14,9 @@ import (
 
 func TestEachHeaderCountsUntilItHasShownAKey(t *testing.T) {
 	conns := newConnections(8, memory.Scale{})
-	conn, other := net.Pipe()
+	pipe, other := net.Pipe()
 	defer other.Close()
+	conn := &probedConn{Conn: pipe} // as a node has it
 	conns.admit(t.Context(), conn)
 	c := conns.open[conn]
 	c.MarkAuthenticated()
