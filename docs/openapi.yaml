@@ -127,6 +127,29 @@ paths:
                         replicas: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}/recovery:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: planRecovery
+      summary: Say which ranges are lost for good, and what a recovery would lose (admin)
+      description: It changes nothing. It gets 409 `in_use` while a node that may have a copy is down and does not count as gone, and 429 while the nodes read their copies.
+      responses:
+        "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: recoverRanges
+      summary: Rebuild the lost ranges from the best copies that are left (admin)
+      description: It gets 409 `conflict` if the plan no longer says what is lost. A repeat only says how far the recovery has come.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [plan], properties: {plan: {type: string}}}
+      responses:
+        "200": {description: All of the plan's ranges serve again., content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
+        "202": {description: The cluster is rebuilding them., content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/tables/{table}/split:
     parameters: [{$ref: "#/components/parameters/Table"}]
     post:
@@ -721,7 +744,37 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     Checksum: {type: string, pattern: "^[0-9a-f]{16}$", description: The sum of the lines' CRC-32s modulo 2^64.}
     Format: {type: string, enum: [ndjson, csv]}
-    Reason: {type: string, enum: [lease, idle, budget, released]}
+    Recovery:
+      type: object
+      additionalProperties: false
+      required: [lost, ends_exports, ends_snapshots, recovered]
+      properties:
+        plan: {type: string, description: Names what `lost` says. It is absent if no range is lost.}
+        lost: {type: array, items: {$ref: "#/components/schemas/LostRange"}}
+        ends_exports: {type: array, items: {type: string}}
+        ends_snapshots: {type: array, items: {type: string}}
+        recovered: {type: array, items: {$ref: "#/components/schemas/LostRange"}, description: "The ranges of all plans that have begun, the oldest first."}
+
+    LostRange:
+      type: object
+      description: Keys whose last writes may be lost.
+      additionalProperties: false
+      required: [sources, empty, unreadable, done]
+      properties:
+        from: {type: object, description: The first key. It is absent at the table's start.}
+        before: {type: object, description: The first key after the range. It is absent at the table's end.}
+        sources: {type: array, items: {type: integer}, description: "The nodes whose copies it is rebuilt from, the best first."}
+        empty: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys of which no copy is left.}
+        unreadable: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys that a bad block hides. Any row there may be missing or out of date.}
+        plan: {type: string, description: Present once it has begun.}
+        done: {type: boolean}
+
+    KeySpan:
+      type: object
+      additionalProperties: false
+      properties: {from: {type: object}, before: {type: object}}
+
+    Reason: {type: string, enum: [lease, idle, budget, released, recovered]}
     Code:
       type: string
       enum: [bad_request, bad_token, unauthorized, forbidden, not_found, table_not_found, row_not_found,

@@ -45,6 +45,8 @@ const (
 	EndIdle     EndReason = "idle"
 	EndBudget   EndReason = "budget"
 	EndReleased EndReason = "released"
+	// EndRecovered says that a range of its table was lost, and has been rebuilt without its history.
+	EndRecovered EndReason = "recovered"
 )
 
 // Error is a failure that a user can act on.
@@ -66,10 +68,11 @@ func Errorf(code Code, format string, args ...any) *Error {
 // Expired returns the error for reading an export or snapshot that has ended.
 func Expired(reason EndReason) *Error {
 	why := map[EndReason]string{
-		EndLease:    "its lease ran out",
-		EndIdle:     "it was idle for too long",
-		EndBudget:   "it held more storage than it was allowed",
-		EndReleased: "it was released",
+		EndLease:     "its lease ran out",
+		EndIdle:      "it was idle for too long",
+		EndBudget:    "it held more storage than it was allowed",
+		EndReleased:  "it was released",
+		EndRecovered: "a range of its table was lost, and has been recovered without that instant",
 	}[reason]
 	return &Error{Code: SnapshotExpired, Message: "snapshot expired: " + why, Reason: reason}
 }

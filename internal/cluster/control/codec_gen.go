@@ -5,6 +5,7 @@ package control
 import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1755,6 +1756,71 @@ func (z *Reckoning) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Table"
+	o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	// string "Plan"
+	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendString(o, z.Plan)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Plan":
+			z.Plan, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recover) Msgsize() (s int) {
+	s = 1 + 6 + z.Table.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Plan)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -1941,8 +2007,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -1972,25 +2038,29 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Revocations == false {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Member == "" {
+	if z.Revocations == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Spare == nil {
+	if z.Member == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Without == nil {
+	if z.Spare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Balance == false {
+	if z.Without == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2093,16 +2163,35 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Recover"
+			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
+			if z.Recover == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Table"
+				o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+				o, err = z.Recover.Table.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recover", "Table")
+					return
+				}
+				// string "Plan"
+				o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+				o = msgp.AppendString(o, z.Recover.Plan)
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Member"
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Spare"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
 			if z.Spare == nil {
@@ -2115,7 +2204,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
@@ -2127,7 +2216,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2292,6 +2381,52 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Recover":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recover = nil
+			} else {
+				if z.Recover == nil {
+					z.Recover = new(Recover)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recover")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Recover")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Table":
+						bts, err = z.Recover.Table.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recover", "Table")
+							return
+						}
+					case "Plan":
+						z.Recover.Plan, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recover", "Plan")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recover")
+							return
+						}
+					}
+				}
+			}
 		case "Revocations":
 			z.Revocations, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2322,16 +2457,16 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Without":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Without")
 				return
 			}
-			if cap(z.Without) >= int(zb0003) {
-				z.Without = (z.Without)[:zb0003]
+			if cap(z.Without) >= int(zb0004) {
+				z.Without = (z.Without)[:zb0004]
 			} else {
-				z.Without = make([]base.NodeID, zb0003)
+				z.Without = make([]base.NodeID, zb0004)
 			}
 			for za0001 := range z.Without {
 				bts, err = z.Without[za0001].UnmarshalMsg(bts)
@@ -2390,6 +2525,12 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Retire.Msgsize()
 	}
+	s += 8
+	if z.Recover == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.Recover.Table.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Recover.Plan)
+	}
 	s += 12 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Member) + 6
 	if z.Spare == nil {
 		s += msgp.NilSize
@@ -2408,8 +2549,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -2434,6 +2575,10 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Recovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2510,6 +2655,19 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Usage.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Usage")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Recovery"
+			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
+			if z.Recovery == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Recovery.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recovery")
 					return
 				}
 			}
@@ -2618,6 +2776,23 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Recovery":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recovery = nil
+			} else {
+				if z.Recovery == nil {
+					z.Recovery = new(recovery.Report)
+				}
+				bts, err = z.Recovery.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recovery")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2643,6 +2818,12 @@ func (z *Response) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Usage.Msgsize()
+	}
+	s += 9
+	if z.Recovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recovery.Msgsize()
 	}
 	return
 }

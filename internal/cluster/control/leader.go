@@ -67,6 +67,7 @@ type Leader struct {
 
 	pinner  pinner
 	lobby   lobby
+	surveys sync.Map           // the *survey of each table's lost ranges
 	firings singleflight.Group // by schedule
 
 	mu        sync.Mutex
@@ -131,6 +132,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	var loops sync.WaitGroup
 	loops.Go(l.pinLoop)
 	loops.Go(l.runSchedules)
+	loops.Go(func() { every(ctx, recoverEvery, l.finishRecoveries) })
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
 	loops.Go(func() { every(ctx, purgeEvery, newPurger(l).round) })

@@ -128,6 +128,9 @@ func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID) heardSin
 // of voters that have been heard from since some time, and among those one whose store is sound, or else a [trial] that has passed.
 // Node zero may be any that has not been heard from.
 func (l *Leader) objectToLoss(node base.NodeID, since heardSince) *base.Error {
+	if l.recoveryNeeds(node) {
+		return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d until a lost range has been rebuilt from it", node)
+	}
 	s := l.situation()
 	l.mu.Lock()
 	live, sound := l.livenessSince(s, since, node), map[base.NodeID]bool{}

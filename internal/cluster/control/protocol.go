@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
@@ -20,6 +21,7 @@ type Request struct {
 	Sections   *SectionsOf   `msg:",omitempty"`
 	Usage      bool          `msg:",omitempty"`
 	Retire     *Retirement   `msg:",omitempty"`
+	Recover    *Recover      `msg:",omitempty"`
 	// Revocations asks for nothing but [Response.Revoked].
 	Revocations bool `msg:",omitempty"`
 	// Member is a token. It is refused with [base.NotFound] if its store has been given up, and with [base.Forbidden] if that was never a member.
@@ -37,6 +39,12 @@ type SectionsOf struct {
 	TS    base.Timestamp
 	Table base.TableID
 	Skip  int // how many earlier pages had
+}
+
+// Recover asks which ranges of a table are lost. With a plan, it has them recovered if that still says so.
+type Recover struct {
+	Table base.TableID
+	Plan  string
 }
 
 // Retirement asks the cluster to give up a store that is damaged or old. The result names the store's node.
@@ -64,9 +72,10 @@ type Response struct {
 	Lapsed bool `msg:",omitempty"`
 
 	Result   meta.Result
-	Briefing *Briefing     `msg:",omitempty"`
-	Sections meta.Sections `msg:",omitempty"`
-	Usage    *meta.Usage   `msg:",omitempty"`
+	Briefing *Briefing        `msg:",omitempty"`
+	Sections meta.Sections    `msg:",omitempty"`
+	Usage    *meta.Usage      `msg:",omitempty"`
+	Recovery *recovery.Report `msg:",omitempty"`
 }
 
 // Heartbeat is what a node tells the meta leader, a few times a second.

@@ -15,7 +15,7 @@ import (
 
 // changes reports whether a user must be told if the request may have been carried out. A confirmation of progress need not be.
 func (r *Request) changes() bool {
-	return r.Claim != nil || r.Command != nil && r.Command.Confirm == nil
+	return r.Claim != nil || r.Recover != nil && r.Recover.Plan != "" || r.Command != nil && r.Command.Confirm == nil
 }
 
 // serve answers a request, or says to ask elsewhere if this term is over.
@@ -72,6 +72,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Lapsed = resp.Result.Export != nil && resp.Result.Export.LapsesBy(l.now(), l.voterClocks())
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
+	case req.Recover != nil:
+		resp.Recovery, resp.Result, err = l.recover(ctx, req.Recover)
 	case req.Usage:
 		resp.Usage = l.usage()
 	case req.Balance:

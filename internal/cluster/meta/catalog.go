@@ -34,7 +34,9 @@ type Catalog struct {
 
 	Expelled []base.Expulsion `msg:",omitempty"` // in the order of the rulings, for as long as those replicas exist
 
-	Era   Era
+	Era        Era
+	Recoveries []Recovery `msg:",omitempty"` // oldest first
+
 	Doubt *Doubt `msg:",omitempty"` // only in format 3
 }
 

@@ -350,8 +350,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -365,9 +365,13 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Doubt == nil {
+	if z.Recoveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Doubt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -517,6 +521,18 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Recoveries"
+			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries)))
+			for za0011 := range z.Recoveries {
+				o, err = z.Recoveries[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries", za0011)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -802,6 +818,25 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Era", "Began")
 				return
 			}
+		case "Recoveries":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recoveries")
+				return
+			}
+			if cap(z.Recoveries) >= int(zb0014) {
+				z.Recoveries = (z.Recoveries)[:zb0014]
+			} else {
+				z.Recoveries = make([]Recovery, zb0014)
+			}
+			for za0011 := range z.Recoveries {
+				bts, err = z.Recoveries[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recoveries", za0011)
+					return
+				}
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -873,7 +908,11 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0010 := range z.Expelled {
 		s += z.Expelled[za0010].Msgsize()
 	}
-	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 6
+	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 11 + msgp.ArrayHeaderSize
+	for za0011 := range z.Recoveries {
+		s += z.Recoveries[za0011].Msgsize()
+	}
+	s += 6
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
@@ -1067,8 +1106,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(47)
+	var zb0001Mask uint64 /* 47 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1190,29 +1229,37 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Join == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.IsDown == false {
+	if z.FinishRecovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
+	}
+	if z.Join == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.KeepOut == false {
+	if z.IsDown == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
+	if z.KeepOut == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000
+		zb0001Mask |= 0x100000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000
+		zb0001Mask |= 0x200000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x400000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1552,6 +1599,45 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "Recover"
+			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
+			for za0003 := range z.Recover {
+				o, err = z.Recover[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recover", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "FinishRecovery"
+			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
+			if z.FinishRecovery == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Range"
+				o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+				o, err = z.FinishRecovery.Range.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishRecovery", "Range")
+					return
+				}
+				// string "Loss"
+				o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x73)
+				if z.FinishRecovery.Loss == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.FinishRecovery.Loss.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "FinishRecovery", "Loss")
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1571,7 +1657,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1583,7 +1669,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1602,48 +1688,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0003 := range z.Ranges {
-				o, err = z.Ranges[za0003].MarshalMsg(o)
+			for za0004 := range z.Ranges {
+				o, err = z.Ranges[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0003)
+					err = msgp.WrapError(err, "Ranges", za0004)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
-			for za0004 := range z.Expel {
+			for za0005 := range z.Expel {
 				// map header, size 2
 				// string "Out"
 				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
-				o, err = z.Expel[za0004].Out.MarshalMsg(o)
+				o, err = z.Expel[za0005].Out.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0004, "Out")
+					err = msgp.WrapError(err, "Expel", za0005, "Out")
 					return
 				}
 				// string "Survivor"
 				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
-				o, err = z.Expel[za0004].Survivor.MarshalMsg(o)
+				o, err = z.Expel[za0005].Survivor.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0004, "Survivor")
+					err = msgp.WrapError(err, "Expel", za0005, "Survivor")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
-			for za0005 := range z.ForgetExpulsions {
-				o, err = z.ForgetExpulsions[za0005].MarshalMsg(o)
+			for za0006 := range z.ForgetExpulsions {
+				o, err = z.ForgetExpulsions[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0005)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0006)
 					return
 				}
 			}
@@ -2177,6 +2263,82 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Recover":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recover")
+				return
+			}
+			if cap(z.Recover) >= int(zb0013) {
+				z.Recover = (z.Recover)[:zb0013]
+			} else {
+				z.Recover = make([]Recovery, zb0013)
+			}
+			for za0003 := range z.Recover {
+				bts, err = z.Recover[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recover", za0003)
+					return
+				}
+			}
+		case "FinishRecovery":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FinishRecovery = nil
+			} else {
+				if z.FinishRecovery == nil {
+					z.FinishRecovery = new(FinishRecovery)
+				}
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishRecovery")
+					return
+				}
+				for zb0014 > 0 {
+					zb0014--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FinishRecovery")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.FinishRecovery.Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishRecovery", "Range")
+							return
+						}
+					case "Loss":
+						if msgp.IsNil(bts) {
+							bts, err = msgp.ReadNilBytes(bts)
+							if err != nil {
+								return
+							}
+							z.FinishRecovery.Loss = nil
+						} else {
+							if z.FinishRecovery.Loss == nil {
+								z.FinishRecovery.Loss = new(Loss)
+							}
+							bts, err = z.FinishRecovery.Loss.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "FinishRecovery", "Loss")
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishRecovery")
+							return
+						}
+					}
+				}
+			}
 		case "Join":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2231,88 +2393,88 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0013) {
-				z.Ranges = (z.Ranges)[:zb0013]
+			if cap(z.Ranges) >= int(zb0015) {
+				z.Ranges = (z.Ranges)[:zb0015]
 			} else {
-				z.Ranges = make([]Range, zb0013)
+				z.Ranges = make([]Range, zb0015)
 			}
-			for za0003 := range z.Ranges {
-				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Ranges {
+				bts, err = z.Ranges[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0003)
+					err = msgp.WrapError(err, "Ranges", za0004)
 					return
 				}
 			}
 		case "Expel":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0014) {
-				z.Expel = (z.Expel)[:zb0014]
+			if cap(z.Expel) >= int(zb0016) {
+				z.Expel = (z.Expel)[:zb0016]
 			} else {
-				z.Expel = make([]Expel, zb0014)
+				z.Expel = make([]Expel, zb0016)
 			}
-			for za0004 := range z.Expel {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0005 := range z.Expel {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0004)
+					err = msgp.WrapError(err, "Expel", za0005)
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Expel", za0004)
+						err = msgp.WrapError(err, "Expel", za0005)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Out":
-						bts, err = z.Expel[za0004].Out.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0005].Out.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0004, "Out")
+							err = msgp.WrapError(err, "Expel", za0005, "Out")
 							return
 						}
 					case "Survivor":
-						bts, err = z.Expel[za0004].Survivor.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0005].Survivor.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0004, "Survivor")
+							err = msgp.WrapError(err, "Expel", za0005, "Survivor")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0004)
+							err = msgp.WrapError(err, "Expel", za0005)
 							return
 						}
 					}
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0016) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0016]
+			if cap(z.ForgetExpulsions) >= int(zb0018) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0018]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0016)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0018)
 			}
-			for za0005 := range z.ForgetExpulsions {
-				bts, err = z.ForgetExpulsions[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.ForgetExpulsions {
+				bts, err = z.ForgetExpulsions[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0005)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0006)
 					return
 				}
 			}
@@ -2422,6 +2584,21 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 12 + z.Verdict.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.Verdict.TS.Msgsize()
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Recover {
+		s += z.Recover[za0003].Msgsize()
+	}
+	s += 15
+	if z.FinishRecovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.FinishRecovery.Range.Msgsize() + 5
+		if z.FinishRecovery.Loss == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.FinishRecovery.Loss.Msgsize()
+		}
+	}
 	s += 5
 	if z.Join == nil {
 		s += msgp.NilSize
@@ -2429,16 +2606,16 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + z.GiveUp.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0003 := range z.Ranges {
-		s += z.Ranges[za0003].Msgsize()
+	for za0004 := range z.Ranges {
+		s += z.Ranges[za0004].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0004 := range z.Expel {
-		s += 1 + 4 + z.Expel[za0004].Out.Msgsize() + 9 + z.Expel[za0004].Survivor.Msgsize()
+	for za0005 := range z.Expel {
+		s += 1 + 4 + z.Expel[za0005].Out.Msgsize() + 9 + z.Expel[za0005].Survivor.Msgsize()
 	}
 	s += 17 + msgp.ArrayHeaderSize
-	for za0005 := range z.ForgetExpulsions {
-		s += z.ForgetExpulsions[za0005].Msgsize()
+	for za0006 := range z.ForgetExpulsions {
+		s += z.ForgetExpulsions[za0006].Msgsize()
 	}
 	return
 }
@@ -4077,6 +4254,95 @@ func (z *FinishPin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FinishRecovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Range"
+	o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Loss"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x73)
+	if z.Loss == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Loss.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Loss")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FinishRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Loss":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Loss = nil
+			} else {
+				if z.Loss == nil {
+					z.Loss = new(Loss)
+				}
+				bts, err = z.Loss.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Loss")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FinishRecovery) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5
+	if z.Loss == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Loss.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Firing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -5170,6 +5436,114 @@ func (z *LoadID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LoadID) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Loss) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Empty"
+	o = append(o, 0x82, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
+	for za0001 := range z.Empty {
+		o, err = z.Empty[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Empty", za0001)
+			return
+		}
+	}
+	// string "Unreadable"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
+	for za0002 := range z.Unreadable {
+		o, err = z.Unreadable[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Loss) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Empty":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Empty")
+				return
+			}
+			if cap(z.Empty) >= int(zb0002) {
+				z.Empty = (z.Empty)[:zb0002]
+			} else {
+				z.Empty = make([]base.Span, zb0002)
+			}
+			for za0001 := range z.Empty {
+				bts, err = z.Empty[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Empty", za0001)
+					return
+				}
+			}
+		case "Unreadable":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable")
+				return
+			}
+			if cap(z.Unreadable) >= int(zb0003) {
+				z.Unreadable = (z.Unreadable)[:zb0003]
+			} else {
+				z.Unreadable = make([]base.Span, zb0003)
+			}
+			for za0002 := range z.Unreadable {
+				bts, err = z.Unreadable[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreadable", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Loss) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Empty {
+		s += z.Empty[za0001].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unreadable {
+		s += z.Unreadable[za0002].Msgsize()
+	}
 	return
 }
 
@@ -6404,6 +6778,159 @@ func (z RangeMap) Msgsize() (s int) {
 	for zb0003 := range z {
 		s += z[zb0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Range"
+	o = append(o, 0x86, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Replaces"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaces)))
+	for za0001 := range z.Replaces {
+		o, err = z.Replaces[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces", za0001)
+			return
+		}
+	}
+	// string "Sources"
+	o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+	for za0002 := range z.Sources {
+		o, err = z.Sources[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources", za0002)
+			return
+		}
+	}
+	// string "Plan"
+	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendString(o, z.Plan)
+	// string "Loss"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x73)
+	o, err = z.Loss.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Loss")
+		return
+	}
+	// string "Done"
+	o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendBool(o, z.Done)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Replaces":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces")
+				return
+			}
+			if cap(z.Replaces) >= int(zb0002) {
+				z.Replaces = (z.Replaces)[:zb0002]
+			} else {
+				z.Replaces = make([]base.RangeID, zb0002)
+			}
+			for za0001 := range z.Replaces {
+				bts, err = z.Replaces[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaces", za0001)
+					return
+				}
+			}
+		case "Sources":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0003) {
+				z.Sources = (z.Sources)[:zb0003]
+			} else {
+				z.Sources = make([]base.NodeID, zb0003)
+			}
+			for za0002 := range z.Sources {
+				bts, err = z.Sources[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0002)
+					return
+				}
+			}
+		case "Plan":
+			z.Plan, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+		case "Loss":
+			bts, err = z.Loss.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loss")
+				return
+			}
+		case "Done":
+			z.Done, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Done")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recovery) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Replaces {
+		s += z.Replaces[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Sources {
+		s += z.Sources[za0002].Msgsize()
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Plan) + 5 + z.Loss.Msgsize() + 5 + msgp.BoolSize
 	return
 }
 

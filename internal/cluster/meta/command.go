@@ -59,6 +59,9 @@ type Command struct {
 
 	Verdict *Verdict `msg:",omitempty"`
 
+	Recover        []Recovery      `msg:",omitempty"`
+	FinishRecovery *FinishRecovery `msg:",omitempty"`
+
 	// Join adds the node with this token, or changes its address.
 	Join    *Node       `msg:",omitempty"`
 	Drain   base.NodeID `msg:",omitempty"`

@@ -193,6 +193,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.deleteKey(c.DeleteKey)
 	case c.Answering != nil:
 		m.answering(c.Answering)
+	case c.Recover != nil:
+		return m.beginRecoveries(term, c.Recover)
+	case c.FinishRecovery != nil:
+		m.finishRecovery(c.FinishRecovery)
 	case c.Verdict != nil:
 		return m.judge(*c.Verdict)
 	case c.Join != nil:

@@ -100,10 +100,11 @@ func (m *Machine) isThirdOfPair(id base.NodeID) bool {
 		!slices.ContainsFunc(m.Ranges, func(r Range) bool { return votes(r.Descriptor) })
 }
 
-// Holds reports whether any range is known to have a replica on a node.
+// Holds reports whether any range is known to have a replica on a node, or a recovery needs a copy there.
 func (m *Machine) Holds(id base.NodeID) bool {
 	_, held := m.State.Descriptor.On(id)
-	return held || slices.ContainsFunc(m.Ranges, func(r Range) bool { _, on := r.Descriptor.On(id); return on })
+	needs := func(r Recovery) bool { return !r.Done && slices.Contains(r.Needs(), id) }
+	return held || slices.ContainsFunc(m.Catalog.Recoveries, needs) || slices.ContainsFunc(m.Ranges, func(r Range) bool { _, on := r.Descriptor.On(id); return on })
 }
 
 func (m *Machine) forget(id base.NodeID, keepOut bool) {

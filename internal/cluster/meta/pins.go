@@ -113,6 +113,9 @@ func (m *Machine) beginPin(term uint64, tables []base.TableID) Result {
 	if slices.ContainsFunc(tables, m.Catalog.Deleted) {
 		return failure(base.TableNotFound, "the table has just been deleted")
 	}
+	if slices.ContainsFunc(tables, m.isRecovering) {
+		return failure(base.Unavailable, "a range of the table is being recovered")
+	}
 	if m.abandonPins() {
 		m.raiseCeiling(term)
 	}

@@ -17,6 +17,7 @@ type Cluster interface {
 	Rows
 	Exports
 	Loads
+	Recoveries
 	Administration
 	Rescue
 }

@@ -62,6 +62,8 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.refreshed(s.listRanges)},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},
 		{pattern: "POST /v1/tables/{table}/count", roles: writers, handle: s.refreshed(s.countRows)},
+		{pattern: "GET /v1/tables/{table}/recovery", roles: admins, handle: s.refreshed(s.planRecovery)},
+		{pattern: "POST /v1/tables/{table}/recovery", roles: admins, handle: s.beginRecovery},
 		{pattern: readPattern, roles: writers, handle: s.readRow, hot: true, observe: s.ObserveRead},
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},

@@ -157,6 +157,9 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if b.Progress != nil {
 		view = view.With(b.Progress)
 	}
+	for _, r := range view.Recoveries { // the map may lag, but no call may go to a range that the catalog has replaced
+		n.ranges.Update(meta.Range{Descriptor: r.Range})
+	}
 	old := n.briefing.view.Swap(view)
 	n.exports.Prune(view)
 	if old != nil {
@@ -173,7 +176,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 // sameTables reports whether two views have the same tables. Counting is
 // enough, because a table only ever goes from hidden to named to closing to purged.
 func sameTables(a, b *meta.View) bool {
-	return a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
+	return len(a.Recoveries) == len(b.Recoveries) && a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
 }
 
 // leave handles the news that this store is no longer a member. It does not return.

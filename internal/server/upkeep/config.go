@@ -57,7 +57,7 @@ type Config struct {
 
 // New returns a node's keeper. On an export node it starts the feed of the observers.
 func New(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, began: time.Now(), ctx: context.Background(), unpins: rate.NewLimiter(unpinsPerSecond, 1)}
+	k := &Keeper{Config: cfg, began: time.Now(), ctx: context.Background(), unpins: rate.NewLimiter(unpinsPerSecond, 1), founding: make(chan struct{}, 1)}
 	k.diskBudget.keeper = k
 	k.diskBudget.last.Store(&meta.Budget{Limit: cfg.ExportDiskBytes})
 	if cfg.Role == meta.ExportNode {

@@ -44,6 +44,8 @@ type Keeper struct {
 	diskBudget diskBudget
 	busy       sync.Map // the tasks under way
 	unpins     *rate.Limiter
+	remains    sync.Map      // the *replica.Remains of each retired replica that has been read
+	founding   chan struct{} // held while making a recovered range
 
 	replicas   map[*replica.Replica]*replicaStats
 	compared   versions // what all replicas were last compared with
@@ -118,6 +120,7 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 	if thorough {
 		k.compared, k.comparedAt = now, k.uptime()
 		k.syncReplicas(view)
+		k.tidyRecoveries(view)
 	}
 	var suspects []suspect
 	for r, w := range k.replicas {
@@ -143,6 +146,8 @@ func (k *Keeper) syncReplicas(view *meta.View) {
 	for _, r := range k.Host.Replicas() {
 		switch d := r.Descriptor(); {
 		case d.Generation == 0: // just removed
+		case view.Retirer(d) != nil:
+			k.startTask(r, func(context.Context) { k.retire(r, view.Retirer(d)) })
 		case k.unwanted(view, r, d):
 			k.startTask(r, func(context.Context) { k.remove(view, r, d) })
 		case k.replicas[r] != nil:

@@ -55,6 +55,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 		newSchedulesCommand(),
 		newKeysCommand(),
 		newNodesCommand(),
+		newRangesCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// Recovery says which of a table's ranges are lost, and which have been recovered.
+type Recovery struct {
+	// Plan names what Lost says, for [Client.Recover]. It is empty if no range is lost.
+	Plan string      `json:"plan,omitempty"`
+	Lost []LostRange `json:"lost"`
+	// These end with the reason "recovered" when the plan begins, since their instants need the lost ranges.
+	EndsExports   []string `json:"ends_exports"`
+	EndsSnapshots []string `json:"ends_snapshots"`
+	// Recovered has the ranges of all plans that have begun, the oldest first.
+	Recovered []LostRange `json:"recovered"`
+}
+
+// KeySpan is the keys from one up to, but not including, another. Each is a JSON object, or nil at an end of the table.
+type KeySpan struct {
+	From   json.RawMessage `json:"from,omitempty"`
+	Before json.RawMessage `json:"before,omitempty"`
+}
+
+// LostRange is some keys whose last writes may be lost.
+type LostRange struct {
+	KeySpan
+	// Sources are the nodes whose copies it is rebuilt from, the best first.
+	Sources []uint32 `json:"sources"`
+	// Empty has the keys of which no copy is left.
+	Empty []KeySpan `json:"empty"`
+	// Unreadable has the keys that a bad block hides in the best copy. Any row there may be missing or out of date.
+	Unreadable []KeySpan `json:"unreadable"`
+
+	// These are set once its plan has begun. Done says that it serves again.
+	Plan string `json:"plan,omitempty"`
+	Done bool   `json:"done"`
+}
+
+func recoveryPath(table string) string { return tablePath(table) + "/recovery" }
+
+// PlanRecovery finds the ranges of a table that are lost for good, and changes nothing. It fails with [InUse] while
+// a node that may have a copy is down, and has been neither given up nor silent for as long as the nodes' --dead-after.
+func (c *Client) PlanRecovery(ctx context.Context, table string) (Recovery, error) {
+	return get[Recovery](ctx, c, recoveryPath(table), "")
+}
+
+// Recover begins a plan, which the cluster then finishes by itself. Repeat the call to see how far it has come.
+// It fails with [Conflict], and changes nothing, if more or less is lost by now than the plan says.
+func (c *Client) Recover(ctx context.Context, table, plan string) (Recovery, error) {
+	defer c.routes.Delete(table)
+	return exchange[Recovery](ctx, c, call{method: http.MethodPost, path: recoveryPath(table), effect: idempotent, admin: true}, map[string]string{"plan": plan})
+}

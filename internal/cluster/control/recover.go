@@ -1,0 +1,219 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	recoverEvery = 250 * time.Millisecond
+	// copiesTime allows for reading many damaged ranges, or copying one over a slow link.
+	copiesTime = time.Hour
+	// A request waits surveyWait for the copies to be examined, and is then told to come back. What was found keeps for surveyLife.
+	surveyWait, surveyLife = time.Second, 15 * time.Second
+)
+
+// AskForRecovery puts a question to a node.
+func AskForRecovery(ctx context.Context, book *route.Book, node base.NodeID, q *recovery.Question) (answer recovery.Answer, _ error) {
+	addr := book.Addr(node)
+	if addr == "" {
+		return answer, fmt.Errorf("node %d is no member", node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, copiesTime)
+	defer cancel()
+	body, err := book.Transport.Call(ctx, addr, route.MethodRecovery, statemachine.Encode(nil, q))
+	if err == nil {
+		_, err = answer.UnmarshalMsg(body)
+	}
+	return answer, err
+}
+
+// tableSituation leaves out the nodes that are gone: those that are down, and have been given up, removed, or silent for --dead-after.
+func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
+	s, members := recovery.Situation{Nodes: map[base.NodeID]recovery.Node{}}, l.members()
+	l.inspect(func(m *meta.Machine) {
+		for _, r := range m.Ranges.Overlapping(base.TableSpan(table)) {
+			s.Ranges = append(s.Ranges, r.Descriptor)
+		}
+		s.Begun = slices.DeleteFunc(slices.Clone(m.Catalog.Recoveries), func(r meta.Recovery) bool { return r.Table() != table })
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, planned := range l.plannerNodes(members) {
+		if n := members[i]; planned.Up || !planned.Leaving {
+			storage := n.Role == meta.StorageNode
+			s.Nodes[n.ID] = recovery.Node{Up: planned.Up, Damaged: planned.Damaged, Storage: storage, Roomy: storage && !planned.Leaving && !planned.Full}
+		}
+	}
+	return s
+}
+
+// planRecoveries has every node that is up describe its copies of the ranges that may be lost.
+func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Error) {
+	var question recovery.Question
+	for _, d := range s.Suspects() {
+		question.Examine = append(question.Examine, d.Span)
+	}
+	var mu sync.Mutex
+	var copies []recovery.Copy
+	asking, ctx := errgroup.WithContext(l.ctx)
+	for id, n := range s.Nodes {
+		if !n.Up || len(s.Awaited(nil)) > 0 {
+			continue
+		}
+		asking.Go(func() error {
+			answer, err := AskForRecovery(ctx, l.Book, id, &question)
+			if err != nil {
+				return base.Errorf(base.Unavailable, "node %d could not describe its copies: %v", id, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			copies = append(copies, answer.Copies...)
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, base.AsError(err)
+	}
+	if awaited := s.Awaited(copies); len(awaited) > 0 {
+		return nil, base.Errorf(base.InUse, "the nodes %v are down, and may have copies of the ranges that cannot serve. Start them, and nothing is lost. "+
+			"If one will never run again, say so with 'tidemark nodes give-up %d'", awaited, awaited[0])
+	}
+	return s.Plan(copies), nil
+}
+
+// survey is one run of [Leader.planRecoveries].
+type survey struct {
+	done    chan struct{}
+	ended   time.Time
+	plan    []meta.Recovery
+	refusal *base.Error
+}
+
+// lostRanges returns what a table needs. A survey may outlast the request that began it, and then serves the next.
+func (l *Leader) lostRanges(table base.TableID) ([]meta.Recovery, *base.Error) {
+	situation := l.tableSituation(table)
+	if len(situation.Suspects()) == 0 {
+		l.surveys.Delete(table)
+		return nil, nil
+	}
+	found, running := l.surveys.LoadOrStore(table, &survey{done: make(chan struct{})})
+	s := found.(*survey)
+	if !running {
+		go func() {
+			defer close(s.done)
+			s.plan, s.refusal = l.planRecoveries(situation)
+			s.ended = time.Now()
+		}()
+	}
+	select {
+	case <-s.done:
+		if l.surveys.CompareAndDelete(table, s); time.Since(s.ended) < surveyLife {
+			return slices.Clone(s.plan), s.refusal
+		}
+	case <-time.After(surveyWait):
+	}
+	return nil, &base.Error{Code: base.Busy, Message: "the nodes are still reading their copies of the ranges that may be lost", RetryAfter: time.Second}
+}
+
+// recover describes a table's recoveries. First it begins those that it needs, if they are the ones that the request agrees to.
+func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, meta.Result, error) {
+	report := &recovery.Report{Begun: l.tableSituation(req.Table).Begun}
+	if req.Plan != "" && slices.ContainsFunc(report.Begun, func(r meta.Recovery) bool { return r.Plan == req.Plan }) {
+		return report, meta.Result{}, nil
+	}
+	plan, refusal := l.lostRanges(req.Table)
+	if refusal != nil {
+		return nil, meta.Result{Err: refusal}, nil
+	}
+	name := recovery.Name(plan)
+	l.inspect(func(m *meta.Machine) { report.Exports, report.Snapshots = m.Catalog.EndedBy(plan) })
+	switch req.Plan {
+	case "":
+		report.Lost, report.Plan = plan, name
+		return report, meta.Result{}, nil
+	case name:
+	default:
+		return nil, meta.Result{Err: base.Errorf(base.Conflict, "plan %.100q does not say what is lost by now, so nothing was done: ask for a new plan", req.Plan)}, nil
+	}
+	for i := range plan {
+		plan[i].Range.ID, plan[i].Plan = NewRangeID(), name
+	}
+	result, err := l.propose(ctx, &meta.Command{Recover: plan})
+	if err != nil || result.Err != nil {
+		return nil, result, err
+	}
+	l.Logger.Warn("recovering lost ranges", "table", req.Table, "ranges", len(plan), "plan", name)
+	l.requestHeartbeats()
+	report.Begun = l.tableSituation(req.Table).Begun
+	return report, meta.Result{Created: true}, nil
+}
+
+// finishRecoveries has each recovered range made, and records that. Each founder makes one at a time.
+func (l *Leader) finishRecoveries() {
+	var version meta.CatalogVersion
+	byFounder := map[base.NodeID][]meta.Recovery{}
+	l.inspect(func(m *meta.Machine) {
+		version = m.Catalog.Version
+		for _, r := range m.Catalog.Recoveries {
+			if !r.Done {
+				byFounder[r.Founder()] = append(byFounder[r.Founder()], r)
+			}
+		}
+	})
+	if len(byFounder) == 0 || l.awaitNodes(l.ctx, version) != nil {
+		return
+	}
+	var founders errgroup.Group
+	for _, list := range byFounder {
+		founders.Go(func() (first error) {
+			for _, r := range list {
+				first = cmp.Or(first, l.finishRecovery(r))
+			}
+			return first
+		})
+	}
+	if err := founders.Wait(); err != nil && l.ctx.Err() == nil {
+		l.Logger.Warn("a lost range cannot be rebuilt yet", "error", err)
+		_ = wait.For(l.ctx, restAfterTrial)
+	}
+}
+
+func (l *Leader) finishRecovery(r meta.Recovery) error {
+	answer, err := AskForRecovery(l.ctx, l.Book, r.Founder(), &recovery.Question{For: r.Range.ID, Found: true})
+	if err != nil && !l.hasSpread(r) {
+		return fmt.Errorf("range %d on node %d: %w", r.Range.ID, r.Founder(), err)
+	}
+	_, err = l.propose(l.ctx, &meta.Command{FinishRecovery: &meta.FinishRecovery{Range: r.Range.ID, Loss: answer.Loss}})
+	l.requestHeartbeats()
+	return err
+}
+
+// hasSpread reports whether a recovered range has voters besides its founder, and so no longer needs that to say that it has its rows.
+func (l *Leader) hasSpread(r meta.Recovery) (spread bool) {
+	l.inspect(func(m *meta.Machine) {
+		spread = !slices.ContainsFunc(m.Ranges.Overlapping(r.Range.Span), func(now meta.Range) bool { return now.Descriptor.Voters() == 1 })
+	})
+	return spread
+}
+
+// recoveryNeeds reports whether a range is being rebuilt from a node, which the map no longer shows. Node zero may be any.
+func (l *Leader) recoveryNeeds(node base.NodeID) (needed bool) {
+	l.inspect(func(m *meta.Machine) {
+		needed = slices.ContainsFunc(m.Catalog.Recoveries, func(r meta.Recovery) bool { return !r.Done && (node == 0 || slices.Contains(r.Needs(), node)) })
+	})
+	return needed
+}

@@ -1,0 +1,113 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Recovery is a range that takes the place of some that were lost. The catalog keeps it for as long as its table, since their members may return at any time.
+type Recovery struct {
+	Range    base.Descriptor // as it begins, with one replica
+	Replaces []base.RangeID
+	Sources  []base.NodeID // whose copies it is made from, the best first
+	Plan     string        // to which the operator agreed
+	Loss     Loss
+	Done     bool // the range has its rows, so the old copies can go
+}
+
+// Loss is what a recovered range lacks, besides any writes that reached none of its sources.
+type Loss struct {
+	Empty      []base.Span // no copy had these keys
+	Unreadable []base.Span // the best copy had a bad block here, so rows may be missing or out of date
+}
+
+// Founder returns the node that makes the range's first replica.
+func (r Recovery) Founder() base.NodeID { return r.Range.Replicas[0].ID.Node() }
+
+// Needs returns the nodes without which it cannot be finished.
+func (r Recovery) Needs() []base.NodeID { return append(slices.Clone(r.Sources), r.Founder()) }
+
+// Table returns the table that it belongs to.
+func (r Recovery) Table() base.TableID { return r.Range.Span.Start.Table() }
+
+// FinishRecovery records that a recovered range has its rows.
+type FinishRecovery struct {
+	Range base.RangeID
+	Loss  *Loss // nil if it is as planned
+}
+
+// Recovery returns the recovery that makes a range, or nil.
+func (c *Catalog) Recovery(id base.RangeID) *Recovery {
+	return find(c.Recoveries, func(r Recovery) bool { return r.Range.ID == id })
+}
+
+// Retirer returns the recovery that has taken the place of a range, or nil. If there are several, it is a finished one if any is.
+func (c *Catalog) Retirer(old base.Descriptor) *Recovery {
+	if r := find(c.Recoveries, func(r Recovery) bool { return r.Done && r.Range.Retires(old) }); r != nil {
+		return r
+	}
+	return find(c.Recoveries, func(r Recovery) bool { return r.Range.Retires(old) })
+}
+
+// EndedBy returns the exports and the snapshots that some recoveries end. A recovered range has no history, so it serves no earlier instant.
+func (c *Catalog) EndedBy(plan []Recovery) (exports []ExportID, snapshots []string) {
+	for _, e := range c.Exports {
+		if e.Ended == "" && slices.ContainsFunc(plan, func(r Recovery) bool { return r.Table() == e.Table && e.Needs < r.Range.Span.End }) {
+			exports = append(exports, e.ID)
+		}
+	}
+	for _, s := range c.Snapshots {
+		if slices.ContainsFunc(plan, func(r Recovery) bool { return slices.Contains(s.Tables, r.Table()) }) {
+			snapshots = append(snapshots, s.Name)
+		}
+	}
+	return exports, snapshots
+}
+
+func (m *Machine) beginRecoveries(term uint64, plan []Recovery) Result {
+	var news []Range
+	for _, r := range plan {
+		if m.Catalog.Deleted(r.Table()) {
+			return failure(base.TableNotFound, "the table has just been deleted")
+		}
+		if slices.ContainsFunc(m.Ranges.Overlapping(r.Range.Span), func(old Range) bool { return old.Descriptor.Era() >= r.Range.Era() }) {
+			return failure(base.Conflict, "another recovery of these ranges has just begun")
+		}
+		news = append(news, Range{Descriptor: r.Range})
+	}
+	if m.abandonPins() {
+		m.raiseCeiling(term)
+	}
+	exports, snapshots := m.Catalog.EndedBy(plan)
+	m.endSnapshots(base.EndRecovered, func(s Snapshot) bool { return slices.Contains(snapshots, s.Name) })
+	m.endExports(base.EndRecovered, func(e Export) bool { return slices.Contains(exports, e.ID) })
+	for _, r := range plan {
+		m.Catalog.Recoveries = slices.DeleteFunc(m.Catalog.Recoveries, func(old Recovery) bool {
+			if old.Done || !old.Range.Span.Overlaps(r.Range.Span) {
+				return false
+			}
+			r.Replaces = slices.Concat(r.Replaces, old.Replaces)
+			return true
+		})
+		m.Catalog.Recoveries = append(m.Catalog.Recoveries, r)
+	}
+	m.updateRanges(news...)
+	m.changed()
+	m.noteRevocation()
+	return Result{}
+}
+
+func (m *Machine) finishRecovery(f *FinishRecovery) {
+	if r := m.Catalog.Recovery(f.Range); r != nil && !r.Done {
+		if r.Done = true; f.Loss != nil {
+			r.Loss = *f.Loss
+		}
+		m.changed()
+	}
+}
+
+// isRecovering reports whether a table has a range that is being rebuilt. A pin must wait for that, or it might be armed in the old one.
+func (m *Machine) isRecovering(table base.TableID) bool {
+	return slices.ContainsFunc(m.Catalog.Recoveries, func(r Recovery) bool { return !r.Done && r.Table() == table })
+}

@@ -1,0 +1,164 @@
+package recovery
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// Node is what the meta leader knows of a member that does not count as gone.
+type Node struct {
+	Up      bool
+	Damaged bool
+	// Roomy says that it is a storage node that may be given replicas.
+	Roomy bool
+	// Storage says that it could be given one, if no node is roomy.
+	Storage bool
+}
+
+// Situation is one table as the meta leader sees it.
+type Situation struct {
+	Ranges []base.Descriptor // as the map has them
+	Begun  []meta.Recovery
+	Nodes  map[base.NodeID]Node
+}
+
+func (s Situation) isUp(id base.NodeID) bool { return s.Nodes[id].Up }
+
+func (s Situation) remains(id base.NodeID) bool { _, remains := s.Nodes[id]; return remains }
+
+// unfinished returns the recovery that is making a range, or nil.
+func (s Situation) unfinished(d base.Descriptor) *meta.Recovery {
+	if i := slices.IndexFunc(s.Begun, func(r meta.Recovery) bool { return !r.Done && r.Range.Span.Overlaps(d.Span) }); i >= 0 {
+		return &s.Begun[i]
+	}
+	return nil
+}
+
+// hasSoundMember reports whether a range has a replica from which it heals by itself.
+func (s Situation) hasSoundMember(d base.Descriptor) bool {
+	return slices.ContainsFunc(d.Replicas, func(r base.Replica) bool { return s.isUp(r.ID.Node()) && !s.Nodes[r.ID.Node()].Damaged })
+}
+
+// Suspects returns the ranges that may be lost. Only their copies can tell.
+func (s Situation) Suspects() []base.Descriptor {
+	return slices.DeleteFunc(slices.Clone(s.Ranges), func(d base.Descriptor) bool {
+		if r := s.unfinished(d); r != nil {
+			return !slices.ContainsFunc(r.Needs(), func(id base.NodeID) bool { return !s.isUp(id) })
+		}
+		return d.HasQuorum(s.isUp) && s.hasSoundMember(d)
+	})
+}
+
+// Awaited returns the nodes that may have a copy of a suspect, and are neither up nor gone. Nothing is known to be lost until there are none.
+func (s Situation) Awaited(copies []Copy) (awaited []base.NodeID) {
+	named := s.Suspects()
+	for _, d := range named {
+		if r := s.unfinished(d); r != nil {
+			awaited = append(awaited, r.Sources...)
+		}
+	}
+	for _, c := range copies {
+		named = append(named, c.Descriptor)
+	}
+	for _, d := range named {
+		awaited = append(awaited, d.Observer)
+		for _, member := range d.Replicas {
+			awaited = append(awaited, member.ID.Node())
+		}
+	}
+	slices.Sort(awaited)
+	return slices.DeleteFunc(slices.Compact(awaited), func(id base.NodeID) bool { return s.isUp(id) || !s.remains(id) })
+}
+
+func overlapping(copies []Copy, span base.Span) []Copy {
+	return slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return !c.Descriptor.Span.Overlaps(span) })
+}
+
+// isLost reports whether a suspect has no majority left, or no member that can go on, or a row that no member can read.
+func (s Situation) isLost(d base.Descriptor, copies []Copy) bool {
+	if s.unfinished(d) != nil {
+		return true
+	}
+	members := slices.DeleteFunc(overlapping(copies, d.Span), func(c Copy) bool { return c.Observer })
+	for _, c := range members { // the map may lag
+		if c.Descriptor.Generation > d.Generation && c.Descriptor.HasQuorum(s.isUp) && s.hasSoundMember(c.Descriptor) {
+			return false
+		}
+	}
+	unreadable := func(part Stretch) bool {
+		return !slices.ContainsFunc(part.Copies, func(c *Copy) bool { return !c.doubts(part.Start) })
+	}
+	return !d.HasQuorum(s.isUp) || !slices.ContainsFunc(members, func(c Copy) bool { return !c.Stuck }) ||
+		slices.ContainsFunc(Stretches(d.Span, members), unreadable)
+}
+
+// Plan returns the recoveries that the table needs, given all copies of its suspects. Their ranges have no id yet.
+// Lost neighbours become one range if a copy has keys of both, so that no copy is needed by two recoveries.
+func (s Situation) Plan(copies []Copy) (plan []meta.Recovery) {
+	for _, d := range s.Suspects() {
+		if !s.isLost(d, copies) {
+			continue
+		}
+		straddles := func(c Copy) bool { return c.Descriptor.Span.Start < d.Span.Start && d.Span.Start < c.Descriptor.Span.End }
+		if len(plan) == 0 || plan[len(plan)-1].Range.Span.End != d.Span.Start || !slices.ContainsFunc(copies, straddles) {
+			plan = append(plan, meta.Recovery{Range: base.Descriptor{Span: d.Span}})
+		}
+		r := &plan[len(plan)-1]
+		r.Range.Span.End, r.Range.Generation, r.Replaces = d.Span.End, max(r.Range.Generation, d.Era().Next().FirstGeneration()), append(r.Replaces, d.ID)
+	}
+	founded := map[base.NodeID]int{}
+	for i := range plan {
+		r := &plan[i]
+		own := overlapping(copies, r.Range.Span)
+		for _, c := range own {
+			r.Range.Generation = max(r.Range.Generation, c.Descriptor.Era().Next().FirstGeneration())
+		}
+		stretches := Stretches(r.Range.Span, own)
+		for _, part := range stretches {
+			for _, c := range part.Sources() {
+				if !slices.Contains(r.Sources, c.Node) {
+					r.Sources = append(r.Sources, c.Node)
+				}
+			}
+		}
+		founder := s.chooseFounder(r, own, founded)
+		founded[founder]++
+		r.Loss, r.Range.Replicas = LossOf(stretches), []base.Replica{{ID: base.NewReplicaID(r.Range.Generation, founder)}}
+	}
+	return plan
+}
+
+// chooseFounder returns the storage node that can begin at once and has room, if possible the one with the best copy. The meta leader is always a candidate.
+func (s Situation) chooseFounder(r *meta.Recovery, copies []Copy, founded map[base.NodeID]int) base.NodeID {
+	unfitness := func(id base.NodeID) (unfit int) {
+		inTheWay := slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == id && !r.Range.Retires(c.Descriptor) })
+		n := s.Nodes[id]
+		for _, fault := range []bool{!n.Up || !n.Storage, inTheWay, !n.Roomy, len(r.Sources) == 0 || r.Sources[0] != id} {
+			if unfit *= 2; fault {
+				unfit++
+			}
+		}
+		return unfit
+	}
+	return slices.MinFunc(slices.Collect(maps.Keys(s.Nodes)), func(a, b base.NodeID) int {
+		return cmp.Or(unfitness(a)-unfitness(b), founded[a]-founded[b], cmp.Compare(a, b))
+	})
+}
+
+// Name returns a name for all that a plan may lose. It is never given again once the plan has begun, since that changes the eras.
+func Name(plan []meta.Recovery) string {
+	if len(plan) == 0 {
+		return ""
+	}
+	hash := sha256.New()
+	for _, r := range plan {
+		_, _ = fmt.Fprintf(hash, "%q %d %d %q\n", r.Range.Span, r.Range.Generation, r.Sources, r.Loss)
+	}
+	return fmt.Sprintf("%.12x", hash.Sum(nil))
+}

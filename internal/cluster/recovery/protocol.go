@@ -1,0 +1,64 @@
+package recovery
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+//go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
+
+// Copy is a replica or an observer, as it would be once it had applied all of its log.
+type Copy struct {
+	Node       base.NodeID
+	Descriptor base.Descriptor // from before the entries that it has yet to apply
+	// Term and Index are of its last entry. If it is Stuck, a bad block keeps it from applying the next.
+	Term, Index uint64
+	Stuck       bool
+	Observer    bool
+	Damaged     bool        // its store has a bad block somewhere
+	Doubtful    []base.Span // where that hides rows
+	// States has its own state, and those of the ranges that its log splits off. It is sent only to a founder.
+	States [][]byte `msg:",omitempty"`
+}
+
+// Question is for a node. One of Examine, Read and Found is set.
+type Question struct {
+	// For, unless it is zero, is the range that is being rebuilt. The node answers only once it has stopped all that this replaces.
+	For base.RangeID
+
+	Examine []base.Span `msg:",omitempty"` // asks for the copies that have some of these keys
+	Read    *Read       `msg:",omitempty"`
+	Found   bool        `msg:",omitempty"` // has the node make that range's first replica
+}
+
+// Read asks for the first records of an interval of a copy, which must not have changed.
+type Read struct {
+	Range       base.RangeID
+	Term, Index uint64
+	Start, End  string
+}
+
+// Answer answers a [Question].
+type Answer struct {
+	Copies []Copy     `msg:",omitempty"`
+	Page   Page       `msg:",omitempty"`
+	Loss   *meta.Loss `msg:",omitempty"` // nil if the range had been founded before
+}
+
+// Page is some records in key order.
+type Page struct {
+	Keys   []string
+	Values [][]byte
+	Next   string // the key at which to go on
+}
+
+// Report says what has been recovered of a table, and what a recovery would do now.
+type Report struct {
+	Begun []meta.Recovery
+	Lost  []meta.Recovery
+	// Plan names what would be lost, so that an operator can agree to just that. It is empty if no range is lost.
+	Plan string
+	// These would end, since their instants need the lost ranges.
+	Exports   []meta.ExportID
+	Snapshots []string
+}

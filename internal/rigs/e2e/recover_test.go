@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// recover runs the command with some input, and returns all that it printed.
+func (r *rig) recover(input string, flags ...string) (string, error) {
+	cmd := command(r.t, r.Cluster, append([]string{"ranges", "recover", "t"}, flags...)...)
+	cmd.Stdin, cmd.Stderr = strings.NewReader(input), nil
+	out, err := cmd.CombinedOutput()
+	r.t.Logf("ranges recover %v: %v\n%s", flags, err, out)
+	return string(out), err
+}
+
+func wantSaid(t *testing.T, out string, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		if !strings.Contains(out, text) {
+			t.Fatalf("the output lacks %q:\n%s", text, out)
+		}
+	}
+}
+
+func TestRangesThatHaveLostTwoNodesAreRecoveredFromTheThird(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 5, "--dead-after", "8s")
+	c := newClient(t, r.Cluster, client.Config{})
+	r.raiseBalances()
+	export := r.export("")
+	out, err := r.recover("")
+	noError(t, err)
+	wantSaid(t, out, "no range of t is lost")
+
+	r.awaitWhole()
+	on := must.Get(c.Ranges(t.Context(), "t"))[0].Replicas[:2]
+	lost := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return !slices.Contains(on, n.URL) })
+	r.raiseBalances()
+	killNodes(lost...)
+	await(t, "a refusal while the nodes may only be restarting", func() bool {
+		out, err := r.recover("", "--yes")
+		return err != nil && strings.Contains(out, "tidemark nodes give-up")
+	})
+	await(t, "the plan", func() bool { plan, _ := c.PlanRecovery(t.Context(), "t"); return plan.Plan != "" })
+	out, err = r.recover("n\n")
+	must.Equal(t, "it fails without consent", err != nil, true)
+	wantSaid(t, out, "the start", "the copy on node", "These exports will end", "nothing was recovered")
+	r.insist(r.running()[0], http.MethodPost, "/v1/tables/t/recovery", `{"plan":"another"}`).is(409)
+
+	out, err = r.recover("y\n")
+	noError(t, err)
+	wantSaid(t, out, "recovered ")
+	r.insist(r.running()[0], http.MethodGet, export, "").is(410).has("error.reason", "recovered")
+	r.raiseBalances()
+	r.holdsBalances(4)
+
+	r.revive() // with a majority of the old ranges
+	r.raiseBalances()
+	r.holdsBalances(5)
+}
+
+func TestARowInABadBlockOnEveryNodeIsAllThatARecoveryLoses(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	memos, n := r.putMemos(100), r.Nodes()[0]
+	r.awaitWhole()
+	for _, n := range r.Nodes() {
+		noError(t, n.Stop())
+	}
+	for _, n := range r.Nodes() {
+		flipIn(t, n, memos[50][:16])
+		noError(t, os.WriteFile(filepath.Join(n.Dir, "data", "bad-block"), nil, 0o600))
+		noError(t, n.Start())
+	}
+	r.awaitWrite(n)
+	_, _ = r.try(time.Second, n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1)))
+	await(t, "the status to show it", func() bool { return strings.Contains(r.insist(n, http.MethodGet, "/v1/status", "").body, `"unavailable":1`) })
+
+	out, err := r.recover("", "--yes")
+	noError(t, err)
+	wantSaid(t, out, "a bad block")
+	report := must.Get(newClient(t, r.Cluster, client.Config{}).PlanRecovery(t.Context(), "t"))
+	var from, before int
+	must.Get(fmt.Sscanf(fmt.Sprintf("%s", report.Recovered[0].Unreadable), `[{{"id":%d} {"id":%d}}]`, &from, &before))
+	if len(report.Recovered) != 1 || from > 50 || before <= 50 || before-from > 5 {
+		t.Fatalf("the report is %+v", report)
+	}
+	for _, n := range r.Nodes() {
+		r.awaitLogged(n, "setting this node's data aside")
+	}
+	r.awaitWhole()
+	exported := r.insist(n, http.MethodGet, r.export(""), "").is(200).body
+	for id, memo := range memos {
+		if !strings.Contains(exported, memo) && (id < from || id >= before) {
+			t.Fatalf("row %d is lost, and was not named", id)
+		}
+	}
+	r.insist(n, http.MethodGet, "/v1/tables/t/row?id=50", "").is(404)
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+)
+
+// Recoveries rebuilds lost ranges.
+type Recoveries interface {
+	// Recover describes a table's lost ranges. Given a plan, it first begins that, and reports whether this call did.
+	Recover(ctx context.Context, table base.TableID, plan string) (report recovery.Report, began bool, err error)
+}
+
+func (s *server) planRecovery(c *call) error {
+	t, err := s.table(c, c.r.PathValue("table"))
+	if err != nil {
+		return err
+	}
+	report, _, err := s.Cluster.Recover(c.ctx(), t.ID, "")
+	if err != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, describeRecovery(t, report))
+}
+
+func (s *server) beginRecovery(c *call) error {
+	var req struct {
+		Plan string `json:"plan"`
+	}
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	if req.Plan == "" {
+		return base.Errorf(base.BadRequest, `a recovery may lose writes, so it needs the "plan" that a GET of this path gives`)
+	}
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	name := c.r.PathValue("table")
+	t, err := s.table(c, name)
+	if err != nil {
+		return err
+	}
+	end := func(_ bool, err error, _ ...any) error { return err }
+	if !slices.ContainsFunc(c.view.Recoveries, func(r meta.Recovery) bool { return r.Plan == req.Plan }) { // otherwise it only asks for news
+		end = s.beginChange(c, "ranges recovered", "table", name, "plan", req.Plan)
+	}
+	report, began, err := s.Cluster.Recover(c.ctx(), t.ID, req.Plan)
+	if end(began, err) != nil {
+		return err
+	}
+	status := http.StatusOK
+	if slices.ContainsFunc(report.Begun, func(r meta.Recovery) bool { return r.Plan == req.Plan && !r.Done }) {
+		status = http.StatusAccepted
+	}
+	return c.reply(status, describeRecovery(t, report))
+}
+
+func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery {
+	key := func(k base.Key) json.RawMessage {
+		if table := base.TableSpan(t.ID); k == table.Start || k == table.End {
+			return nil
+		}
+		text, _ := t.Schema.AppendKeyJSON(nil, k.PrimaryKey()) // it is that of a row, or one at which the table was split
+		return text
+	}
+	span := func(s base.Span) client.KeySpan { return client.KeySpan{From: key(s.Start), Before: key(s.End)} }
+	describe := func(r meta.Recovery) client.LostRange {
+		return client.LostRange{
+			KeySpan: span(r.Range.Span), Sources: mapped(r.Sources, func(id base.NodeID) uint32 { return uint32(id) }),
+			Empty: mapped(r.Loss.Empty, span), Unreadable: mapped(r.Loss.Unreadable, span), Plan: r.Plan, Done: r.Done,
+		}
+	}
+	return client.Recovery{
+		Plan: report.Plan, Lost: mapped(report.Lost, describe), Recovered: mapped(report.Begun, describe),
+		EndsExports: mapped(report.Exports, func(id meta.ExportID) string { return string(id) }), EndsSnapshots: append([]string{}, report.Snapshots...),
+	}
+}
+
+// mapped never returns nil, which would be encoded as null.
+func mapped[T, U any](items []T, f func(T) U) []U {
+	all := make([]U, len(items))
+	for i, item := range items {
+		all[i] = f(item)
+	}
+	return all
+}

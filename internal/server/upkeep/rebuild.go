@@ -1,0 +1,133 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// pageTime bounds the wait for a megabyte of a copy, at the lowest pace that a repair may have.
+const pageTime = time.Minute
+
+// found makes the first replica of a recovered range from its sources' copies. It returns nil if that has been done before.
+func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery) (*meta.Loss, error) {
+	select {
+	case k.founding <- struct{}{}:
+		defer func() { <-k.founding }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if plan.Done || k.Host.HasHad(plan.Range) {
+		return nil, nil
+	}
+	retired, err := k.retireFor(plan.Range)
+	if err != nil {
+		return nil, err
+	}
+	f := founder{Keeper: k, plan: plan, state: ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes)}
+	if err := f.gather(ctx, view); err != nil {
+		return nil, err
+	}
+	err = k.Host.Found(plan.Range, retired, func(set func(string, []byte) error) ([]byte, error) {
+		if err := f.copyRecords(ctx, set); err != nil {
+			return nil, err
+		}
+		return f.state.State(), nil
+	})
+	k.Nudge()
+	return new(recovery.LossOf(f.stretches)), err
+}
+
+// founder is one try at making a recovered range.
+type founder struct {
+	*Keeper
+	plan      *meta.Recovery
+	state     *ranges.Rebuild
+	stretches []recovery.Stretch
+}
+
+func (f *founder) ask(ctx context.Context, node base.NodeID, q recovery.Question) (recovery.Answer, error) {
+	if q.For = f.plan.Range.ID; node == f.Host.Node {
+		return f.answer(ctx, &q)
+	}
+	return control.AskForRecovery(ctx, f.Book, node, &q)
+}
+
+// gather asks for the copies. It fails without any of the sources that the operator was shown, unless the table has been deleted since.
+// The other nodes are asked too, since until they retired their copies, those may have gone further than the sources.
+func (f *founder) gather(ctx context.Context, view *meta.View) error {
+	var copies []recovery.Copy
+	for _, node := range view.Nodes {
+		needed := slices.Contains(f.plan.Sources, node.ID) && !view.Deleted(f.plan.Table())
+		if !needed && (node.Lost || !f.Book.Alive(node.ID)) {
+			continue
+		}
+		answer, err := f.ask(ctx, node.ID, recovery.Question{Examine: []base.Span{f.plan.Range.Span}})
+		if err != nil && (needed || f.Book.Alive(node.ID)) {
+			return fmt.Errorf("node %d: %w", node.ID, err)
+		}
+		copies = append(copies, answer.Copies...)
+	}
+	for _, node := range f.plan.Sources {
+		if view.Node(node) == nil && !view.Deleted(f.plan.Table()) {
+			return fmt.Errorf("node %d has left the cluster", node)
+		}
+	}
+	f.stretches = recovery.Stretches(f.plan.Range.Span, copies)
+	for i := range copies {
+		leads := func(key base.Key, where func(recovery.Stretch) bool) bool {
+			return slices.ContainsFunc(f.stretches, func(s recovery.Stretch) bool {
+				return s.Contains(key) && len(s.Copies) > 0 && s.Copies[0] == &copies[i] && where(s)
+			})
+		}
+		best := func(key base.Key) bool { return leads(key, func(recovery.Stretch) bool { return true }) }
+		whole := func(key base.Key) bool { return leads(key, recovery.Stretch.Whole) }
+		for _, state := range copies[i].States {
+			if err := f.state.Inherit(state, best, whole); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyRecords passes on the rows, and then the outcomes by which repeats are known.
+func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) error) error {
+	read := func(c *recovery.Copy, start, end string) (recovery.Page, error) {
+		ctx, cancel := context.WithTimeout(ctx, pageTime)
+		defer cancel()
+		answer, err := f.ask(ctx, c.Node, recovery.Question{Read: &recovery.Read{Range: c.Descriptor.ID, Term: c.Term, Index: c.Index, Start: start, End: end}})
+		return answer.Page, err
+	}
+	for _, s := range f.stretches {
+		in := filedUnder(statemachine.RowSpace, s.Span)
+		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte) error {
+			f.state.AddRow(key, value)
+			return set(key, value)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, prefix := range f.state.OutcomePrefixes() {
+		for _, s := range f.stretches {
+			// An outcome is written once, so any copy will do, and those of a damaged one may be in a bad block.
+			sources, in := s.Copies, filedUnder(prefix, s.Span)
+			if sound := slices.IndexFunc(sources, func(c *recovery.Copy) bool { return !c.Damaged }); sound >= 0 {
+				sources = sources[:sound+1]
+			}
+			if err := recovery.Merge(read, sources, in.Start, in.End, func(_, _ []byte) bool { return false }, set); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// This file is the side of a recovery that every node with an old copy takes.
+
+var (
+	errUnheard = errors.New("the node has not heard of that recovery, or a later one has taken its place")
+	errRunning = errors.New("the node has a replica with some of those keys, which has yet to split or be removed")
+	errAltered = errors.New("the copy has changed")
+)
+
+// retire stops a replica that a recovery replaces, and deletes it once that has finished.
+func (k *Keeper) retire(r *replica.Replica, by *meta.Recovery) {
+	if by.Done {
+		k.Host.Remove(r)
+	} else {
+		k.Host.Retire(r)
+	}
+}
+
+// tidyRecoveries frees what is left of the replicas that have gone.
+func (k *Keeper) tidyRecoveries(view *meta.View) {
+	k.remains.Range(func(r, _ any) bool {
+		if r.(*replica.Replica).Descriptor().Generation == 0 {
+			k.remains.Delete(r)
+		}
+		return true
+	})
+	if len(view.Recoveries) == 0 {
+		return
+	}
+	logs := k.Host.Log.Groups()
+	for _, r := range view.Recoveries {
+		for _, id := range r.Replaces {
+			if _, logged := slices.BinarySearch(logs, id); logged && r.Done && k.Host.Replica(id) == nil {
+				k.startTask(id, func(context.Context) { k.Host.Abandon(id) })
+			}
+		}
+	}
+}
+
+// ServeRecovery answers a [recovery.Question]. It may take as long as reading some ranges does.
+func (k *Keeper) ServeRecovery(ctx context.Context, body []byte) ([]byte, error) {
+	var q recovery.Question
+	if _, err := q.UnmarshalMsg(body); err != nil {
+		return nil, err
+	}
+	answer, err := k.answer(ctx, &q)
+	return statemachine.Encode(nil, &answer), err
+}
+
+func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recovery.Answer, err error) {
+	if q.For == 0 {
+		held := slices.DeleteFunc(k.Host.Replicas(), func(r *replica.Replica) bool { return !slices.ContainsFunc(q.Examine, r.Descriptor().Span.Overlaps) })
+		answer.Copies, err = k.examine(ctx, held, (*replica.Replica).Remains)
+		for i := range answer.Copies {
+			answer.Copies[i].States = nil
+		}
+		return answer, err
+	}
+	view, err := k.View()
+	if err != nil {
+		return answer, err
+	}
+	plan := view.Recovery(q.For)
+	switch {
+	case plan == nil:
+		return answer, errUnheard
+	case q.Found:
+		answer.Loss, err = k.found(ctx, view, plan)
+		return answer, err
+	}
+	retired, err := k.retireFor(plan.Range)
+	switch {
+	case err != nil:
+	case q.Read != nil:
+		answer.Page, err = k.read(ctx, retired, q.Read)
+	default:
+		answer.Copies, err = k.examine(ctx, retired, k.remainsOf)
+	}
+	return answer, err
+}
+
+// retireFor returns this node's replicas of a recovered range's keys, once none of them can change.
+func (k *Keeper) retireFor(d base.Descriptor) ([]*replica.Replica, error) {
+	held := k.Host.Overlapping(d.Span)
+	for _, r := range held {
+		if !d.Retires(r.Descriptor()) || !k.Host.Retire(r) {
+			return nil, errRunning
+		}
+	}
+	if !slices.Equal(held, k.Host.Overlapping(d.Span)) { // one has split before it stopped
+		return nil, errRunning
+	}
+	return held, nil
+}
+
+// remainsOf returns those of a retired replica, or nil.
+func (k *Keeper) remainsOf(r *replica.Replica) *replica.Remains {
+	m, known := k.remains.Load(r)
+	if !known {
+		m, _ = k.remains.LoadOrStore(r, r.Remains())
+	}
+	return m.(*replica.Remains)
+}
+
+func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, remainsOf func(*replica.Replica) *replica.Remains) (copies []recovery.Copy, _ error) {
+	for _, r := range held {
+		m := remainsOf(r)
+		if m == nil {
+			return nil, errAltered
+		}
+		c := recovery.Copy{
+			Node: k.Host.Node, Descriptor: m.Descriptor, Term: m.Reached.Term, Index: m.Reached.Index, Stuck: m.Stuck,
+			Observer: r.Observes(), Damaged: k.Host.Damaged, States: m.States,
+		}
+		if c.Damaged {
+			var err error
+			if c.Doubtful, err = k.doubtsOf(ctx, m); err != nil {
+				return nil, err
+			}
+		}
+		copies = append(copies, c)
+	}
+	return copies, nil
+}
+
+// doubtsOf returns the spans in which bad blocks hide a copy's rows. A block's bounds
+// are no keys that an operator could read, so each span is widened to the rows around it.
+func (k *Keeper) doubtsOf(ctx context.Context, m *replica.Remains) (spans []base.Span, _ error) {
+	all := filedUnder(statemachine.RowSpace, m.Descriptor.Span)
+	var doubtful []statemachine.Interval
+	open := false // the last of those reaches beyond the last row so far
+	for in, lastRow := all, all.Start; in.Start < in.End; {
+		page, err := k.page(ctx, m, in)
+		if err != nil {
+			return nil, err
+		}
+		if open {
+			doubtful[len(doubtful)-1].End = in.Start
+			page.Doubtful = append(page.Doubtful, statemachine.Interval{Start: lastRow, End: max(in.Start, lastRow+"\x00")})
+		}
+		rows := slices.Concat([]string{lastRow}, page.Keys, []string{all.End})
+		for _, bad := range statemachine.Union(page.Doubtful) {
+			before, exact := slices.BinarySearch(rows, bad.Start)
+			if !exact {
+				before--
+			}
+			after, _ := slices.BinarySearch(rows, bad.End)
+			doubtful, open = append(doubtful, statemachine.Interval{Start: rows[before], End: rows[after]}), after == len(rows)-1
+		}
+		in.Start, lastRow = page.Next, rows[len(rows)-2]
+	}
+	for _, in := range statemachine.Union(doubtful) {
+		spans = append(spans, base.Span{Start: base.Key(in.Start[len(statemachine.RowSpace):]), End: base.Key(in.End[len(statemachine.RowSpace):])})
+	}
+	return spans, nil
+}
+
+func filedUnder(prefix string, span base.Span) statemachine.Interval {
+	return statemachine.Interval{Start: prefix + string(span.Start), End: prefix + string(span.End)}
+}
+
+func (k *Keeper) read(ctx context.Context, retired []*replica.Replica, q *recovery.Read) (recovery.Page, error) {
+	for _, r := range retired {
+		if m := k.remainsOf(r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
+			page, err := k.page(ctx, m, statemachine.Interval{Start: q.Start, End: q.End})
+			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
+				break
+			}
+			return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}, err
+		}
+	}
+	return recovery.Page{}, errAltered
+}
+
+// page reads at the pace of a repair.
+func (k *Keeper) page(ctx context.Context, m *replica.Remains, in statemachine.Interval) (store.Page, error) {
+	page, bytes := m.Page(in), 0
+	for _, value := range page.Values {
+		bytes += len(value)
+	}
+	return page, k.Host.Network.Pace(ctx, bytes)
+}
