@@ -317,10 +317,11 @@ func TestOperatorCommands(t *testing.T) {
 	}
 
 	says(2, "init needs --secret-file", "init")
-	says(1, "already", "init", "--secret-file", f.cluster.SecretFile())
+	says(0, f.cluster.AdminKey(), "init", "--secret-file", f.cluster.SecretFile())
 	says(0, f.cluster.URLs()[0]+" storage up", "status")
 	says(0, `"state": "up"`, "nodes", "--json")
 	says(0, "table fees is ready", "tables", "create", definition)
+	says(1, "already", "init", "--secret-file", f.cluster.SecretFile())
 	says(0, "fees id 2", "tables")
 	says(0, "fee decimal 2 places, nullable", "tables", "show", "fees")
 	says(0, "snapshot nightly holds", "snapshots", "create", "nightly", "--tables", "fees")

@@ -54,5 +54,5 @@ func FarSocket(near, far netip.AddrPort) (Socket, error) {
 	if _, _ = binary.Decode(buf, binary.NativeEndian, &answer); err != nil || answer.Type != unix.SOCK_DIAG_BY_FAMILY {
 		return Socket{}, err
 	}
-	return Socket{Inode: answer.Inode, User: int(answer.User)}, nil
+	return Socket{Inode: answer.Inode}, nil
 }

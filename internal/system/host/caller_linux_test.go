@@ -2,7 +2,6 @@ package host
 
 import (
 	"net"
-	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +21,7 @@ func TestTheDialersSocketIsFound(t *testing.T) {
 	find := func() Socket {
 		return must.Get(FarSocket(near.LocalAddr().(*net.TCPAddr).AddrPort(), near.RemoteAddr().(*net.TCPAddr).AddrPort()))
 	}
-	must.Equal(t, "the socket", find(), Socket{Inode: uint32(want.Ino), User: os.Geteuid()})
+	must.Equal(t, "the socket", find(), Socket{Inode: uint32(want.Ino)})
 	must.Do(far.Close())
 	must.Equal(t, "the inode once it is closed", find().Inode, 0)
 }

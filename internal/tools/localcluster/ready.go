@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
@@ -29,7 +30,8 @@ func directClient(trust *tls.Config) *http.Client {
 
 // initialize creates the cluster and returns its admin key. If an earlier start was interrupted, it returns the key that that one made.
 func (c *Cluster) initialize(ctx context.Context) (string, error) {
-	secret, err := os.ReadFile(c.SecretFile())
+	command := c.nodes[0].Command // [Config.OnNew] may have given it another secret
+	secret, err := os.ReadFile(command[slices.Index(command, "--secret-file")+1])
 	if err != nil {
 		return "", err
 	}
