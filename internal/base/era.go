@@ -1,7 +1,5 @@
 package base
 
-import "math"
-
 // Era counts the recoveries of a key. It is the upper half of a range's generation, so whatever a recovery
 // makes supersedes all that the range's old members may have done, seen or unseen.
 type Era uint16
@@ -25,10 +23,3 @@ func (e Era) FirstGeneration() uint32 { return uint32(e) << eraBits }
 func (d Descriptor) Retires(old Descriptor) bool {
 	return old.ID != MetaRange && old.Generation < d.Generation && d.Span.Contains(old.Span.Start)
 }
-
-// Abstention is the vote of a recovered range that may have forgotten how it voted on a transaction.
-// It follows whatever was decided without it, and decides nothing for the others.
-const Abstention = Timestamp(math.MaxUint64)
-
-// Intersect returns the keys that lie in both spans, which must overlap.
-func (s Span) Intersect(o Span) Span { return Span{max(s.Start, o.Start), min(s.End, o.End)} }

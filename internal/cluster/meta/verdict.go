@@ -16,13 +16,9 @@ type Verdict struct {
 }
 
 // judge records a verdict, unless its attempt has one, and answers with the timestamp of the one that stands.
-// An abstention is not recorded, so the abort that it gets holds only for the range that asked.
 func (m *Machine) judge(v Verdict) Result {
 	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(verdictSpace), uint32(v.Coordinator)), v.Serial))
 	if !m.load(key, &v) {
-		if v.TS == base.Abstention {
-			return Result{}
-		}
 		m.store.Set(key, statemachine.Encode(nil, &v))
 	}
 	return Result{TS: v.TS}

@@ -130,6 +130,16 @@ func (s *Small) SetNodes(urls []string) { s.w.setNodes(urls) }
 // Rest keeps the clients from starting anything, or lets them again. They finish what they have started.
 func (s *Small) Rest(rest bool) { s.resting.Store(rest) }
 
+// Recovering records that lost ranges are being recovered, until end is called. That may end exports.
+func (s *Small) Recovering() (end func()) {
+	f := history.Fault{Kind: "recovery", Recovers: true}
+	f.Start = s.w.record.Now()
+	return func() {
+		f.End = s.w.record.Now()
+		s.w.record.Add(history.Event{Fault: &f})
+	}
+}
+
 // spread returns an account in each part of each table.
 func spread() (keys []history.Key) {
 	for table := range tableCount {

@@ -2171,8 +2171,8 @@ func (z *Prepare) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2226,6 +2226,7 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Vote")
 		return
 	}
+	o = msgp.AppendBool(o, z.Doomed)
 	return
 }
 
@@ -2401,6 +2402,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Doomed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doomed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2419,7 +2428,52 @@ func (z *Prepared) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize()
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Rebuild) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 0
+	_ = z
+	o = append(o, 0x80)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rebuild) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rebuild) Msgsize() (s int) {
+	s = 1
 	return
 }
 

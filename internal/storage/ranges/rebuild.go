@@ -90,8 +90,7 @@ func (b *Rebuild) OutcomePrefixes() (prefixes []string) {
 	return prefixes
 }
 
-// State returns the encoded state. Its prepared attempts are settled like any whose coordinator has gone, except that the range
-// decides none of them for a commit and casts no new vote, since it may have decided or voted otherwise in the entries that were lost.
+// State returns the encoded state. Its prepared attempts are settled like any whose coordinator has gone.
 func (b *Rebuild) State() []byte {
 	s := b.state
 	s.Prepared = slices.SortedFunc(maps.Values(b.prepared), func(x, y *Prepared) int { return cmp.Compare(x.Serial, y.Serial) })
@@ -100,8 +99,8 @@ func (b *Rebuild) State() []byte {
 		// The serials of different ranges cannot be compared. With the latest barrier, a commit merely waits for all of its undecided rivals.
 		if txn.Serial = uint64(i + 1); txn.TS != 0 {
 			txn.Barrier = s.Prepares
-		} else if !txn.Voted {
-			txn.Voted, txn.Vote = true, base.Abstention
+		} else {
+			txn.Doomed = true
 		}
 	}
 	s.Decisions = slices.SortedFunc(maps.Values(b.decisions), func(x, y Decision) int { return cmp.Compare(x.TS, y.TS) })

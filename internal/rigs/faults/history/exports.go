@@ -245,6 +245,8 @@ func (c *checker) explained(x *export, gone *Fetch) bool {
 		return x.longestSilence(gone.End) >= x.Idle
 	case "budget":
 		return gone.End >= x.overBudget || c.diskWasFull(Span{x.pinned().Start, gone.End})
+	case "recovered":
+		return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Recovers && f.Overlaps(Span{x.pinned().Start, gone.End}) })
 	case "released":
 		return slices.ContainsFunc(x.releases, func(r *Release) bool {
 			return r.Start < gone.End && (r.Below == 0 || gone.Offset < r.Below)

@@ -144,6 +144,7 @@ type Fault struct {
 	Nodes         []string      // the targets' URLs
 	Repair        time.Duration // from the end of the injection to full replication
 	EvictsPins    bool          `json:",omitempty"`
+	Recovers      bool          `json:",omitempty"` // an operator recovers lost ranges
 	OfExportNodes bool          `json:",omitempty"`
 	// WaitLimit, if set, is how long a write or a pin that is sent to other nodes may take meanwhile. None may be refused.
 	WaitLimit time.Duration `json:",omitempty"`

@@ -1,0 +1,70 @@
+package ranges
+
+import (
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// rebuilt returns a range that is recovered from some that share a store, without one row if its id is not zero.
+func rebuilt(without int, parts ...*rig) *rig {
+	b, always := NewRebuild(base.Descriptor{ID: 9, Span: base.TableSpan(1)}, table, 100), func(base.Key) bool { return true }
+	for _, part := range parts {
+		must.Do(b.Inherit(part.AppendState(nil), always, func(k base.Key) bool { return k != key(without) }))
+		part.buffer.Commit()
+	}
+	r := parts[0]
+	r.buffer.Delete(statemachine.RowSpace + string(key(without)))
+	r.buffer.Commit()
+	r.buffer.Scan(statemachine.RowSpace, "d", func(key, value []byte) bool { b.AddRow(string(key), value); return true })
+	return openRig(r.t, r.db, b.State())
+}
+
+func TestARecoveredRangeHasTheTotalsOfTheRowsThatAreLeft(t *testing.T) {
+	r, same := newRig(t), newRig(t)
+	for id := 1; id <= 20; id++ {
+		if r.write(base.Timestamp(id), put(id, 1)); id != 7 {
+			same.write(base.Timestamp(id), put(id, 1))
+		}
+	}
+	r.pinAt(30)
+	r = rebuilt(7, r)
+	_, old := r.At(30)
+	must.Equal(t, "it serves the old instant", old, false)
+	r.expect(Refused, Command{Arm: 30})
+	r.expect(Stale, onePhase(25, put(1, 2)))
+	must.Equal(t, "its totals", r.pinAt(40), same.pinAt(40))
+	must.Equal(t, "it has several segments", len(r.state.Segments) > 2, true)
+}
+
+func TestARecoveredAnchorKeepsItsDecisionsAndCommitsNoAttemptThatItInherits(t *testing.T) {
+	r := newRig(t)
+	r.expect(OK, prepare(1, put(1, 1)))
+	r.expect(OK, Command{Key: key(1), Decide: &Decide{Txn: attempt(1), TS: 5, Repeat: "once"}})
+	r.expect(OK, prepare(2, put(2, 1)))
+	r = rebuilt(0, r)
+	must.Equal(t, "the decision", r.expect(OK, Command{Key: key(1), Decide: &Decide{Txn: attempt(1)}}).TS, 5)
+	r.expect(Repeated, Command{Key: key(1), OnePhase: &OnePhase{TS: 8, Repeat: "once", Writes: []Write{put(1, 2)}}})
+	r.expect(Aborted, Command{Key: key(2), Decide: &Decide{Txn: attempt(2), TS: 6}})
+	r.wantRow(2, "")
+}
+
+func TestTheLocksOfTwoHalvesAreJoinedButForRowsThatAreLost(t *testing.T) {
+	left := newRig(t)
+	left.write(1, put(1, 0), put(6, 0), put(7, 0))
+	right := left.splitAt(5)
+	left.buffer.Commit()
+	left.expect(OK, prepare(1, add(1, 1)))
+	right.expect(OK, prepare(2, add(6, 10)))
+	right.expect(OK, prepare(1, add(6, 1), add(7, 1)))
+	right.expect(OK, commit(2, 9)) // which waits for the other's outcome
+	r := rebuilt(7, left, right)
+	r.wantRow(6, "6,0@1")
+	r.expect(OK, commit(1, 8))
+	r.wantRow(1, "1,1@8")
+	r.wantRow(6, "6,11@9")
+	r.wantRow(7, "")
+	must.Equal(t, "something is still prepared", r.Report().InFlight, false)
+}
