@@ -50,13 +50,14 @@ type Move struct {
 	Add, Remove, Lead, Demote base.NodeID
 	Set                       []base.NodeID
 	Leavers                   []base.NodeID // goes with Set: whom each of its newcomers replaces
+	Swaps                     bool          // goes with Set: a newcomer never votes beside its leaver, at the price of a handover more
 	Observer                  *base.NodeID  // the new one, or zero for none
 }
 
 // Step is a part of a move. Exactly one field is set, but for Replacing, which goes with Add.
 type Step struct {
 	Add, Remove, Lead, Demote base.NodeID
-	Replacing                 base.NodeID // goes before the newcomer may vote, if it does not work
+	Replacing                 base.NodeID // loses its vote as the newcomer gets one
 	Observer                  *base.NodeID
 }
 
@@ -69,7 +70,9 @@ func (m Move) Steps() []Step {
 	leavers := m.Leavers
 	for i, node := range m.Set {
 		_, present := m.Range.On(node)
-		if !present {
+		if !present && m.Swaps && len(leavers) > 0 {
+			steps = append(steps, Step{Add: node, Replacing: leavers[0]})
+		} else if !present {
 			steps = append(steps, Step{Add: node})
 		}
 		if i == 0 { // so that the nodes being relieved send only the first copy

@@ -139,7 +139,7 @@ func (p *planner) spread(r Range, n int) (Move, bool) {
 		return Move{}, false
 	}
 	m := Move{Range: r.Descriptor, Set: slices.Clone(p.sets.all[to])}
-	if !p.sets.ring {
+	if m.Swaps = !p.sets.ring; m.Swaps {
 		slices.SortStableFunc(m.Set, func(a, b base.NodeID) int { return cmp.Compare(p.led[a], p.led[b]) })
 	}
 	m.Leavers = p.leaversFor(r, m.Set)

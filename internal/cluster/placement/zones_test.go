@@ -112,6 +112,9 @@ func TestOneNodeMoreOrLessMovesLittleAndNoStepCrowdsAZone(t *testing.T) {
 					for _, s := range m.Steps() {
 						if c.step(r, s); s.Add != 0 {
 							copies++
+							if on := without(r.nodes(), s.Replacing); c.mostInOneZone(on) > 1 {
+								t.Fatalf("seed %d: %+v gave votes to %v", seed, m, on)
+							}
 						} else if len(r.nodes()) == setSize && c.mostInOneZone(r.nodes()) > 1 {
 							t.Fatalf("seed %d: %+v put a range on %v", seed, m, r.nodes())
 						}

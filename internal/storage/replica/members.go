@@ -32,7 +32,7 @@ var (
 
 // AddVoter gives the range a replica on a node. It returns once that has caught up and may vote.
 //
-// No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver that does not work
+// No quorum may need the newcomer, or one more failure of that machine would end the range. So a leaver
 // is swapped for it in a joint change, once it has its copy, and it stays a learner while too few of the others work.
 // One that is alive and only stays behind, as on a full disk, would catch up if it were needed, so it does not hold up a swap.
 // A lone voter's newcomer stays a learner too, and that is no error, until there is a second one, unless the range has a demoted member.
@@ -73,6 +73,8 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			default: // it may never catch up, and other ranges wait for this move to end
 				return fmt.Errorf("the learner on node %d is behind", partner.Node())
 			}
+		case working > (voters+1)/2 && toLeave && !leaving.Learner: // in between, their zone would have two voters of four
+			err = r.beginJoint(ctx, d, promotion(member.ID), removal(leaving.ID))
 		case working > (voters+1)/2:
 			err = r.beginJoint(ctx, d, promotion(member.ID))
 		case working > voters/2 && toLeave && !leaving.Learner && (!slices.Contains(caughtUp, leaving.ID) || waited >= changeTime && r.allAlive(d)):

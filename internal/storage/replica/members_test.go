@@ -114,7 +114,8 @@ func TestANewcomerStaysALearnerWhileAVoterThatStaysIsDown(t *testing.T) {
 		}
 		r.start(3)
 		r.await("the promotion", func() bool { return leader.AddVoter(t.Context(), 4, 2) == nil })
-		must.Equal(t, "the number of members, with a leaver that works", len(leader.Descriptor().Replicas), 4)
+		_, stays := leader.Descriptor().On(2)
+		must.Equal(t, "the number of voters, and whether the leaver is one", []any{leader.Descriptor().Voters(), stays}, []any{3, false})
 	})
 }
 
