@@ -79,7 +79,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each batch of reads](bug-frozen-clocks.md) |
 | [at-most-once](at-most-once.md) | Changes that are repeated, or come late | |
-| [peer-identity](peer-identity.md) | Telling who is at an address | |
+| [identity](identity.md) | Which process is a node, and which cluster it belongs to | |
+| [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |
 | [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |
 | [replica-sets](replica-sets.md) | Placing replicas on a ring | |
 | [catching-up](catching-up.md) | Catching up by snapshot | |
@@ -106,7 +107,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
 | [confirmed-replicas](confirmed-replicas.md) | A quorum that no old disk can mislead, its model, and its price | |
-| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md) |
+| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
 
 ## Clients and tools
 

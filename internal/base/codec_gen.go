@@ -538,65 +538,46 @@ func (z Format) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Gap) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Gaps) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o = msgp.AppendUint32(o, uint32(z.Node))
-	// string "Before"
-	o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-	o = msgp.AppendUint64(o, z.Before)
-	// string "After"
-	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendArrayHeader(o, uint32(2))
+		for za0002 := range z[za0001] {
+			o = msgp.AppendUint64(o, z[za0001][za0002])
+		}
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+func (z *Gaps) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if cap((*z)) >= int(zb0003) {
+		(*z) = (*z)[:zb0003]
+	} else {
+		(*z) = make(Gaps, zb0003)
+	}
+	for zb0001 := range *z {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, zb0001)
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Node":
-			{
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Node")
-					return
-				}
-				z.Node = NodeID(zb0002)
-			}
-		case "Before":
-			z.Before, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0004 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0004}
+			return
+		}
+		for zb0002 := range (*z)[zb0001] {
+			(*z)[zb0001][zb0002], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Before")
-				return
-			}
-		case "After":
-			z.After, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
+				err = msgp.WrapError(err, zb0001, zb0002)
 				return
 			}
 		}
@@ -606,8 +587,8 @@ func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Gap) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size
+func (z Gaps) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (2 * (msgp.Uint64Size)))
 	return
 }
 
@@ -808,6 +789,76 @@ func (z ReplicaID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Run) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Number"
+	o = append(o, 0x83, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Number)
+	// string "Process"
+	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
+	o = msgp.AppendUint64(o, z.Process)
+	// string "Addr"
+	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+	o = msgp.AppendString(o, z.Addr)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Process":
+			z.Process, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Process")
+				return
+			}
+		case "Addr":
+			z.Addr, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addr")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Run) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Addr)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Size) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -857,6 +908,129 @@ func (z *Size) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Size) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Skipped) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Alone"
+	o = append(o, 0x82, 0xa5, 0x41, 0x6c, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Alone)))
+	for za0001 := range z.Alone {
+		o = msgp.AppendArrayHeader(o, uint32(2))
+		for za0002 := range z.Alone[za0001] {
+			o = msgp.AppendUint64(o, z.Alone[za0001][za0002])
+		}
+	}
+	// string "InQuorum"
+	o = append(o, 0xa8, 0x49, 0x6e, 0x51, 0x75, 0x6f, 0x72, 0x75, 0x6d)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.InQuorum)))
+	for za0003 := range z.InQuorum {
+		o = msgp.AppendArrayHeader(o, uint32(2))
+		for za0004 := range z.InQuorum[za0003] {
+			o = msgp.AppendUint64(o, z.InQuorum[za0003][za0004])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Skipped) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Alone":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Alone")
+				return
+			}
+			if cap(z.Alone) >= int(zb0002) {
+				z.Alone = (z.Alone)[:zb0002]
+			} else {
+				z.Alone = make(Gaps, zb0002)
+			}
+			for za0001 := range z.Alone {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Alone", za0001)
+					return
+				}
+				if zb0003 != uint32(2) {
+					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+					return
+				}
+				for za0002 := range z.Alone[za0001] {
+					z.Alone[za0001][za0002], bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Alone", za0001, za0002)
+						return
+					}
+				}
+			}
+		case "InQuorum":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InQuorum")
+				return
+			}
+			if cap(z.InQuorum) >= int(zb0004) {
+				z.InQuorum = (z.InQuorum)[:zb0004]
+			} else {
+				z.InQuorum = make(Gaps, zb0004)
+			}
+			for za0003 := range z.InQuorum {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "InQuorum", za0003)
+					return
+				}
+				if zb0005 != uint32(2) {
+					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
+					return
+				}
+				for za0004 := range z.InQuorum[za0003] {
+					z.InQuorum[za0003][za0004], bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "InQuorum", za0003, za0004)
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Skipped) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize + (len(z.Alone) * (2 * (msgp.Uint64Size))) + 9 + msgp.ArrayHeaderSize + (len(z.InQuorum) * (2 * (msgp.Uint64Size)))
 	return
 }
 

@@ -1,8 +1,8 @@
 package route
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -26,10 +26,10 @@ const (
 	MethodRunning = transport.Prompt | 2 // which of these attempts is the coordinator still running?
 	MethodReserve = transport.Prompt | 3 // keep room for a large transaction
 
-	MethodVouch = transport.Open | 1 // who are you, and what do you remember of me?
-	MethodInit  = transport.Open | 2 // create the cluster
-	MethodGuest = transport.Open | 3 // ask the meta leader for me, since I am no member
-	MethodOrder = transport.Open | 8 // an operator wants this of you
+	MethodReport = transport.Open | 1 // who are you, and what do you remember of me?
+	MethodInit   = transport.Open | 2 // create the cluster
+	MethodGuest  = transport.Open | 3 // ask the meta leader for me, since I am no member
+	MethodOrder  = transport.Open | 8 // an operator wants this of you
 )
 
 // Book is a node's address book, with its best guess at who is alive.
@@ -72,20 +72,26 @@ func (b *Book) Learn(members []meta.Node) {
 	}
 }
 
-// Latest returns a copy of some members, with the moves that the book knows of and they do not show yet.
+// Latest returns a copy of some members, at the addresses of their latest runs, which the catalog may not show yet.
 func (b *Book) Latest(members []meta.Node) []meta.Node {
 	members = slices.Clone(members)
 	for i, n := range members {
-		if p := (*b.places.Load())[n.ID]; p.moves > n.Moves {
+		if p := b.place(n.ID); p.addr != "" && p.moves >= n.Moves {
 			members[i].Addr, members[i].Moves = p.addr, p.moves
 		}
 	}
 	return members
 }
 
+func (b *Book) place(id base.NodeID) place {
+	p := (*b.places.Load())[id]
+	p.addr = cmp.Or(b.Transport.Run(id).Addr, p.addr)
+	return p
+}
+
 // Addr returns a node's address, or "" if it has none or another member answers there.
 func (b *Book) Addr(id base.NodeID) string {
-	p := (*b.places.Load())[id]
+	p := b.place(id)
 	if p.lost || p.addr == "" {
 		return ""
 	}
@@ -93,28 +99,6 @@ func (b *Book) Addr(id base.NodeID) string {
 		return ""
 	}
 	return p.addr
-}
-
-// Admit implements [transport.Directory]. A member that has moved is admitted only once it has
-// stopped answering where it was. So a node never talks to both a folder and a copy of it.
-func (b *Book) Admit(id transport.Identity, addr string) error {
-	p, known := (*b.places.Load())[id.Node]
-	switch {
-	case !known || p.addr == addr:
-		return nil
-	case id.Moves <= p.moves:
-		return fmt.Errorf("node %d has moved to %s, so the folder at %s is out of date", id.Node, p.addr, addr)
-	case b.Addr(id.Node) != "" && b.Transport.Probe(p.addr):
-		return fmt.Errorf("node %d may still be running at %s, so it is not yet taken to be at %s", id.Node, p.addr, addr)
-	}
-	return nil
-}
-
-// Met implements [transport.Directory].
-func (b *Book) Met(id transport.Identity, addr string) {
-	if p, known := (*b.places.Load())[id.Node]; known && id.Moves > p.moves {
-		b.Learn([]meta.Node{{ID: id.Node, Addr: addr, Moves: id.Moves, Lost: p.lost}})
-	}
 }
 
 // SetDown records which nodes the meta leader has not heard from.

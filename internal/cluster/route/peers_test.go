@@ -24,13 +24,13 @@ type member struct {
 	meta.Node
 }
 
-func startMember(t *testing.T, id base.NodeID, moves uint32) member {
+func startMember(t *testing.T, id base.NodeID, run uint64) member {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	m := member{Node: meta.Node{ID: id, Addr: l.Addr().String(), Moves: moves}}
+	m := member{Node: meta.Node{ID: id, Addr: l.Addr().String()}}
 	m.Book = NewBook(must.Get(transport.New(transport.Config{Addr: m.Node.Addr, Secret: []byte("a secret for the tests")})))
 	t.Cleanup(func() { m.Transport.Close() })
 	m.Transport.Handle(MethodPoke, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
-	m.Transport.Identify(transport.Identity{Cluster: "test", Node: id, Moves: moves}, m.Book)
+	m.Transport.Identify(transport.Identity{Cluster: "test", Node: id, Run: run}, nil)
 	m.Transport.Listen(l)
 	return m
 }
@@ -52,7 +52,8 @@ func eventually(t *testing.T, what string, holds func() bool) {
 func TestABookFollowsAMemberOnlyOnceItHasLeftAndNeverBack(t *testing.T) {
 	one, original, copied := startMember(t, 1, 0), startMember(t, 2, 0), startMember(t, 2, 1)
 	one.Learn([]meta.Node{original.Node})
-	if err := copied.call(one); err == nil || !strings.Contains(err.Error(), "node 2 may still be running at "+original.Node.Addr) {
+	must.Do(original.call(one))
+	if err := copied.call(one); err == nil || !strings.Contains(err.Error(), "may still be running as node 2, at "+original.Node.Addr) {
 		t.Fatalf("beside its original, a copy's call gave %v", err)
 	}
 	original.Transport.Close()
@@ -62,20 +63,20 @@ func TestABookFollowsAMemberOnlyOnceItHasLeftAndNeverBack(t *testing.T) {
 	must.Equal(t, "the address", one.Book.Addr(2), copied.Node.Addr)
 	must.Equal(t, "the members to save", one.Latest([]meta.Node{original.Node}), []meta.Node{copied.Node})
 
-	if err := startMember(t, 2, 0).call(one); err == nil || !strings.Contains(err.Error(), "node 2 has moved to "+copied.Node.Addr) {
+	if err := startMember(t, 2, 0).call(one); err == nil || !strings.Contains(err.Error(), "a later run of node 2 has begun, at "+copied.Node.Addr) {
 		t.Fatalf("the original's call gave %v", err)
 	}
 }
 
-func TestABookDoesNotFollowAMemberOfACopiedCluster(t *testing.T) {
+func TestABookDoesNotFollowAMemberThatRefusesIt(t *testing.T) {
 	one, copyOfTwo := startMember(t, 1, 0), startMember(t, 2, 1)
 	two := startMember(t, 2, 0)
 	two.Transport.Close()
 	one.Learn([]meta.Node{two.Node})
-	copyOfTwo.Learn([]meta.Node{{ID: 1, Addr: "the copy of node 1", Moves: 1}})
+	copyOfTwo.Transport.Learn(map[base.NodeID]base.Run{1: {Number: 1, Addr: "the copy of node 1"}})
 	eventually(t, "only the copy objects", func() bool {
 		err := copyOfTwo.call(one)
-		return err != nil && strings.Contains(err.Error(), "node 1 has moved")
+		return err != nil && strings.Contains(err.Error(), "a later run of node 1")
 	})
 	must.Equal(t, "the address of node 2", one.Book.Addr(2), two.Node.Addr)
 }

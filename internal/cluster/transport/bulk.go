@@ -55,12 +55,16 @@ func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, e
 	if t.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	raw, err := t.dial(ctx, addr, connBulk)
+	limits := quick
+	if t.Occupant(addr) != 0 { // it is there, however long it takes to accept
+		limits = patient
+	}
+	raw, err := t.dial(ctx, addr, connBulk, limits.connect)
 	if err != nil {
 		return nil, err
 	}
 	c := tls.Client(raw, t.tls)
-	err = t.shake(raw, func() error {
+	err = t.shake(raw, limits.handshake, func() error {
 		stop := context.AfterFunc(ctx, func() { raw.Close() })
 		_, _, err := t.greet(c, connBulk, addr)
 		if !stop() {
@@ -72,4 +76,20 @@ func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, e
 		return nil, err
 	}
 	return c, nil
+}
+
+// bulkConn is a bulk connection that this node has accepted.
+type bulkConn struct {
+	net.Conn
+	t    *Transport
+	peer hello
+}
+
+// Read fails once the peer's run is over.
+func (c *bulkConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.t.Run(c.peer.Node).After(c.peer.run()) {
+		return 0, errSuperseded
+	}
+	return n, err
 }

@@ -50,13 +50,13 @@ func TestCallsGoRoundACutLink(t *testing.T) {
 
 func TestNoCallGoesRoundARefusal(t *testing.T) {
 	t.Parallel()
-	a := startAs(t, Identity{Cluster: "ours", Node: 1}, judging(func(id Identity) error {
+	a := startAs(t, Identity{Cluster: "ours", Node: 1}, func(id Identity) error {
 		if id.Node == 2 {
 			return errors.New("it has gone back")
 		}
 		return nil
-	}))
-	b, c := startAs(t, Identity{Cluster: "ours", Node: 2}, admitAll), startAs(t, Identity{Cluster: "ours", Node: 3}, admitAll)
+	})
+	b, c := startAs(t, Identity{Cluster: "ours", Node: 2}, nil), startAs(t, Identity{Cluster: "ours", Node: 3}, nil)
 	a.mustEcho(t, c.addr, "")
 	b.mustEcho(t, c.addr, "")
 	for range 10 {

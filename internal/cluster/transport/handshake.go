@@ -17,6 +17,8 @@ import (
 const (
 	connectTimeout   = time.Second // a new SYN is as good as the kernel's first retransmission
 	handshakeTimeout = 3 * time.Second
+	// patientTimeout replaces both where a new connection may take seconds, as it does behind thousands of clients that reconnect at once.
+	patientTimeout = 20 * time.Second
 )
 
 var errDuplicate = errors.New("the two nodes already have a connection")
@@ -24,9 +26,14 @@ var errDuplicate = errors.New("the two nodes already have a connection")
 // Dialer is the signature of [net.Dialer.DialContext].
 type Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
 
+// timeouts are how long a dial may take to connect, and then to shake hands.
+type timeouts struct{ connect, handshake time.Duration }
+
+var quick, patient = timeouts{connectTimeout, handshakeTimeout}, timeouts{patientTimeout, patientTimeout}
+
 // dial connects to addr and sends the preamble.
-func (t *Transport) dial(ctx context.Context, addr string, kind connKind) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+func (t *Transport) dial(ctx context.Context, addr string, kind connKind, limit time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	raw, err := t.dialer(ctx, "tcp", addr)
 	if err != nil {
@@ -40,11 +47,11 @@ func (t *Transport) dial(ctx context.Context, addr string, kind connKind) (net.C
 }
 
 // shake runs a handshake on raw. It closes raw if the handshake fails or takes too long, or if the transport closes.
-func (t *Transport) shake(raw net.Conn, handshake func() error) error {
+func (t *Transport) shake(raw net.Conn, limit time.Duration, handshake func() error) error {
 	stop := context.AfterFunc(t.ctx, func() { raw.Close() })
 	defer stop()
 	// Setting a deadline fails only on a closed connection, which its next use reports.
-	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	_ = raw.SetDeadline(time.Now().Add(limit))
 	if err := handshake(); err != nil {
 		raw.Close()
 		return fmt.Errorf("handshake: %w", err)
@@ -54,7 +61,7 @@ func (t *Transport) shake(raw net.Conn, handshake func() error) error {
 }
 
 // dialLive connects to a target, and returns the link that has adopted the connection.
-func (t *Transport) dialLive(to target) (*link, error) {
+func (t *Transport) dialLive(to target, limits timeouts) (*link, error) {
 	if to.addr == t.addr {
 		near, far := loopback()
 		near.node = t.helloTo(to.addr).Node
@@ -70,22 +77,22 @@ func (t *Transport) dialLive(to target) (*link, error) {
 	if to.open {
 		kind = connOpen
 	}
-	raw, err := t.dial(t.ctx, to.addr, kind)
+	raw, err := t.dial(t.ctx, to.addr, kind, limits.connect)
 	if err != nil {
 		return nil, err
 	}
 	var l *link
-	err = t.shake(raw, func() error {
+	err = t.shake(raw, limits.handshake, func() error {
 		c := t.secure(raw, tls.Client)
 		ours, theirs, err := t.greet(c.stream, kind, to.addr)
 		if err != nil {
 			return err
 		}
-		c.incarnation, c.node = theirs.incarnation, theirs.Node
+		c.node, c.run = theirs.Node, theirs.run()
 		if !to.open && shareable(ours, theirs) {
 			l, err = t.agree(to, c)
 		} else {
-			l, err = t.adopt(to, c, true)
+			l, err = t.adopt(to, c, false)
 		}
 		return err
 	})
@@ -145,7 +152,7 @@ func (t *Transport) acceptLive(raw net.Conn, kind connKind) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.incarnation, c.node = theirs.incarnation, theirs.Node
+	c.node, c.run = theirs.Node, theirs.run()
 	from := target{theirs.from, kind == connOpen}
 	if !from.open && shareable(theirs, ours) {
 		return t.agree(from, c)
@@ -175,7 +182,7 @@ func shareable(dialer, acceptor hello) bool {
 // neither lose nor reorder anything.
 func (t *Transport) agree(to target, c *conn) (*link, error) {
 	const keep, drop = 1, 0
-	if t.incarnation < c.incarnation {
+	if t.incarnation < c.run.Process {
 		var verdict [1]byte
 		if _, err := io.ReadFull(c.stream, verdict[:]); err != nil {
 			return nil, err

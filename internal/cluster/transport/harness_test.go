@@ -34,18 +34,10 @@ type node struct {
 
 var lastNode atomic.Uint32
 
-// judging is a [Directory] that remembers nothing.
-type judging func(Identity) error
-
-func (j judging) Admit(id Identity, _ string) error { return j(id) }
-func (judging) Met(Identity, string)                {}
-
-var admitAll = judging(func(Identity) error { return nil })
-
 // startAt starts a member of the tests' cluster that listens on l and advertises addr.
 func startAt(t testing.TB, l net.Listener, addr string, secret []byte) *node {
 	n := startOutsider(t, l, addr, secret)
-	n.Identify(Identity{Cluster: "ours", Node: base.NodeID(lastNode.Add(1))}, admitAll)
+	n.Identify(Identity{Cluster: "ours", Node: base.NodeID(lastNode.Add(1))}, nil)
 	return n
 }
 

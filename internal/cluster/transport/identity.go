@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 
@@ -10,37 +12,31 @@ import (
 // Identity says who is at one end of a connection. An address alone says nothing: machines are reused, and folders are copied.
 type Identity struct {
 	Cluster string // empty until the node acts as a member
+	Lineage uint32 // tells a cluster from its clones
 	Node    base.NodeID
-	Moves   uint32 // how often the node's address has changed
-	Lineage uint32 // the name that the cluster took when it last moved as a whole; each copy of a cluster has its own
-	// Gaps lists the stretches of Seqs that the node's log has skipped. A peer that saw one of them knows that the log went back.
-	Gaps [][2]uint64
-	// Token names the store, since a cluster that has gone back gives its ids out again.
-	Token string
-	// Hearsay lists the latest gaps of other nodes.
-	Hearsay []base.Gap
-}
-
-// Directory knows where the members are.
-type Directory interface {
-	// Admit says whether a member may be at the address that it advertises.
-	Admit(id Identity, addr string) error
-	// Met is told once that member has admitted this node too. Until then it may belong to a copy of the cluster.
-	Met(id Identity, addr string)
+	Token   string // names the store, since a cluster that has gone back gives its ids out again
+	Run     uint64 // the number of this process's [base.Run]
+	Skipped base.Skipped
 }
 
 type membership struct {
 	Identity
-	Directory
+	admit func(Identity) error
 }
 
 var errNoMember = errors.New("this node is not acting as a member of a cluster yet")
 
 // Identify makes this node a member of a cluster. Until then it can use, and be asked, only the [Open] methods.
-// A later call changes what later handshakes say.
-func (t *Transport) Identify(self Identity, members Directory) {
-	t.member.Store(&membership{self, members})
+// Unless admit is nil, it says why a node of the same cluster and lineage is refused, if it is.
+func (t *Transport) Identify(self Identity, admit func(Identity) error) {
+	t.runs.learning.Lock()
+	defer t.runs.learning.Unlock()
+	t.runs.learn(self.Node, base.Run{Number: self.Run, Process: t.incarnation, Addr: t.addr})
+	t.member.Store(&membership{self, admit})
 }
+
+// Process returns the random number that tells this process from any other.
+func (t *Transport) Process() uint64 { return t.incarnation }
 
 // Occupant returns the member to which this node is connected at addr, or zero if there is no connection.
 func (t *Transport) Occupant(addr string) base.NodeID {
@@ -50,6 +46,18 @@ func (t *Transport) Occupant(addr string) base.NodeID {
 		return p.link.conn.Load().node
 	}
 	return 0
+}
+
+// Knock returns who answers at an address, on a connection of its own. Unlike any call, it really dials this node's own address.
+func (t *Transport) Knock(ctx context.Context, addr string) (_ Identity, process uint64, _ error) {
+	raw, err := t.dial(ctx, addr, connOpen, connectTimeout)
+	if err != nil {
+		return Identity{}, 0, err
+	}
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	_, theirs, err := t.greet(tls.Client(raw, t.tls), connOpen, addr)
+	return theirs.Identity, theirs.incarnation, err
 }
 
 // Probe is [Transport.Reachable], but also dials or pings addr, so that a later call knows better.
@@ -65,12 +73,18 @@ func (t *Transport) helloTo(addr string) hello {
 
 // judge returns why a connection of some kind cannot be used, if it cannot. The other end logs the reason too.
 func (t *Transport) judge(kind connKind, ours, theirs hello) error {
-	if theirs.Cluster != "" && ours.Cluster == "" && t.called != nil {
-		t.called(theirs.Identity, theirs.from)
-	}
-	switch {
-	case kind == connOpen:
+	if kind == connOpen {
 		return nil
+	}
+	err := t.objectTo(ours, theirs)
+	if err != nil && theirs.Cluster != "" && t.refused != nil {
+		t.refused(theirs.Identity, theirs.from)
+	}
+	return err
+}
+
+func (t *Transport) objectTo(ours, theirs hello) error {
+	switch {
 	case ours.Cluster == "":
 		return fmt.Errorf("the node at %s is not acting as a member of a cluster yet", ours.from)
 	case theirs.Cluster == "":
@@ -84,12 +98,17 @@ func (t *Transport) judge(kind connKind, ours, theirs hello) error {
 	case ours.Node == theirs.Node:
 		return fmt.Errorf("the nodes at %s and %s both claim to be node %d", ours.from, theirs.from, ours.Node)
 	}
-	return t.member.Load().Admit(theirs.Identity, theirs.from)
+	if admit := t.member.Load().admit; admit != nil {
+		if err := admit(theirs.Identity); err != nil {
+			return err
+		}
+	}
+	return t.objectToRun(theirs.Node, theirs.run())
 }
 
 // met follows a handshake that both ends have accepted.
 func (t *Transport) met(kind connKind, theirs hello) {
-	if kind != connOpen && theirs.incarnation != t.incarnation {
-		t.member.Load().Met(theirs.Identity, theirs.from)
+	if kind != connOpen {
+		t.Learn(map[base.NodeID]base.Run{theirs.Node: theirs.run()})
 	}
 }

@@ -36,6 +36,8 @@ type link struct {
 	used      atomic.Bool // real traffic has passed since the monitor last looked
 	receiving atomic.Bool // a large frame is arriving
 
+	delivering sync.Mutex // held by the reader while it hands a frame on
+
 	// Only the monitor uses these fields.
 	liveness    liveness
 	redialTicks int // how much longer frames may wait for the connection; zero: as long as the dial takes
@@ -49,6 +51,7 @@ type link struct {
 	pressing    bool // the last batch had messages, so the next probably will
 	calls       calls
 	pings       pings
+	told        int // the version of the runs that the peer has been sent
 }
 
 // send queues a frame, unless its lane is full.
@@ -96,6 +99,9 @@ func (l *link) callWriterLocked() {
 // run serves the link's connection until it closes.
 func (l *link) run() {
 	c := l.conn.Load()
+	if l.isSuperseded() { // since its handshake
+		l.close(errSuperseded)
+	}
 	var writer sync.WaitGroup
 	writer.Go(func() { l.close(l.write(c)) })
 	l.close(l.read(c))
@@ -136,7 +142,8 @@ func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
 	if l.cause != nil {
 		return nil, l.cause
 	}
-	if batch = l.queue.take(empty, l.calls.awaits); len(batch) > 0 {
+	news := l.appendNews(empty)
+	if batch = l.queue.take(news, l.calls.awaits); len(batch) > len(news) {
 		l.lastWrite, l.pressing = l.t.now(), l.hasMessages
 	}
 	l.t.counters.framesSent.Add(l.frames)
@@ -179,6 +186,10 @@ func (l *link) read(c *conn) error {
 			return errClosed // a successor may be delivering later frames already
 		}
 		switch {
+		case h.kind == kindRuns:
+			if err := l.onRuns(body); err != nil {
+				return err
+			}
 		case h.kind == kindStart:
 			if err := parts.start(h, body); err != nil {
 				return err
@@ -197,6 +208,11 @@ func (l *link) read(c *conn) error {
 func (l *link) dispatch(h header, body []byte) {
 	if h.kind == kindPing {
 		l.onPing(decodePing(body))
+		return
+	}
+	l.delivering.Lock()
+	defer l.delivering.Unlock()
+	if l.closed.Load() {
 		return
 	}
 	l.t.counters.framesReceived.Add(1)

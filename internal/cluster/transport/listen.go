@@ -38,12 +38,12 @@ func (t *Transport) Listen(l net.Listener) (public net.Listener) {
 	})
 	t.workers.Go(func() {
 		defer users.Close()
-		patient, hurried := make(chan struct{}, sniffSlots), make(chan struct{}, sniffSlots)
+		unhurried, hurried := make(chan struct{}, sniffSlots), make(chan struct{}, sniffSlots)
 		for {
 			raw, err := l.Accept()
 			switch {
 			case err == nil:
-				slots, timeout := takeSniffSlot(patient, hurried)
+				slots, timeout := takeSniffSlot(unhurried, hurried)
 				t.workers.Go(func() {
 					first, err := t.sniff(raw, timeout)
 					<-slots
@@ -64,10 +64,10 @@ func (t *Transport) Listen(l net.Listener) (public net.Listener) {
 }
 
 // takeSniffSlot returns where it has taken a slot, and the time that goes with it.
-func takeSniffSlot(patient, hurried chan struct{}) (chan struct{}, time.Duration) {
+func takeSniffSlot(unhurried, hurried chan struct{}) (chan struct{}, time.Duration) {
 	select {
-	case patient <- struct{}{}:
-		return patient, sniffTimeout
+	case unhurried <- struct{}{}:
+		return unhurried, sniffTimeout
 	default:
 		hurried <- struct{}{}
 		return hurried, hurriedSniff
@@ -101,15 +101,15 @@ func (t *Transport) sniff(raw net.Conn, timeout time.Duration) ([]byte, error) {
 
 func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 	var live *link
-	var bulk *tls.Conn
-	err := t.shake(raw, func() error {
+	var bulk *bulkConn
+	err := t.shake(raw, patientTimeout, func() error {
 		kind, err := readPreamble(io.MultiReader(bytes.NewReader(first), raw))
 		if err != nil {
 			return err
 		}
 		if kind == connBulk {
-			bulk = tls.Server(raw, t.tls)
-			_, _, err = t.welcome(bulk, kind)
+			bulk = &bulkConn{Conn: tls.Server(raw, t.tls), t: t}
+			_, bulk.peer, err = t.welcome(bulk.Conn, kind)
 			return err
 		}
 		live, err = t.acceptLive(raw, kind)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ type peer struct {
 	down     error // why link is nil
 	detour   detour
 	dialing  bool
+	patient  atomic.Bool   // a slow dial is under way
 	redial   chan struct{} // cuts the backoff short
 	lastUsed atomic.Int64  // a reading of Transport.now; zero if never
 }
@@ -111,7 +113,7 @@ func (t *Transport) adopt(to target, c *conn, force bool) (*link, error) {
 	var old *link
 	if p.connected() {
 		old = p.link
-		if !force && old.conn.Load().incarnation == c.incarnation {
+		if !force && old.conn.Load().run.Process == c.run.Process {
 			t.mu.Unlock()
 			old.used.Store(true) // the peer may have dialled because that one is dead: pings will tell
 			return nil, errDuplicate
@@ -191,7 +193,7 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 	began := t.now()
 	for t.sleep(delay-rand.N(delay/2+1), p.redial) && t.shouldDial(p) {
 		delay = min(max(2*delay, minBackoff), maxBackoff)
-		l, err := t.dialLive(p.target)
+		l, err := t.dialLive(p.target, quick)
 		switch {
 		case err == nil:
 			t.workers.Go(l.run)
@@ -200,8 +202,24 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 			// The duplicate connection that was chosen is about to arrive, or to be found dead.
 		default:
 			t.markDown(p.target, err)
+			if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
+				t.dialPatiently(p)
+			}
 		}
 	}
+}
+
+// dialPatiently keeps one slow dial going beside the quick ones. Those notice at once that a cut has healed, but may all be too short.
+func (t *Transport) dialPatiently(p *peer) {
+	if p.patient.Swap(true) {
+		return
+	}
+	t.workers.Go(func() {
+		defer p.patient.Store(false)
+		if l, err := t.dialLive(p.target, patient); err == nil {
+			t.workers.Go(l.run)
+		}
+	})
 }
 
 func (t *Transport) shouldDial(p *peer) bool {

@@ -75,11 +75,11 @@ func (s *socket) flushLocked() error {
 
 // conn is an authenticated live connection.
 type conn struct {
-	stream      net.Conn    // the plain text
-	socket      *socket     // closing this never blocks, as closing TLS can
-	incarnation uint64      // the peer's
-	node        base.NodeID // likewise
-	inMemory    bool        // to this process, so that its writes cost no packets
+	stream   net.Conn    // the plain text
+	socket   *socket     // closing this never blocks, as closing TLS can
+	node     base.NodeID // the peer's
+	run      base.Run    // likewise
+	inMemory bool        // to this process, so that its writes cost no packets
 }
 
 // loopback returns the two ends of a connection from this node to itself.

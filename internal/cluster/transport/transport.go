@@ -7,6 +7,7 @@
 // Invariants:
 //   - Only holders of the cluster's secret are heard, and no check depends on the time of day.
 //   - Only the [Open] methods pass between nodes that have not admitted each other as members of one cluster.
+//   - Once a node has heard from a run of a member, directly or through others, no frame of an earlier run is delivered to it.
 //   - A frame is written at most once. Frames to one address arrive in the order that their [Lane] promises,
 //     or not at all, except for calls that go round a cut link through a third node.
 //   - Every call ends exactly once. [ErrNotSent] means that the request never reached its addressee;
@@ -80,8 +81,10 @@ type Config struct {
 	Dial   Dialer // nil for TCP
 	Logger *slog.Logger
 	Memory memory.Scale // bounds the messages that wait for one peer
-	// Called, if it is set, is told of each member of a cluster that this node meets before it acts as one itself. It must not block.
-	Called func(id Identity, addr string)
+	// Refused, if it is set, is told of each member of any cluster that this node refuses. It must not block.
+	Refused func(id Identity, addr string)
+	// Learned, if it is set, is called whenever a node's latest run has changed. It must not block.
+	Learned func()
 }
 
 // Stats counts live traffic since the start. Bulk traffic is not included.
@@ -105,11 +108,13 @@ type Transport struct {
 	waiters     sync.Pool
 	tls         *tls.Config
 	log         *slog.Logger
-	called      func(Identity, string)
+	refused     func(Identity, string)
+	learned     func()
 	started     time.Time
 	messageRoom int // of each lane
 
 	member      atomic.Pointer[membership] // nil until Identify
+	runs        runTable
 	handlers    [256]atomic.Pointer[handler]
 	onRoundTrip atomic.Pointer[func(string, time.Duration)]
 	counters    counters
@@ -146,7 +151,8 @@ func New(cfg Config) (*Transport, error) {
 		waiters:     sync.Pool{New: newWaiter},
 		tls:         tlsConfig,
 		log:         cfg.Logger,
-		called:      cfg.Called,
+		refused:     cfg.Refused,
+		learned:     cfg.Learned,
 		started:     time.Now(),
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[target]*peer),

@@ -160,7 +160,7 @@ func TestOnlyHoldersOfTheSecretAreHeard(t *testing.T) {
 	a.BulkMux().HandleFunc("/", func(http.ResponseWriter, *http.Request) { t.Error("a stranger reached a bulk handler") })
 	for _, certs := range [][]tls.Certificate{stranger.tls.Certificates, nil} {
 		careless := must.Get(New(Config{Secret: testSecret}))
-		careless.Identify(Identity{Cluster: "ours"}, admitAll)
+		careless.Identify(Identity{Cluster: "ours"}, nil)
 		careless.tls = &tls.Config{Certificates: certs, InsecureSkipVerify: true}
 		if _, err := careless.Call(t.Context(), a.addr, methodEcho, nil); !errors.Is(err, ErrNotSent) {
 			t.Errorf("a careless stranger's call: %v", err)

@@ -58,57 +58,47 @@ type hello struct {
 	to   string // the address by which the sender knows the receiver
 }
 
+func (h hello) run() base.Run { return base.Run{Number: h.Run, Process: h.incarnation, Addr: h.from} }
+
 func (h hello) encode() []byte {
 	b := binary.LittleEndian.AppendUint64(nil, h.incarnation)
+	b = binary.LittleEndian.AppendUint64(b, h.Run)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
-	b = binary.LittleEndian.AppendUint32(b, h.Moves)
 	b = binary.LittleEndian.AppendUint32(b, h.Lineage)
 	for _, text := range []string{h.Cluster, h.Token, h.from, h.to} {
 		b = appendText(b, text)
 	}
-	b = append(b, byte(len(h.Gaps)))
-	for _, gap := range h.Gaps {
-		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap[0]), gap[1])
-	}
-	b = append(b, byte(len(h.Hearsay)))
-	for _, gap := range h.Hearsay {
-		b = binary.LittleEndian.AppendUint32(b, uint32(gap.Node))
-		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap.Before), gap.After)
+	for _, gaps := range []base.Gaps{h.Skipped.Alone, h.Skipped.InQuorum} {
+		b = append(b, byte(len(gaps)))
+		for _, gap := range gaps {
+			b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, gap[0]), gap[1])
+		}
 	}
 	return b
 }
 
 func readHello(r io.Reader) (h hello, err error) {
-	var b [20]byte
+	var b [24]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return hello{}, err
 	}
-	h.incarnation = binary.LittleEndian.Uint64(b[:])
-	h.Node, h.Moves = base.NodeID(binary.LittleEndian.Uint32(b[8:])), binary.LittleEndian.Uint32(b[12:])
-	h.Lineage = binary.LittleEndian.Uint32(b[16:])
+	h.incarnation, h.Run = binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])
+	h.Node, h.Lineage = base.NodeID(binary.LittleEndian.Uint32(b[16:])), binary.LittleEndian.Uint32(b[20:])
 	for _, text := range []*string{&h.Cluster, &h.Token, &h.from, &h.to} {
 		if *text, err = readText(r); err != nil {
 			return hello{}, err
 		}
 	}
-	if _, err := io.ReadFull(r, b[:1]); err != nil {
-		return hello{}, err
-	}
-	for range b[0] {
-		if _, err := io.ReadFull(r, b[:16]); err != nil {
+	for _, gaps := range []*base.Gaps{&h.Skipped.Alone, &h.Skipped.InQuorum} {
+		if _, err := io.ReadFull(r, b[:1]); err != nil {
 			return hello{}, err
 		}
-		h.Gaps = append(h.Gaps, [2]uint64{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])})
-	}
-	if _, err := io.ReadFull(r, b[:1]); err != nil {
-		return hello{}, err
-	}
-	for range b[0] {
-		if _, err := io.ReadFull(r, b[:]); err != nil {
-			return hello{}, err
+		for range b[0] {
+			if _, err := io.ReadFull(r, b[:16]); err != nil {
+				return hello{}, err
+			}
+			*gaps = append(*gaps, [2]uint64{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])})
 		}
-		node := base.NodeID(binary.LittleEndian.Uint32(b[:]))
-		h.Hearsay = append(h.Hearsay, base.Gap{Node: node, Before: binary.LittleEndian.Uint64(b[4:]), After: binary.LittleEndian.Uint64(b[12:])})
 	}
 	return h, nil
 }
@@ -156,6 +146,7 @@ const (
 	kindTooLarge // in place of a reply
 	kindStart    // of a frame that comes in parts: its kind and its body's size. It ends any earlier one.
 	kindPart
+	kindRuns // the nodes' runs that the sender has learnt of since it last said
 )
 
 // callID pairs a reply with its request. It counts up from one on each connection.
@@ -184,7 +175,7 @@ func readHeader(r *bufio.Reader) (header, int, error) {
 		return header{}, 0, err
 	}
 	h, size := decodeHeader(b)
-	if h.kind < kindMessage || h.kind > kindPart || size > MaxBody || h.kind == kindPing && size != pingSize || h.kind == kindStart && size != startSize {
+	if h.kind < kindMessage || h.kind > kindRuns || size > MaxBody || h.kind == kindPing && size != pingSize || h.kind == kindStart && size != startSize {
 		return header{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", h.kind, size)
 	}
 	_, err = r.Discard(headerSize)

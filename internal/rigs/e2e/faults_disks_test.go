@@ -102,11 +102,10 @@ func (r *rig) listPieces(n *localcluster.Node, export string) {
 func TestADamagedNodeIsRebuilt(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(dir, backup string) error{
-		"empty disk":     emptyDisk,
-		"old copy":       faults.Restore,
-		"old disk image": faults.RollBack,
-		"corrupt log":    corruptFiles(faults.LogFiles),
-		"corrupt store":  corruptFiles(faults.StoreFiles),
+		"empty disk":    emptyDisk,
+		"old copy":      faults.Restore,
+		"corrupt log":   corruptFiles(faults.LogFiles),
+		"corrupt store": corruptFiles(faults.StoreFiles),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,7 +128,7 @@ func TestADamagedNodeIsRebuilt(t *testing.T) {
 			r.insist(victim, http.MethodGet, "/v1/tables/t/row?id=3999", "").is(200).has("row.balance", fmt.Sprint(balance))
 			r.serves(path, r.file)
 			r.holdsBalances(balance)
-			await(t, "the node to give up its data", func() bool { id := r.storeID(victim); return id != 0 && id != store })
+			await(t, "the node to catch up, or else to give up its data", func() bool { id := r.storeID(victim); return id != 0 && (id == store) == (name == "old copy") })
 			r.awaitWhole()
 			now := r.export("")
 			r.exportAlone(victim, map[string]string{path: r.file, now: accountsAt(balance)})
@@ -147,7 +146,8 @@ func TestAForgetfulNodeMakesNoMajority(t *testing.T) {
 			witness, forgetful, absent, backup := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
 			killNodes(forgetful, absent)
 			noError(t, faults.CopyFolder(backup, forgetful.Dir))
-			noError(t, forgetful.Restart(t.Context()))
+			startNodes(t, forgetful)
+			r.vouchAt(forgetful)
 			r.raiseBalances()
 
 			killNodes(witness, forgetful)

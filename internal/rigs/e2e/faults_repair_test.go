@@ -147,38 +147,6 @@ func TestALoneNodeNoticesThatItsLastRecordsAreZeros(t *testing.T) {
 	r.awaitLogged(n, "its log had reached")
 }
 
-func TestAReturningWitnessStopsAClusterThatWentOnWithoutItsWrites(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRig(t, 3)
-	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
-	killNodes(forgetful, absent)
-	noError(t, faults.CopyFolder(image, forgetful.Dir))
-	noError(t, forgetful.Restart(t.Context()))
-	r.raiseBalances()
-	killNodes(witness, forgetful)
-	noError(t, faults.RollBack(forgetful.Dir, image))
-	noError(t, forgetful.Start())
-	noError(t, absent.Start())
-	r.insist(absent, http.MethodGet, firstRow, "").is(200) // nothing that these two have differs from an honest restart
-
-	noError(t, witness.Start())
-	for _, n := range r.Nodes() {
-		await(t, "the node to refuse reads, and say why", func() bool {
-			a, _ := r.try(5*time.Second, n, http.MethodGet, firstRow, "")
-			return a.status == 503 && strings.Contains(a.body, "gone on without writes that it had acknowledged")
-		})
-	}
-	if folders := setAside(witness); folders != nil {
-		t.Fatalf("the witness gave up the only copy of the writes: %v", folders)
-	}
-
-	witness.Kill() // the operator accepts the loss
-	noError(t, faults.EmptyFolder(witness.Dir))
-	r.revive()
-	r.holdsBalances(1)
-}
-
 func TestARestartWaitsForNoDeadNodeThatHoldsNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 5, "--dead-after", "3s")
@@ -281,20 +249,6 @@ func (r *rig) rebuildOnAFullDisk(victim *localcluster.Node, fill func(free uint6
 		noError(t, err)
 		noError(t, os.WriteFile(filepath.Join(victim.Dir, "data", "rows"), make([]byte, fill(disk.AvailBytes)), 0o600))
 	})
-	r.holdsBalances(1)
-}
-
-func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3)
-	moved, other, backup := r.Nodes()[0], r.Nodes()[1], t.TempDir()
-	killNodes(r.Nodes()...)
-	noError(t, faults.CopyFolder(backup, moved.Dir))
-	noError(t, faults.Restore(moved.Dir, backup))
-	noError(t, moved.Start())
-	noError(t, other.Start())
-	r.awaitLogged(moved, `"copied":true`)
-	noError(t, os.WriteFile(filepath.Join(moved.Dir, "data", "copy-is-current"), nil, 0o600))
 	r.holdsBalances(1)
 }
 

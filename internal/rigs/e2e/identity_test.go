@@ -17,17 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-func setFlag(n *localcluster.Node, flag, value string) {
-	n.Command[slices.Index(n.Command, flag)+1] = value
-}
-
-// startSibling starts a second cluster with the same secret.
-func (r *rig) startSibling() *rig {
-	return rigOn(r.t, startWatched(r.t, localcluster.Config{Nodes: 3, OnNew: func(n *localcluster.Node) error {
-		setFlag(n, "--secret-file", r.SecretFile())
-		return nil
-	}}))
-}
+// These tests move and clone nodes and clusters.
 
 // takeMachine moves one of this cluster's nodes to the address of a node of another.
 func (r *rig) takeMachine(from *rig) {
@@ -37,19 +27,6 @@ func (r *rig) takeMachine(from *rig) {
 	setFlag(n, "--listen", gone.Addr)
 	noError(r.t, errors.Join(n.Start(), n.WaitReady(r.t.Context())))
 	await(r.t, "the new address to be known", func() bool { return r.storeID(n) != 0 })
-}
-
-// restartAll checks that every node comes back with its own data.
-func (r *rig) restartAll() {
-	for _, n := range r.Nodes() {
-		noError(r.t, n.Stop())
-	}
-	r.revive()
-	for _, n := range r.Nodes() {
-		if id := r.storeID(n); id > len(r.Nodes()) {
-			r.t.Fatalf("node %d gave up its data, and joined again as %d", n.Number, id)
-		}
-	}
 }
 
 func TestClustersWithOneSecretIgnoreEachOther(t *testing.T) {
@@ -203,7 +180,7 @@ func TestAMemberWaitsWhileAnotherRunsAtItsAddress(t *testing.T) {
 	noError(t, n.Stop())
 	setFlag(n, "--advertise", r.Nodes()[0].Addr)
 	noError(t, n.Start())
-	r.awaitLogged(n, "another member is running at this node's --advertise")
+	r.awaitLogged(n, "do not reach it at its --advertise")
 	noError(t, n.Stop())
 	n.Command = command
 	r.revive()
@@ -220,6 +197,8 @@ func TestANodeMovesWhileAnotherIsDown(t *testing.T) {
 	mover.Addr, mover.URL = spare.Addr, spare.URL
 	setFlag(mover, "--listen", spare.Addr)
 	noError(t, mover.Start())
+	r.awaitObjection(mover, "has a new address")
+	r.vouchAt(mover)
 	r.insist(mover, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
 	noError(t, down.Start())
 	r.insist(down, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
@@ -234,30 +213,45 @@ func TestAMajorityStartsThoughMostOfItHasNewAddresses(t *testing.T) {
 	readdress(moved...)
 	setJoin(unmoved, moved...)
 	startNodes(t, moved...)
-	time.Sleep(1500 * time.Millisecond) // in which they propose a lineage
+	r.awaitObjection(moved[0], "has a new address")
 	startNodes(t, unmoved)
 	for _, n := range r.Nodes()[:5] {
-		await(t, "the node to start again", func() bool { return strings.Count(readText(t, n.Log), `"msg":"started"`) == 2 })
-		r.insist(n, http.MethodGet, "/v1/tables", "").is(200)
+		r.vouchUntil(n, "/v1/tables")
 	}
 }
 
-func TestAPausedNodeStopsIfItsCopyHasTakenItsPlace(t *testing.T) {
+func TestAClusterMovesWithoutADeadNodeOnceThatIsGivenUp(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
-	r := newRigWithExits(t, 3)
-	original := r.Nodes()[2]
-	noError(t, original.Pause())
-	twin := &localcluster.Node{Addr: original.Addr, Dir: t.TempDir(), Log: original.Log + ".twin", Command: slices.Clone(original.Command)}
-	noError(t, faults.CopyFolder(twin.Dir, original.Dir))
-	readdress(twin)
-	setFlag(twin, "--dir", twin.Dir)
-	startNodes(t, twin)
-	t.Cleanup(twin.Kill)
-	r.insist(twin, http.MethodPost, "/v1/txn", addToAll()).is(200)
-	noError(t, original.Resume())
-	r.awaitLogged(original, "has moved to "+twin.Addr)
-	await(t, "the original to stop", func() bool { return original.PID() == 0 })
-	r.insist(twin, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
+	r := newRig(t, 3)
+	moved, dead := r.Nodes()[:2], fmt.Sprint(r.storeID(r.Nodes()[2]))
+	r.raiseBalances()
+	time.Sleep(time.Second) // for the members to be saved
+	killNodes(r.Nodes()...)
+	readdress(moved...)
+	startNodes(t, moved...)
+	for _, n := range moved {
+		r.awaitObjection(n, "nodes give-up")
+	}
+	_ = command(t, r.Cluster, "nodes", "give-up", dead, "--url", moved[0].URL, "--secret-file", r.SecretFile(), "--retry-for", "5s").Run()
+	r.vouchAt(moved[0])
+	r.keepTheirData(moved...)
+}
+
+func TestAFolderFromBeforeAMoveSaysWhyItWaits(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	n := r.Nodes()[1]
+	backup, listen := r.backUp(n), n.Addr
+	killNodes(r.Nodes()...)
+	readdress(r.Nodes()...)
+	r.revive()
+	n.Kill()
+	noError(t, faults.Restore(n.Dir, backup))
+	setFlag(n, "--listen", listen)
+	startNodes(t, n)
+	r.awaitLogged(n, "moved or copied without this folder")
 }
 
 func TestInitsAtEachNodeOfARingMakeOneCluster(t *testing.T) {
@@ -288,4 +282,54 @@ func TestInitsAtEachNodeOfARingMakeOneCluster(t *testing.T) {
 	}
 	inits.Wait()
 	must.Equal(t, "the clusters that were made", keys.Load(), 1)
+}
+
+func TestANodeThatWasRemovedWhilePausedStops(t *testing.T) {
+	t.Parallel()
+	r := rigOn(t, must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: 4, NodeFlags: []string{"--dead-after", "3s"}})))
+	t.Cleanup(r.Kill)
+	paused := r.Nodes()[3]
+	id := r.storeID(paused)
+	noError(t, paused.Pause())
+	r.insist(r.Nodes()[0], http.MethodDelete, fmt.Sprint("/v1/nodes/", id), "")
+	await(t, "the node to be forgotten", func() bool { return r.storeID(paused) == 0 })
+	time.Sleep(2 * time.Second) // for the members to be saved
+	noError(t, paused.Resume())
+	await(t, "the node to stop", func() bool { return paused.PID() == 0 })
+	r.awaitLogged(paused, "drained and removed")
+	startNodes(t, paused)
+	r.awaitLogged(paused, "was removed from its cluster")
+}
+
+func TestARemovedNodeExitsThoughItsAddressLeadsNowhere(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRigWithExits(t, 4)
+	n := r.Nodes()[3]
+	id := r.storeID(n)
+	n.Kill()
+	tidemark(t, r.Cluster, "nodes", "remove", fmt.Sprint(id))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	n.Command = append(n.Command, "--advertise", n.Addr)
+	readdress(n)
+	startNodes(t, n)
+	r.awaitLogged(n, "drained and removed")
+}
+
+func TestARestartWaitsForNoNodeThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	r := rigOn(t, must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: binary(t), Dir: t.TempDir(), Nodes: 5, NodeFlags: []string{"--dead-after", "3s"}})))
+	t.Cleanup(r.Kill)
+	stale, removed := r.Nodes()[3], r.Nodes()[4]
+	time.Sleep(2 * time.Second) // for the members to be saved
+	noError(t, stale.Stop())
+	tidemark(t, r.Cluster, "nodes", "remove", fmt.Sprint(r.storeID(removed)))
+	await(t, "the node to stop", func() bool { return removed.PID() == 0 })
+	time.Sleep(2 * time.Second)
+	killNodes(r.Nodes()[:3]...)
+	readdress(r.Nodes()[:4]...) // a move needs every member
+	for _, n := range r.Nodes()[:4] {
+		noError(t, n.Start())
+	}
+	r.holdsBalances(1)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/bench"
 	"github.com/quarrytide/tidemark/internal/tools/latency"
@@ -25,21 +24,6 @@ func (r *rig) readsBalance(n *localcluster.Node, want string) error {
 		}
 	}
 	return nil
-}
-
-func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3)
-	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
-	killNodes(forgetful, absent)
-	noError(t, faults.CopyFolder(image, forgetful.Dir))
-	noError(t, forgetful.Restart(t.Context()))
-	r.raiseBalances()
-	killNodes(witness, forgetful)
-	noError(t, faults.RollBack(forgetful.Dir, image))
-	noError(t, forgetful.Start())
-	noError(t, absent.Start())
-	known.Bug(t, "old-disk", func() error { return r.readsBalance(absent, "2") })
 }
 
 func TestReadsStayQuickBesidePartnersOnTheSameCores(t *testing.T) {

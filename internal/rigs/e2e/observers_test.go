@@ -126,7 +126,7 @@ func TestAnExportNodeThatFailsHarmsNothingAndGetsItsObserversBack(t *testing.T) 
 	}{
 		{"paused", func() { noError(t, victim.Pause()) }, func() { noError(t, victim.Resume()) }},
 		{"killed", victim.Kill, func() { noError(t, victim.Start()) }},
-		{"rolled back", victim.Kill, restart(faults.RollBack)},
+		{"rolled back", victim.Kill, restart(faults.Restore)},
 		{"emptied", victim.Kill, restart(emptyDisk)},
 	} {
 		t.Log("the export node is", fault.name)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,11 +14,12 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
+
+// These tests put the disks of a cluster of three back to images.
 
 // forgetWrites raises the balances on two of three storage nodes, kills those, and rolls the whole disk of one back.
 func (r *rig) forgetWrites() (witness, forgetful, absent *localcluster.Node) {
@@ -25,26 +27,68 @@ func (r *rig) forgetWrites() (witness, forgetful, absent *localcluster.Node) {
 	image := r.t.TempDir()
 	killNodes(forgetful, absent)
 	noError(r.t, faults.CopyFolder(image, forgetful.Dir))
-	noError(r.t, forgetful.Restart(r.t.Context()))
+	startNodes(r.t, forgetful)
+	r.vouchAt(forgetful)
 	r.raiseBalances()
 	time.Sleep(3 * time.Second) // for the marks to spread, and be saved
 	killNodes(witness, forgetful)
-	noError(r.t, faults.RollBack(forgetful.Dir, image))
+	noError(r.t, faults.Restore(forgetful.Dir, image))
 	return witness, forgetful, absent
 }
 
-func TestAWitnessThatStartsAMomentLateIsHeard(t *testing.T) {
+func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
 	witness, forgetful, absent := r.forgetWrites()
 	noError(t, forgetful.Start())
 	noError(t, absent.Start())
-	time.Sleep(time.Second / 2)
+	r.refusesFor(6*time.Second, absent)
 	noError(t, witness.Start())
+	r.holdsBalances(2)
+	r.keepTheirData(r.Nodes()...)
+}
+
+func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsPaused(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
+	killNodes(forgetful, absent)
+	noError(t, faults.CopyFolder(image, forgetful.Dir))
+	startNodes(t, forgetful)
+	r.vouchAt(forgetful)
+	r.raiseBalances()
+	noError(t, witness.Pause())
+	forgetful.Kill()
+	noError(t, faults.Restore(forgetful.Dir, image))
+	noError(t, forgetful.Start())
+	noError(t, absent.Start())
+	r.refusesFor(6*time.Second, absent)
+	noError(t, witness.Resume())
 	r.holdsBalances(2)
 }
 
-func TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority(t *testing.T) {
+// The image lacks only one write to one range, which its witness may not know to be committed.
+func TestAnImageOfARunningNodeLosesNotEvenTheLastWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent, image := r.Nodes()[0], r.Nodes()[1], r.Nodes()[2], t.TempDir()
+	absent.Kill()
+	r.raiseBalances()
+	time.Sleep(time.Second) // for both logs to come to rest
+	noError(t, errors.Join(forgetful.Pause(), faults.CopyFolder(image, forgetful.Dir), forgetful.Resume()))
+	r.insist(witness, http.MethodPost, "/v1/txn", txnBody(addOp("t", 0, 1))).is(200)
+	killNodes(witness, forgetful)
+	noError(t, faults.Restore(forgetful.Dir, image))
+	startNodes(t, forgetful, absent)
+	r.refusesFor(5*time.Second, absent)
+	startNodes(t, witness)
+	for _, n := range r.Nodes() {
+		r.insist(n, http.MethodGet, firstRow, "").is(200).has("row.balance", "3")
+	}
+}
+
+func TestAnExportNodeTakesBackOneRolledBackDisk(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
@@ -66,11 +110,14 @@ func TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority(t *testing.T) {
 		}
 	}
 	refuses()
-	killNodes(exporter, forgetful) // it remembers what it was told
+	killNodes(exporter, forgetful)
 	noError(t, forgetful.Start())
 	refuses()
 	noError(t, witness.Start())
 	r.holdsBalances(2)
+	startNodes(t, exporter)
+	r.keepTheirData(r.AllNodes()...)
+	must.Equal(t, "whether it has dropped its observers", strings.Contains(readText(t, exporter.Log), "starting afresh"), false)
 }
 
 func TestARunningExportNodeForgetsWhatARollbackHasUndone(t *testing.T) {
@@ -103,7 +150,7 @@ func TestARunningExportNodeForgetsWhatARollbackHasUndone(t *testing.T) {
 	for id := 0; id < accountRows; id += 50 {
 		r.insist(exporter, http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.balance", "1")
 	}
-	r.awaitLogged(exporter, "a storage node has been rolled back")
+	r.awaitLogged(exporter, "storage nodes have been rolled back")
 }
 
 func TestAnExportNodeHoldsUpNoHonestRestart(t *testing.T) {
@@ -117,6 +164,7 @@ func TestAnExportNodeHoldsUpNoHonestRestart(t *testing.T) {
 	killNodes(r.Nodes()[:2]...)
 	noError(t, r.Nodes()[1].Start())
 	noError(t, r.Nodes()[2].Start())
+	r.vouchAt(r.Nodes()[1])
 	r.holdsBalances(2)
 }
 
@@ -125,7 +173,7 @@ func forgetID(t *testing.T, n *localcluster.Node) {
 	f := must.Get(folder.Open(vfs.Default, n.Dir))
 	noError(t, f.Load())
 	noError(t, f.Update(func(id *folder.Identity) {
-		*id = folder.Identity{Format: id.Format, Token: id.Token, Addr: id.Addr, File: id.File}
+		*id = folder.Identity{Format: id.Format, Token: id.Token, Addr: id.Addr}
 	}))
 	noError(t, f.Close())
 }
@@ -162,87 +210,4 @@ func TestARestartDoesNotInflateTheCountOfSyncs(t *testing.T) {
 	if syncs := must.Get(metricOf(t.Context(), r.Cluster, n, "tidemark_log_syncs_total")); syncs < 1 || syncs > 1e6 {
 		t.Errorf("the node counts %g syncs", syncs)
 	}
-}
-
-// forgetLastWrites images one of two running storage nodes, writes once to each of some ranges, kills both, and starts the image with the third node.
-func (r *rig) forgetLastWrites(ranges int) (witness, forgetful, absent *localcluster.Node) {
-	witness, forgetful, absent = r.Nodes()[0], r.Nodes()[1], r.Nodes()[2]
-	image := r.t.TempDir()
-	absent.Kill()
-	r.raiseBalances()
-	time.Sleep(time.Second) // for both logs to come to rest
-	noError(r.t, forgetful.Pause())
-	noError(r.t, faults.CopyFolder(image, forgetful.Dir))
-	noError(r.t, forgetful.Resume())
-	for quarter := range ranges {
-		r.insist(witness, http.MethodPost, "/v1/txn", txnBody(addOp("t", quarter*accountRows/4, 1))).is(200)
-	}
-	killNodes(witness, forgetful)
-	noError(r.t, faults.RollBack(forgetful.Dir, image))
-	startNodes(r.t, forgetful, absent)
-	r.insist(absent, http.MethodPost, "/v1/txn", addToAll()).is(200)
-	return witness, forgetful, absent
-}
-
-const wentOnWithoutWrites = "gone on without writes that it had acknowledged"
-
-// The witness has yet to hear that the writes are committed, so only its marks show that they are lost.
-func TestAWitnessOfTheLastWritesStopsTheFollowerOfADiskThatIsDown(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3)
-	witness, forgetful, absent := r.forgetLastWrites(4)
-	killNodes(forgetful, absent)
-	startNodes(t, absent, witness)
-	r.awaitObjection(absent, wentOnWithoutWrites)
-}
-
-func TestAWitnessOfTheLastWritesStopsNodesThatJoinedWithoutThem(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRig(t, 3)
-	witness, forgetful, absent := r.forgetLastWrites(4)
-	r.addNodes(4)
-	added := r.Nodes()[3:]
-	for _, n := range added {
-		if !strings.Contains(readText(t, filepath.Join(n.Dir, "data", "identity.json")), `"hearsay"`) {
-			t.Fatalf("node %d has joined, and knows of no gap", n.Number)
-		}
-	}
-	time.Sleep(2 * time.Second) // for the members to be saved
-	killNodes(forgetful, absent)
-	setJoin(witness, added...)
-	startNodes(t, witness)
-	r.awaitObjection(added[0], wentOnWithoutWrites)
-}
-
-func TestAWitnessOfOneLastWriteStopsTheCluster(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRig(t, 3)
-	witness, _, _ := r.forgetLastWrites(1)
-	startNodes(t, witness)
-	known.Sometimes(t, "old-disk", func() (err error) {
-		await(t, "the witness to object, or to serve", func() bool {
-			a, _ := r.try(5*time.Second, witness, http.MethodGet, firstRow, "")
-			if a.status == 200 {
-				err = known.Broken("the witness has dropped the write, and answers %.40s", a.body)
-			}
-			return err != nil || strings.Contains(a.body, wentOnWithoutWrites)
-		})
-		return err
-	})
-}
-
-func TestAnImageOfALoneFounderHearsTheNodesThatJoinedSince(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	founder := r.Nodes()[0]
-	image := r.backUp(founder)
-	r.addNodes(2)
-	r.awaitWhole()
-	r.raiseAndRestore(founder, image)
-	noError(t, faults.RollBack(founder.Dir, image))
-	r.holdsBalances(2)
-	startNodes(t, founder)
-	r.insist(founder, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
 }

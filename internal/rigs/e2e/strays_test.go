@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-// Strays are nodes that joined the first node while it ran on an old copy by mistake.
+// Strays are nodes that joined the first node while it ran on an old copy. Its two histories are then two clusters, which leave each other alone.
 
 // strayFromFounder grows a lone node to three, stops those, and has some nodes join the founder's old copy, which it leaves running with them.
 func strayFromFounder(t *testing.T, count int) (r *rig, sound, strays []*localcluster.Node) {
@@ -43,7 +42,7 @@ func swapFolders(t *testing.T, founder *localcluster.Node) {
 
 func TestNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
 	t.Parallel()
-	for _, count := range []int{1, 2, 3} {
+	for _, count := range []int{1, 2} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			if count != 2 {
 				needLongTests(t)
@@ -57,27 +56,48 @@ func TestNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
 			startNodes(t, strays...)
 			for _, n := range strays {
 				r.refusesFor(3*time.Second, n)
-				r.awaitLogged(n, beforeMostJoined)
+				r.awaitLogged(n, "data stays in place")
 			}
-			r.keepTheirData(sound...)
+			r.raiseLastBalance(sound...)
 		})
 	}
 }
 
-func TestTheFoundersRealFolderStopsRunningStraysAndIsNotRebuilt(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r, sound, strays := strayFromFounder(t, 2)
-	swapFolders(t, sound[0])
-	startNodes(t, sound[0])
-	for _, n := range strays {
-		r.awaitObjection(n, beforeMostJoined)
+// raiseLastBalance checks that some nodes still take writes, and have kept their data.
+func (r *rig) raiseLastBalance(nodes ...*localcluster.Node) {
+	r.t.Helper()
+	for _, n := range nodes {
+		r.insist(n, http.MethodPost, "/v1/txn", txnBody(addOp("t", accountRows-1, 1))).is(200)
 	}
-	startNodes(t, sound[1])
-	r.keepTheirData(sound[:2]...)
+	r.keepTheirData(nodes...)
 }
 
-func TestASplinterThatComesBackAfterTheRealFolderIsStillTheSplinter(t *testing.T) {
+// The strays have a quorum of their own, and are at least as many as the real nodes.
+func TestRunningStraysSpareTheRealCluster(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	for _, count := range []int{2, 3} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			t.Parallel()
+			r, sound, strays := strayFromFounder(t, count)
+			for _, n := range strays {
+				setJoin(n, r.Nodes()...)
+				noError(t, n.Restart(t.Context()))
+				r.awaitWhole()
+			}
+			swapFolders(t, sound[0])
+			startNodes(t, sound...)
+			r.keepTheirData(sound...)
+			time.Sleep(5 * time.Second) // in which each side calls the other
+			r.raiseLastBalance(sound...)
+			killNodes(sound...)
+			startNodes(t, sound...)
+			r.raiseLastBalance(sound...)
+		})
+	}
+}
+
+func TestASplinterThatComesBackAfterTheRealFolderSparesTheRealCluster(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r, sound, strays := strayFromFounder(t, 2)
@@ -86,14 +106,15 @@ func TestASplinterThatComesBackAfterTheRealFolderIsStillTheSplinter(t *testing.T
 	swapFolders(t, founder)
 	startNodes(t, sound...)
 	r.keepTheirData(sound...)
-	time.Sleep(2 * time.Second) // for the marks to be saved
-	killNodes(sound...)
+	r.awaitWhole()
 	swapFolders(t, founder)
 	startNodes(t, append(strays, founder)...)
-	r.insist(founder, http.MethodGet, firstRow, "").is(200)
-	startNodes(t, sound[1:]...)
-	r.awaitObjection(founder, beforeMostJoined)
-	r.keepTheirData(sound[1:]...)
+	r.insist(founder, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
+	time.Sleep(3 * time.Second) // in which each side calls the other
+	r.raiseLastBalance(sound[1:]...)
+	swapFolders(t, founder)
+	startNodes(t, founder)
+	r.raiseLastBalance(sound...)
 }
 
 // Here the growth of the copy was meant, and the mistake is to restore the founder from a backup of the cluster that was given up.
@@ -109,46 +130,4 @@ func TestABackupFromBeforeARollbackDoesNotStopTheClusterThatGrewSince(t *testing
 	for _, n := range added {
 		r.insist(n, http.MethodPost, "/v1/txn", addToAll()).is(200)
 	}
-}
-
-func TestStraysStopWhileTheFounderIsDownIfTheirJoinNamesASoundNode(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r, sound, strays := strayFromFounder(t, 2)
-	for _, n := range strays {
-		setJoin(n, sound...)
-		noError(t, n.Restart(t.Context()))
-	}
-	sound[0].Kill()
-	startNodes(t, sound[1:]...)
-	for _, n := range strays {
-		r.awaitObjection(n, beforeMostJoined)
-	}
-	r.keepTheirData(sound[1:]...)
-}
-
-// No node of either side has an address of the other, except the founder's.
-func TestStraysStopWhileTheFounderIsDown(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r, sound, strays := strayFromFounder(t, 2)
-	sound[0].Kill()
-	startNodes(t, sound[1:]...)
-	r.keepTheirData(sound[1:]...)
-	time.Sleep(3 * time.Second) // in which each node calls the founder's address three times
-	known.Bug(t, "old-disk", func() error {
-		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			if a, _ := r.try(5*time.Second, strays[0], http.MethodGet, firstRow, ""); a.status == 200 {
-				return known.Broken("a node that joined the copy answers %.40s", a.body)
-			}
-		}
-		return nil
-	})
-	noError(t, faults.EmptyFolder(sound[0].Dir))
-	setJoin(sound[0], sound[1:]...)
-	startNodes(t, sound[0])
-	for _, n := range strays {
-		r.awaitObjection(n, beforeMostJoined)
-	}
-	r.keepTheirData(sound...)
 }

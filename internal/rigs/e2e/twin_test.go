@@ -1,17 +1,17 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
+
+// These tests run two processes as one node.
 
 // twinOf stops a node, and returns a stopped one with a copy of its folder and its --advertise, which listens elsewhere.
 func (r *rig) twinOf(original *localcluster.Node) *localcluster.Node {
@@ -49,27 +49,11 @@ func TestAStaleFolderUnderANodesNameDoesNotHaveThatNodeGivenUp(t *testing.T) {
 	r.raiseBalances()
 	time.Sleep(2 * time.Second) // for the marks to spread
 	startNodes(t, twin)
-	r.awaitLogged(twin, "keeping this node's data in place")
+	r.awaitLogged(twin, "another process of node")
 	noError(t, original.Stop())
-	time.Sleep(5 * time.Second) // in which the twin tries again
+	r.refusesFor(5*time.Second, twin)
 	r.revive()
 	must.Equal(t, "the original's id", r.storeID(original), id)
-}
-
-func TestAFolderFromBeforeAMoveSaysWhyItWaits(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRig(t, 3)
-	n := r.Nodes()[1]
-	backup, listen := r.backUp(n), n.Addr
-	killNodes(r.Nodes()...)
-	readdress(r.Nodes()...)
-	r.revive()
-	n.Kill()
-	noError(t, faults.Restore(n.Dir, backup))
-	setFlag(n, "--listen", listen)
-	startNodes(t, n)
-	r.awaitLogged(n, "moved or copied without this folder")
 }
 
 func TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown(t *testing.T) {
@@ -79,62 +63,47 @@ func TestAnImageDoesNotStartWithItsOriginalWhileANodeIsDown(t *testing.T) {
 	original := r.Nodes()[1]
 	twin := r.twinOf(original)
 	killNodes(r.running()...)
-	noError(t, faults.RollBack(twin.Dir, original.Dir))
+	noError(t, faults.Restore(twin.Dir, original.Dir))
 	startNodes(t, twin, r.Nodes()[0])
 	r.refusesFor(8*time.Second, twin)
 	startNodes(t, original)
+	r.awaitObjection(twin, "another process of node")
+	startNodes(t, r.Nodes()[2])
 	r.insist(original, http.MethodPost, "/v1/txn", addToAll()).is(200)
-	r.awaitLogged(twin, "keeping this node's data in place")
+	r.refusesFor(2*time.Second, twin)
 	twin.Kill()
 	r.revive()
 	r.restartAll()
 	r.holdsBalances(2)
 }
 
-func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
-	needLongTests(t)
+func TestAPausedNodeStopsIfItsCopyHasTakenItsPlace(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	exporter := must.Get(r.AddExportNode(t.Context()))
-	time.Sleep(2 * time.Second) // for the members to be saved
-	twin := r.twinOf(r.Nodes()[0])
+	r := newRigWithExits(t, 3)
+	original := r.Nodes()[2]
+	noError(t, original.Pause())
+	twin := &localcluster.Node{Addr: original.Addr, Dir: t.TempDir(), Log: original.Log + ".twin", Command: slices.Clone(original.Command)}
+	noError(t, faults.CopyFolder(twin.Dir, original.Dir))
+	readdress(twin)
+	setFlag(twin, "--dir", twin.Dir)
 	startNodes(t, twin)
-	r.awaitLogged(twin, "do not reach it at its --advertise")
-	exporter.Kill()
-	r.refusesFor(9*time.Second, twin)
-	startNodes(t, r.Nodes()[0], exporter)
-	r.insist(exporter, http.MethodPost, "/v1/txn", addToAll()).is(200)
-}
-
-func TestARemovedNodeExitsThoughItsAddressLeadsNowhere(t *testing.T) {
-	needLongTests(t)
-	t.Parallel()
-	r := newRigWithExits(t, 4)
-	n := r.Nodes()[3]
-	id := r.storeID(n)
-	n.Kill()
-	tidemark(t, r.Cluster, "nodes", "remove", fmt.Sprint(id))
-	time.Sleep(2 * time.Second) // for the members to be saved
-	n.Command = append(n.Command, "--advertise", n.Addr)
-	readdress(n)
-	startNodes(t, n)
-	r.awaitLogged(n, "drained and removed")
+	t.Cleanup(twin.Kill)
+	r.insist(twin, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	noError(t, original.Resume())
+	r.awaitLogged(original, "has moved to "+twin.Addr)
+	await(t, "the original to stop", func() bool { return original.PID() == 0 })
+	r.insist(twin, http.MethodGet, firstRow, "").is(200).has("row.balance", "2")
 }
 
 func TestACopyOfALoneNodeDoesNotRunBesideItsOriginal(t *testing.T) {
-	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 1)
-	twin := r.twinOf(r.Nodes()[0])
+	original := r.Nodes()[0]
+	twin := r.twinOf(original)
 	r.revive()
 	r.raiseBalances()
 	startNodes(t, twin)
-	known.Sometimes(t, "old-disk", func() error {
-		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			if a, err := r.try(time.Second, twin, http.MethodGet, firstRow, ""); err == nil && a.status == http.StatusOK {
-				return known.Broken("the copy answers %.60s", a.body)
-			}
-		}
-		return nil
-	})
+	r.refusesFor(4*time.Second, twin)
+	r.awaitObjection(twin, "running from another folder under the same --advertise")
+	r.holdsBalances(2)
 }

@@ -296,11 +296,10 @@ func TestUpgradeAfterARollbackKeepsWhatWasWrittenSince(t *testing.T) {
 		killNodes(founders...)
 		for _, n := range founders {
 			u.install(u.today, n)
-			u.awaitLogged(n, beforeMostJoined)
+			u.awaitLogged(n, "from before an upgrade")
 			time.Sleep(time.Second) // for more rounds of questions
 		}
 		killNodes(u.Nodes()...)
-		trustCopies(t, founders...)
 		u.install(u.today, founders...)
 		for _, n := range founders {
 			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
@@ -330,7 +329,6 @@ func TestUpgradeBesideANodeThatMissedARollbackKeepsWhatWasWrittenSince(t *testin
 			u.awaitLogged(n, "its data stays in place")
 		}
 		killNodes(u.Nodes()...)
-		trustCopies(t, rolledBack...)
 		noError(t, faults.EmptyFolder(missed.Dir))
 		u.install(u.today, u.Nodes()...)
 		for _, n := range u.Nodes() {
@@ -350,7 +348,6 @@ func TestAFolderFromBeforeTheUpgradeDoesNotStartBesideItsWitnesses(t *testing.T)
 		time.Sleep(2 * time.Second) // for the marks to be saved
 		restored.Kill()
 		noError(t, faults.Restore(restored.Dir, backup))
-		trustCopies(t, restored)
 		startNodes(t, restored)
 		u.awaitLogged(restored, "from before an upgrade")
 		u.refusesFor(3*time.Second, restored)

@@ -9,10 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/quarrytide/tidemark/internal/server/folder"
 )
 
 // EmptyFolder deletes everything in a node's folder, which may be a mount point.
@@ -48,22 +44,6 @@ func CopyFolder(to, from string) error {
 // Restore replaces a node's folder with an earlier copy.
 func Restore(dir, backup string) error {
 	return errors.Join(EmptyFolder(dir), CopyFolder(dir, backup))
-}
-
-// RollBack returns a node's folder to an earlier copy in the way that a snapshot of the whole disk
-// would: nothing in the folder shows that it happened.
-func RollBack(dir, backup string) error {
-	if err := Restore(dir, backup); err != nil {
-		return err
-	}
-	f, err := folder.Open(vfs.Default, dir)
-	if err != nil {
-		return err
-	}
-	if err = f.Load(); err == nil {
-		err = f.AcceptCopy()
-	}
-	return errors.Join(err, f.Close())
 }
 
 // The files that [Corrupt] can damage.

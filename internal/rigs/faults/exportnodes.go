@@ -42,7 +42,7 @@ var exportKinds = []kind{
 	{name: "export-flap", harm: meanwhile(flap)},
 	{name: "export-empty-disk", harm: (*nemesis).emptyExporters},
 	{name: "export-old-copy", harm: eachVictim(oldDisk(Restore))},
-	{name: "export-old-disk-image", harm: eachVictim(oldDisk(RollBack))},
+	{name: "export-old-disk-image", harm: eachVictim(oldDisk(Restore))},
 	{name: exportFullDisk, harm: meanwhile(func(ctx context.Context, node *localcluster.Node, _ *rand.Rand) error { return keepFull(ctx, node) })},
 	{name: "export-drain-and-add", harm: (*nemesis).drainExporters},
 	{name: "export-dead-for-good", harm: (*nemesis).loseExporters},

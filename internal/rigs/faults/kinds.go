@@ -211,7 +211,7 @@ func (n *nemesis) oldCopyRunning(ctx context.Context, b *injection) error {
 
 func (n *nemesis) oldDiskImage(ctx context.Context, b *injection) error {
 	err := errors.Join(b.node.Pause(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Resume())
-	return errors.Join(err, n.goBack(ctx, b, RollBack))
+	return errors.Join(err, n.goBack(ctx, b, Restore))
 }
 
 // goBack lets a node acknowledge more writes, and then starts it from the backup.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestANodeThatEndsLeavesNoGoroutine(t *testing.T) {
@@ -28,22 +26,16 @@ func TestAnOldDiskAndALaggardLoseNoWrite(t *testing.T) {
 	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
 		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
 	}
-	known.Sometimes(t, "old-disk", func() error {
-		outcome := Try(t, Options{Storage: 3}, func(c *Cluster) {
-			old, laggard, witness := c.Storage[0], c.Storage[1], c.Storage[2]
-			image := old.Image()
-			laggard.PowerOff()
-			c.MustServe(failoverTime)
-			witness.PowerOff()
-			old.PutBack(image)
-			old.Start()
-			laggard.Start()
-			time.Sleep(30 * time.Second)
-			c.Clients.Read()
-		})
-		if err := outcome.Failure(); err != nil {
-			return known.Broken("%v", err)
-		}
-		return nil
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		old, laggard, witness := c.Storage[0], c.Storage[1], c.Storage[2]
+		image := old.Image()
+		laggard.PowerOff()
+		c.MustServe(failoverTime)
+		witness.PowerOff()
+		old.PutBack(image)
+		old.Start()
+		laggard.Start()
+		time.Sleep(30 * time.Second)
+		c.Clients.Read()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +17,9 @@ const formerName = "former-identity.json"
 
 // MarkDamaged marks the data, so that it is never used again.
 func (f *Folder) MarkDamaged() error { return f.mark("condemned") }
+
+// MarkOutgrown is [Folder.MarkDamaged] for data that may have the only copy of some writes. It is never swept.
+func (f *Folder) MarkOutgrown() error { return errors.Join(f.mark("outgrown"), f.MarkDamaged()) }
 
 // MarkBadBlock notes that a part of the store cannot be read. The rest, and the log, may serve until the cluster can spare them.
 func (f *Folder) MarkBadBlock() error { return f.mark("bad-block") }
@@ -35,7 +39,7 @@ func (f *Folder) mark(name string) error {
 	if f.exists(f.Data(name)) { // making it afresh would first remove it
 		return f.syncDir(f.Data())
 	}
-	return errors.Join(f.writeFile(f.Data(name), func() ([]byte, error) { return nil, nil }), f.syncDir(f.Data()))
+	return errors.Join(f.writeFile(f.Data(name), nil), f.syncDir(f.Data()))
 }
 
 // SetAside moves the data out of the way. The store that [Folder.Load] then makes still knows where its peers are.
@@ -47,6 +51,9 @@ func (f *Folder) SetAside(node base.NodeID) error {
 		_ = vfs.Copy(f.fs, identity, former)
 	}
 	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])
+	if f.exists(f.Data("outgrown")) {
+		name = strings.Replace(name, "set-aside", "outgrown", 1)
+	}
 	return errors.Join(f.syncDir(f.dir), f.fs.Rename(f.Data(), filepath.Join(f.dir, name)), f.syncDir(f.dir))
 }
 

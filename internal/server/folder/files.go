@@ -23,8 +23,7 @@ func (f *Folder) readFile(path string) ([]byte, error) {
 }
 
 // writeFile makes a file that only its owner can read, and syncs it. Its name is durable only once its directory is synced too.
-// It calls contents once the file exists.
-func (f *Folder) writeFile(path string, contents func() ([]byte, error)) (err error) {
+func (f *Folder) writeFile(path string, text []byte) (err error) {
 	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -33,11 +32,7 @@ func (f *Folder) writeFile(path string, contents func() ([]byte, error)) (err er
 	if onDisk, ok := file.(interface{ Chmod(fs.FileMode) error }); ok {
 		_ = onDisk.Chmod(0o600) // some file systems have no modes
 	}
-	text, err := contents()
-	if err == nil {
-		_, err = file.Write(text)
-	}
-	if err != nil {
+	if _, err := file.Write(text); err != nil {
 		return err
 	}
 	return file.Sync()

@@ -1,4 +1,4 @@
-// Package folder keeps a node's directory and its identity. It notices data that is damaged or was copied, and sets such data aside.
+// Package folder keeps a node's directory and its identity. It notices data that is damaged, and sets such data aside.
 package folder
 
 import (
@@ -26,6 +26,7 @@ const diskFormat, oldestDiskFormat = 4, 1
 //	data/          one store: identity.json, log/, store/
 //	cache/         rendered pieces; disposable
 //	set-aside-*/   an earlier data/, kept until the cluster has rebuilt what it held
+//	outgrown-*/    an earlier data/ that may have taken writes alone, kept until an operator deletes it
 type Folder struct {
 	fs   vfs.FS
 	dir  string
@@ -34,7 +35,6 @@ type Folder struct {
 
 	mu       sync.Mutex
 	identity Identity
-	copied   bool
 }
 
 // ErrDamaged marks data that must be set aside, and rebuilt from other nodes.
@@ -100,7 +100,6 @@ func (f *Folder) Load() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var err error
-	f.copied = false
 	switch f.identity, err = f.read(); {
 	case errors.Is(err, fs.ErrNotExist) && !f.exists(f.Data("log")) && !f.exists(f.Data("store")):
 		return f.create()
@@ -110,9 +109,6 @@ func (f *Folder) Load() error {
 		return err
 	}
 	f.identity.Removed = f.identity.Removed || f.exists(f.Data("removed"))
-	if f.copied, err = f.detectCopy(); err != nil {
-		return err
-	}
 	if f.identity.Node != 0 {
 		switch hasLog, err := raftlog.Exists(f.fs, f.Data("log")); {
 		case err != nil:
@@ -145,7 +141,8 @@ func (f *Folder) Migrate() error {
 // create saves a new store's identity. If that does not fit, [Folder.Identity] still says where the peers are.
 func (f *Folder) create() error {
 	former, _ := f.readFormer() // empty for a new folder
-	f.identity = Identity{Format: diskFormat, Token: rand.Text(), Role: f.role, Members: former.Members, Lineage: former.Lineage}
+	f.identity = Identity{Format: diskFormat, Token: rand.Text(), Role: f.role, LineageName: former.LineageName}
+	f.identity.SetRoster(former.Roster())
 	if err := errors.Join(f.fs.MkdirAll(f.Data(), 0o700), f.syncDir(f.dir)); err != nil {
 		return err
 	}
@@ -160,7 +157,7 @@ func (f *Folder) RenewToken() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	id := f.identity
-	f.copied, id.Token = false, rand.Text()
+	id.Token = rand.Text()
 	return f.write(id)
 }
 

@@ -2,15 +2,12 @@ package folder
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -64,7 +61,7 @@ func TestAnEarlierFormatIsRaisedOnlyByMigrating(t *testing.T) {
 		must.Equal(t, "the format after loading and saving", want.Format, format)
 		must.Do(f.Migrate(), f.Load())
 		want.Format = 4
-		want.File, want.Checksum = f.Identity().File, f.Identity().Checksum
+		want.Checksum = f.Identity().Checksum
 		must.Equal(t, "the identity after migrating", f.Identity(), want)
 	}
 }
@@ -84,54 +81,12 @@ func TestNoFlippedBitChangesAnIdentity(t *testing.T) {
 	}
 }
 
-func TestACopyIsOneUntilItIsAccepted(t *testing.T) {
+func TestOutgrownDataIsNeverSwept(t *testing.T) {
 	f := memberFolder(t)
-	copied := &Folder{fs: vfs.Default, dir: filepath.Join(t.TempDir(), "copy")}
-	must.Do(f.Load(), os.CopyFS(copied.dir, os.DirFS(f.dir)), copied.Load(), copied.Update(func(*Identity) {}), copied.Load())
-	must.Equal(t, "whether the original and the copy are copies", [2]bool{f.IsCopy(), copied.IsCopy()}, [2]bool{false, true})
-	must.Do(os.WriteFile(copied.Data("copy-is-current"), nil, 0o600))
-	must.Equal(t, "whether they are trusted", [2]bool{f.CopyIsTrusted(), copied.CopyIsTrusted()}, [2]bool{false, true})
-	must.Do(copied.AcceptCopy(), copied.Load())
-	must.Equal(t, "whether the trust outlasts its use", copied.CopyIsTrusted(), false)
-	must.Equal(t, "whether it is a copy once accepted", copied.IsCopy(), false)
-}
-
-func TestAnIdentityThatIsPutBackInPlaceIsACopy(t *testing.T) {
-	f := memberFolder(t)
-	backup := must.Get(os.ReadFile(f.Data("identity.json")))
-	must.Do(f.Update(func(*Identity) {}), os.WriteFile(f.Data("identity.json"), backup, 0o600), f.Load())
-	must.Equal(t, "whether it is a copy", f.IsCopy(), true)
-}
-
-func TestAChangeOfModeMakesNoCopy(t *testing.T) {
-	f := memberFolder(t)
-	time.Sleep(20 * time.Millisecond) // file times are coarse
-	for _, path := range must.Get(filepath.Glob(f.Data("*"))) {
-		must.Do(os.Chmod(path, 0o700))
-	}
-	must.Do(f.Load())
-	must.Equal(t, "whether it is a copy", f.IsCopy(), false)
-}
-
-func TestTheBirthmarkOfAnEarlierFormatStillCounts(t *testing.T) {
-	f := memberFolder(t)
-	var stat unix.Stat_t
-	must.Do(os.WriteFile(f.Data("birthmark"), nil, 0o600), unix.Stat(f.Data("birthmark"), &stat))
-	for mark, isCopy := range map[int64]bool{stat.Ctim.Nano(): false, 1: true} {
-		must.Do(os.WriteFile(f.Data("identity.json"), fmt.Appendf(nil, `{"format":2,"token":"T","node":2,"birthmark":%d}`, mark), 0o600))
-		must.Do(f.Load(), f.Migrate(), f.Load())
-		must.Equal(t, "whether it is a copy", f.IsCopy(), isCopy)
-	}
-}
-
-func TestGapsHoldOnlyWhatWasSkippedLately(t *testing.T) {
-	var g Gaps
-	for i := range uint64(keptGaps + 1) {
-		g = g.With(100*i+10, 100*i+100)
-	}
-	for seq, want := range map[uint64]bool{50: false, 110: false, 111: true, 199: true, 200: false, 205: false} {
-		must.Equal(t, fmt.Sprint("whether they hold ", seq), g.Hold(seq), want)
-	}
+	must.Do(f.MarkOutgrown())
+	must.Equal(t, "whether it is damaged", errors.Is(f.Load(), ErrDamaged), true)
+	must.Do(f.SetAside(2), f.Load(), f.Sweep(func(base.NodeID) bool { return true }))
+	must.Equal(t, "the logs that are kept", len(must.Get(filepath.Glob(filepath.Join(f.dir, "outgrown-2-*", "log")))), 1)
 }
 
 func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
@@ -154,13 +109,13 @@ func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
 
 func TestANewStoreKnowsItsClusterThoughTheOldDataWentBeforeItWasMade(t *testing.T) {
 	f := memberFolder(t)
-	must.Do(f.Update(func(id *Identity) { id.Role, id.Lineage = meta.ExportNode, 7 }))
+	must.Do(f.Update(func(id *Identity) { id.Role, id.LineageName = meta.ExportNode, 7 }))
 	old := f.Identity()
 	must.Do(f.SetAside(2), f.Sweep(func(base.NodeID) bool { return true }), os.RemoveAll(f.Data()))
 
 	f = &Folder{fs: vfs.Default, dir: f.dir} // the next process
 	must.Do(f.SettleRole(nil), f.Load(), f.Load())
-	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || id.Role != old.Role || id.Lineage != old.Lineage || !slices.Equal(id.Members, old.Members) {
+	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || id.Role != old.Role || id.LineageName != old.LineageName || !slices.Equal(id.Members, old.Members) {
 		t.Fatalf("the new store is %+v", id)
 	}
 	must.Do(os.RemoveAll(f.Data()), f.Load())

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
@@ -16,7 +17,6 @@ const (
 	identityName = "identity.json"
 	// firstFormatWithChecksum is the first in which an identity must have one.
 	firstFormatWithChecksum = 3
-	keptGaps                = 64
 )
 
 // Identity says which node a store belongs to, and holds what the node needs to find its cluster again.
@@ -28,28 +28,24 @@ type Identity struct {
 	Members []meta.Node `json:"members,omitempty"`
 
 	Role meta.NodeRole `json:"role,omitempty"`
-	// Addr is where the node last started, and Moves is how often that has changed since it joined.
-	Addr  string `json:"addr,omitempty"`
-	Moves uint32 `json:"moves,omitempty"`
-	// Moving is set from a change of Addr until peers have vouched for the store.
-	Moving bool `json:"moving,omitempty"`
-	// Lineage is the random name that the cluster took when it last started at new addresses, or zero. It tells a copied
-	// cluster from its original, and from any other copy. Ancestors lists its earlier names.
-	Lineage   uint32   `json:"lineage,omitempty"`
-	Ancestors []uint32 `json:"ancestors,omitempty"`
-	// Proposal is the name that a moving store wants for the next lineage, or zero. Once it is Firm, others may act on it.
-	Proposal uint32 `json:"proposal,omitempty"`
-	Firm     bool   `json:"firm,omitempty"`
+	// Addr is where the node last ran. Moving is set in a folder of format 3 that was started there, and did not get to run.
+	Addr   string `json:"addr,omitempty"`
+	Moving bool   `json:"moving,omitempty"`
+	// These are an [identity.Lineage].
+	LineageName uint32           `json:"lineage,omitempty"`
+	Ancestors   []uint32         `json:"ancestors,omitempty"`
+	Movers      []identity.Mover `json:"movers,omitempty"`
 	// Boot ties the cluster's clock to one that nobody can set, until the machine starts again.
 	Boot    Boot `json:"boot,omitzero"`
 	Removed bool `json:"removed,omitempty"`
 	// Genesis is the first state of the meta group, until its founder has stored that.
 	Genesis []byte `json:"genesis,omitempty"`
 
-	// LastNode is the highest id that Members has ever had. Ids are given out in order, so one up to it that Members lacks has left.
-	LastNode base.NodeID `json:"last_node,omitempty"`
-	// Former has the members that are known to have left.
-	Former map[base.NodeID]FormerMember `json:"left,omitempty"`
+	// LastNode and Former make an [identity.Roster] of Members.
+	LastNode base.NodeID                  `json:"last_node,omitempty"`
+	Former   map[base.NodeID]FormerMember `json:"left,omitempty"`
+	// Runs has the latest known run of each other member.
+	Runs map[base.NodeID]base.Run `json:"runs,omitempty"`
 	// Empty lists the members that were down and held no replica. A start does not wait for them.
 	Empty []base.NodeID `json:"empty,omitempty"`
 	// LoneVoter says that the node was the meta group's only voter, so that the cluster can run on no other.
@@ -57,26 +53,16 @@ type Identity struct {
 
 	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.
 	Reached uint64 `json:"reached,omitempty"`
-	Gaps    Gaps   `json:"gaps,omitempty"`
-	// Hearsay lists the latest gaps of the other storage nodes.
-	Hearsay []base.Gap `json:"hearsay,omitempty"`
-	// Objection, if it is set, is this store's proof that the cluster has gone on without acknowledged writes.
-	Objection string `json:"objection,omitempty"`
+	// These are a [base.Skipped].
+	GapsAlone    base.Gaps `json:"gaps,omitempty"`
+	GapsInQuorum base.Gaps `json:"gaps_in_quorum,omitempty"`
 
-	// Doubt, if it is set, is why the store must not serve until an operator has answered for it.
-	Doubt string `json:"doubt,omitempty"`
-
-	// File is the file that this identity was saved in. Each save makes a new one, so one that was copied, or put back, names another.
-	File birthmark `json:"file,omitzero"`
-	// Birthmark did that job in formats 1 and 2. It is the change time of a file that is never written again.
-	Birthmark int64  `json:"birthmark,omitempty"`
-	Checksum  uint32 `json:"checksum,omitempty"`
+	Checksum uint32 `json:"checksum,omitempty"`
 }
 
 // FormerMember is what is kept of a [meta.Node] that has left.
 type FormerMember struct {
-	Token  string `json:"token"`
-	Joined uint64 `json:"joined,omitempty"`
+	Token string `json:"token"`
 }
 
 // Boot is one run of a machine.
@@ -86,18 +72,54 @@ type Boot struct {
 	Era   uint32    `json:"era,omitempty"` // of that clock; see [meta.Era]
 }
 
-// Gaps lists the Seqs that the log skipped at its latest starts, each as the one before and the one after.
-// A peer that saw a Seq in a gap saw a run which the log has forgotten, however far the log has come since.
-type Gaps [][2]uint64
-
-// Hold reports whether a Seq was skipped.
-func (g Gaps) Hold(seq uint64) bool {
-	return slices.ContainsFunc(g, func(gap [2]uint64) bool { return base.Gap{Before: gap[0], After: gap[1]}.Holds(seq) })
+// Home returns the address at which a member last ran. The first formats have it only among the members'.
+func (id Identity) Home() string {
+	if i := slices.IndexFunc(id.Members, func(m meta.Node) bool { return m.ID == id.Node }); i >= 0 && (id.Addr == "" || id.Moving) {
+		return id.Members[i].Addr
+	}
+	return id.Addr
 }
 
-// With returns a new list that ends with one more gap.
-func (g Gaps) With(before, after uint64) Gaps {
-	return append(slices.Clone(g[max(len(g)+1-keptGaps, 0):]), [2]uint64{before, after})
+// Roster returns the members, and those that have left.
+func (id Identity) Roster() identity.Roster {
+	r := identity.Roster{Members: id.Members, Last: id.LastNode}
+	for _, node := range slices.Sorted(maps.Keys(id.Former)) {
+		r.Former = append(r.Former, identity.Former{Node: node, Token: id.Former[node].Token})
+	}
+	return r
+}
+
+// SetRoster is the inverse of [Identity.Roster].
+func (id *Identity) SetRoster(r identity.Roster) {
+	id.Members, id.LastNode, id.Former = r.Members, r.Last, map[base.NodeID]FormerMember{}
+	for _, m := range r.Former {
+		id.Former[m.Node] = FormerMember{m.Token}
+	}
+}
+
+// Lineage returns the part of the cluster's id that tells it from its clones.
+func (id Identity) Lineage() identity.Lineage {
+	return identity.Lineage{Name: id.LineageName, Ancestors: id.Ancestors, Movers: id.Movers}
+}
+
+// MoveTo puts the store at an address, in a lineage with its members. The runs that it knew were those of another lineage.
+func (id *Identity) MoveTo(addr string, l identity.Lineage, r identity.Roster) {
+	id.Addr, id.Moving, id.LineageName, id.Ancestors, id.Movers, id.Runs = addr, false, l.Name, l.Ancestors, l.Movers, nil
+	id.SetRoster(r)
+}
+
+// Skipped returns the gaps in the log's Seqs.
+func (id Identity) Skipped() base.Skipped {
+	return base.Skipped{Alone: id.GapsAlone, InQuorum: id.GapsInQuorum}
+}
+
+// NoteGap records the Seqs that the log has skipped at a start.
+func (id *Identity) NoteGap(before, after uint64, alone bool) {
+	gaps := &id.GapsInQuorum
+	if alone {
+		gaps = &id.GapsAlone
+	}
+	id.Reached, *gaps = after, gaps.With(before, after)
 }
 
 // checksumOf covers every field of an identity's text, known or not, but for the epoch, which format 3 left out.
@@ -127,7 +149,7 @@ func (f *Folder) decode(text []byte) (Identity, error) {
 	switch err = errors.Join(err, json.Unmarshal(text, &id)); {
 	case err != nil:
 		return Identity{}, fmt.Errorf("%w: %s: %w", ErrDamaged, identityName, err)
-	case id.Checksum != sum && (id.Checksum != 0 || id.Format >= firstFormatWithChecksum || id.File != birthmark{}):
+	case id.Checksum != sum && (id.Checksum != 0 || id.Format >= firstFormatWithChecksum):
 		return Identity{}, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, identityName)
 	case id.Format < oldestDiskFormat || id.Format > diskFormat:
 		return Identity{}, fmt.Errorf("%s has disk format %d, and this release reads formats %d to %d", f.dir, id.Format, oldestDiskFormat, diskFormat)
@@ -137,33 +159,13 @@ func (f *Folder) decode(text []byte) (Identity, error) {
 
 // write saves an identity. The caller holds f.mu.
 func (f *Folder) write(id Identity) error {
-	if id.Node != 0 && f.identity.Node != 0 {
-		for _, m := range f.identity.Members {
-			id.LastNode = max(id.LastNode, m.ID)
-			if !slices.ContainsFunc(id.Members, func(o meta.Node) bool { return o.ID == m.ID }) {
-				former := map[base.NodeID]FormerMember{} // earlier copies of the identity share the old map
-				maps.Copy(former, id.Former)
-				id.Former, former[m.ID] = former, FormerMember{m.Token, m.Joined}
-			}
-		}
-	}
 	draft := f.Data(identityName + ".new")
-	encode := func() (text []byte, err error) {
-		if !f.copied { // a copy stays one until it is accepted
-			if id.File, err = f.birthmarkOf(draft); err != nil {
-				return nil, err
-			}
-		}
-		if text, err = json.Marshal(id); err != nil {
-			return nil, err
-		}
-		if id.Checksum, err = checksumOf(text); err != nil {
-			return nil, err
-		}
-		return json.MarshalIndent(id, "", "  ")
-	}
+	var text []byte
 	for _, step := range []func() error{
-		func() error { return f.writeFile(draft, encode) },
+		func() (err error) { text, err = json.Marshal(id); return err },
+		func() (err error) { id.Checksum, err = checksumOf(text); return err },
+		func() (err error) { text, err = json.MarshalIndent(id, "", "  "); return err },
+		func() error { return f.writeFile(draft, text) },
 		func() error { return f.fs.Rename(draft, f.Data(identityName)) },
 		func() error { return f.syncDir(f.Data()) },
 	} {

@@ -20,7 +20,7 @@ func TestAnOldEntryThatIsTooLargeForALiveConnectionStillArrives(t *testing.T) {
 		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		links := must.Get(transport.New(transport.Config{Addr: l.Addr().String(), Secret: []byte("a secret for the test")}))
 		defer links.Close()
-		links.Identify(transport.Identity{Cluster: "c", Node: id + 1}, route.NewBook(links))
+		links.Identify(transport.Identity{Cluster: "c", Node: id + 1}, nil)
 		links.Listen(l)
 		nodes, members = append(nodes, &Node{transport: links, book: route.NewBook(links)}), append(members, meta.Node{ID: id + 1, Addr: l.Addr().String()})
 	}

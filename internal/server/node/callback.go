@@ -3,77 +3,60 @@ package node
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"sync/atomic"
+	"time"
 
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// A copy of a folder may have its original's --advertise too. Both would then be vouched for, and run as one node, or a stale one would have the other given up.
-// An address leads to only one of them, but a node's calls to its own never leave it. So a starting node has its peers call it back.
-
-// echo is the number that this process waits to be sent at its address.
-type echo struct {
-	number uint64
-	heard  atomic.Bool
-}
-
-func (e *echo) init()           { e.number = rand.Uint64() | 1 }
-func (e *echo) isAwaited() bool { return !e.heard.Load() }
-
-// wanted returns the number, or zero once it has come.
-func (e *echo) wanted() uint64 {
-	if e.isAwaited() {
-		return e.number
-	}
-	return 0
-}
-
-// hear returns the answer to a call back, which is empty if the number is another process's.
-func (e *echo) hear(number uint64) []byte {
-	if number != e.number {
-		return nil
-	}
-	e.heard.Store(true)
-	return []byte{1}
-}
+// An --advertise may be mistyped, and a copy of a folder may have its original's. A node's calls to its own address never leave it,
+// so it has its peers call it back.
 
 var errUnreached = errors.New("its peers do not reach it at its --advertise, which may be another node's")
 
-// awaitEcho gives the peers that have just been asked a moment to call back, if none has yet.
-func (n *Node) awaitEcho(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, vouchTime)
-	defer cancel()
-	for n.echo.isAwaited() {
-		if wait.For(ctx, retryPause/10) != nil {
-			return errUnreached
-		}
+// hearEcho returns the answer to a call back, which is empty if it was meant for another process.
+func (n *Node) hearEcho(process uint64) []byte {
+	if process != n.transport.Process() {
+		return nil
 	}
-	return nil
+	n.reached.Store(true)
+	return []byte{1}
 }
 
-// hearsExportNode reports whether one of some members that are export nodes answers. They are all that can call a lone storage node back.
-func (n *Node) hearsExportNode(ctx context.Context, members []meta.Node) bool {
-	for _, t := range n.askPeers(ctx, exportAddrs(members)) {
-		if isMember(meta.ExportNode.Among(members), t.Token) {
-			return true
+// awaitEcho gives the peers that have just been asked some time to call back, and reports whether any ever has.
+func (n *Node) awaitEcho(ctx context.Context, limit time.Duration) bool {
+	for began := time.Now(); !n.reached.Load(); {
+		if time.Since(began) >= limit || wait.For(ctx, retryPause/20) != nil {
+			return false
 		}
 	}
-	return false
+	return true
+}
+
+// knock dials the node's own address, which a lone voter may have no peer to do. Another process of the node that answers there,
+// or one that is still starting and may be, takes this one's place in some answers.
+func (n *Node) knock(ctx context.Context, answers identity.Answers) {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	twin := n.report()
+	if id, process, err := n.transport.Knock(ctx, n.Addr); err == nil && process != twin.Process && (id.Token == twin.Token || id.Token == "") {
+		twin.Process, twin.Running = process, true
+		answers[n.Addr] = twin
+	}
 }
 
 // callBack sends an asker its number, if it wants that.
-func (n *Node) callBack(asker vouchQuestion) {
-	if asker.CallBack == 0 || asker.Addr == n.Addr {
+func (n *Node) callBack(ctx context.Context, asker question) {
+	if !asker.CallBack || asker.Addr == n.Addr {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), vouchTime)
+	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	answer, err := n.transport.Call(ctx, asker.Addr, route.MethodVouch, statemachine.Encode(nil, &vouchQuestion{Echo: asker.CallBack}))
+	answer, err := n.transport.Call(ctx, asker.Addr, route.MethodReport, statemachine.Encode(nil, &question{Echo: asker.Process}))
 	if err == nil && len(answer) == 0 { // the name may have been stale when it was dialled
+		n.misled.Store(asker.Process)
 		n.transport.RedialOpen(asker.Addr)
 	}
 }

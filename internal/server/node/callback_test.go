@@ -16,9 +16,8 @@ import (
 func listeningNode(t *testing.T) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	n := &Node{Config: Config{Addr: listener.Addr().String()}}
-	n.echo.init()
 	n.transport = must.Get(transport.New(transport.Config{Addr: n.Addr, Secret: make([]byte, 32)}))
-	n.transport.Handle(route.MethodVouch, n.serveVouch)
+	n.transport.Handle(route.MethodReport, n.serveReport)
 	n.transport.Listen(listener)
 	t.Cleanup(func() { n.transport.Close() })
 	return n
@@ -39,9 +38,9 @@ func TestACallBackReachesANodeOnceItsNameLeadsToIt(t *testing.T) {
 	}()
 	for _, n := range []*Node{other, asker} {
 		behind.Store(n)
-		for end := time.Now().Add(20 * time.Second); n.echo.isAwaited(); time.Sleep(10 * time.Millisecond) {
+		for end := time.Now().Add(20 * time.Second); !n.reached.Load(); time.Sleep(10 * time.Millisecond) {
 			must.Equal(t, "whether there is time left", time.Now().Before(end), true)
-			caller.callBack(vouchQuestion{Addr: name.Addr().String(), CallBack: n.echo.wanted()})
+			caller.callBack(t.Context(), question{Addr: name.Addr().String(), CallBack: true, Process: n.transport.Process()})
 		}
 	}
 }

@@ -3,84 +3,8 @@
 package node
 
 import (
-	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/tinylib/msgp/msgp"
 )
-
-// MarshalMsg implements msgp.Marshaler
-func (z *formerMember) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
-	// string "Joined"
-	o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendUint64(o, z.Joined)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *formerMember) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Node":
-			bts, err = z.Node.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-		case "Token":
-			z.Token, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Token")
-				return
-			}
-		case "Joined":
-			z.Joined, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Joined")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *formerMember) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.Uint64Size
-	return
-}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *guestRequest) MarshalMsg(b []byte) (o []byte, err error) {
@@ -153,14 +77,11 @@ func (z *guestRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 26
-	// string "Token"
-	o = append(o, 0xde, 0x0, 0x1a, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
+	// map header, size 7
 	// string "Cluster"
-	o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x87, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Node"
 	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
@@ -169,144 +90,26 @@ func (z *peerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Node")
 		return
 	}
-	// string "Members"
-	o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0001 := range z.Members {
-		o, err = z.Members[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Members", za0001)
-			return
-		}
-	}
-	// string "Serving"
-	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Serving)
-	// string "Seen"
-	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
-	o = msgp.AppendUint64(o, z.Seen)
-	// string "Role"
-	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
-	o, err = z.Role.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Role")
-		return
-	}
+	// string "Process"
+	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
+	o = msgp.AppendUint64(o, z.Process)
 	// string "Addr"
 	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
 	o = msgp.AppendString(o, z.Addr)
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendUint32(o, z.Moves)
 	// string "Moving"
 	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Moving)
-	// string "Occupant"
-	o = append(o, 0xa8, 0x4f, 0x63, 0x63, 0x75, 0x70, 0x61, 0x6e, 0x74)
-	o, err = z.Occupant.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Occupant")
-		return
-	}
-	// string "Join"
-	o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Join)))
-	for za0002 := range z.Join {
-		o = msgp.AppendString(o, z.Join[za0002])
-	}
-	// string "Callers"
-	o = append(o, 0xa7, 0x43, 0x61, 0x6c, 0x6c, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Callers)))
-	for za0003 := range z.Callers {
-		o = msgp.AppendString(o, z.Callers[za0003])
-	}
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o = msgp.AppendUint32(o, z.Lineage)
-	// string "Ancestors"
-	o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
-	for za0004 := range z.Ancestors {
-		o = msgp.AppendUint32(o, z.Ancestors[za0004])
-	}
-	// string "Proposal"
-	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x70, 0x6f, 0x73, 0x61, 0x6c)
-	o = msgp.AppendUint32(o, z.Proposal)
-	// string "Firm"
-	o = append(o, 0xa4, 0x46, 0x69, 0x72, 0x6d)
-	o = msgp.AppendBool(o, z.Firm)
-	// string "Seq"
-	o = append(o, 0xa3, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "Gaps"
-	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0005 := range z.Gaps {
-		o = msgp.AppendArrayHeader(o, uint32(2))
-		for za0006 := range z.Gaps[za0005] {
-			o = msgp.AppendUint64(o, z.Gaps[za0005][za0006])
-		}
-	}
-	// string "Running"
-	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Running)
-	// string "Empty"
-	o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
-	for za0007 := range z.Empty {
-		o, err = z.Empty[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Empty", za0007)
-			return
-		}
-	}
-	// string "Holds"
-	o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
-	o = msgp.AppendBool(o, z.Holds)
-	// string "Former"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
-	for za0008 := range z.Former {
-		// map header, size 3
-		// string "Node"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o, err = z.Former[za0008].Node.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Former", za0008, "Node")
-			return
-		}
-		// string "Token"
-		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-		o = msgp.AppendString(o, z.Former[za0008].Token)
-		// string "Joined"
-		o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
-		o = msgp.AppendUint64(o, z.Former[za0008].Joined)
-	}
-	// string "LastNode"
-	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.LastNode.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastNode")
-		return
-	}
-	// string "Hearsay"
-	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x73, 0x61, 0x79)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hearsay)))
-	for za0009 := range z.Hearsay {
-		o, err = z.Hearsay[za0009].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Hearsay", za0009)
-			return
-		}
-	}
-	// string "Copied"
-	o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Copied)
+	// string "CallBack"
+	o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBool(o, z.CallBack)
+	// string "Echo"
+	o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
+	o = msgp.AppendUint64(o, z.Echo)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -323,12 +126,6 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Token":
-			z.Token, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Token")
-				return
-			}
 		case "Cluster":
 			z.Cluster, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -341,53 +138,16 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Node")
 				return
 			}
-		case "Members":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Process":
+			z.Process, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Members")
-				return
-			}
-			if cap(z.Members) >= int(zb0002) {
-				z.Members = (z.Members)[:zb0002]
-			} else {
-				z.Members = make([]meta.Node, zb0002)
-			}
-			for za0001 := range z.Members {
-				bts, err = z.Members[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Members", za0001)
-					return
-				}
-			}
-		case "Serving":
-			z.Serving, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Serving")
-				return
-			}
-		case "Seen":
-			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen")
-				return
-			}
-		case "Role":
-			bts, err = z.Role.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Role")
+				err = msgp.WrapError(err, "Process")
 				return
 			}
 		case "Addr":
 			z.Addr, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addr")
-				return
-			}
-		case "Moves":
-			z.Moves, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves")
 				return
 			}
 		case "Moving":
@@ -396,407 +156,8 @@ func (z *peerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moving")
 				return
 			}
-		case "Occupant":
-			bts, err = z.Occupant.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Occupant")
-				return
-			}
-		case "Join":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Join")
-				return
-			}
-			if cap(z.Join) >= int(zb0003) {
-				z.Join = (z.Join)[:zb0003]
-			} else {
-				z.Join = make([]string, zb0003)
-			}
-			for za0002 := range z.Join {
-				z.Join[za0002], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Join", za0002)
-					return
-				}
-			}
-		case "Callers":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Callers")
-				return
-			}
-			if cap(z.Callers) >= int(zb0004) {
-				z.Callers = (z.Callers)[:zb0004]
-			} else {
-				z.Callers = make([]string, zb0004)
-			}
-			for za0003 := range z.Callers {
-				z.Callers[za0003], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Callers", za0003)
-					return
-				}
-			}
-		case "Lineage":
-			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lineage")
-				return
-			}
-		case "Ancestors":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ancestors")
-				return
-			}
-			if cap(z.Ancestors) >= int(zb0005) {
-				z.Ancestors = (z.Ancestors)[:zb0005]
-			} else {
-				z.Ancestors = make([]uint32, zb0005)
-			}
-			for za0004 := range z.Ancestors {
-				z.Ancestors[za0004], bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ancestors", za0004)
-					return
-				}
-			}
-		case "Proposal":
-			z.Proposal, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Proposal")
-				return
-			}
-		case "Firm":
-			z.Firm, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Firm")
-				return
-			}
-		case "Seq":
-			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seq")
-				return
-			}
-		case "Gaps":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Gaps")
-				return
-			}
-			if cap(z.Gaps) >= int(zb0006) {
-				z.Gaps = (z.Gaps)[:zb0006]
-			} else {
-				z.Gaps = make([][2]uint64, zb0006)
-			}
-			for za0005 := range z.Gaps {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Gaps", za0005)
-					return
-				}
-				if zb0007 != uint32(2) {
-					err = msgp.ArrayError{Wanted: uint32(2), Got: zb0007}
-					return
-				}
-				for za0006 := range z.Gaps[za0005] {
-					z.Gaps[za0005][za0006], bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0005, za0006)
-						return
-					}
-				}
-			}
-		case "Running":
-			z.Running, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Running")
-				return
-			}
-		case "Empty":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Empty")
-				return
-			}
-			if cap(z.Empty) >= int(zb0008) {
-				z.Empty = (z.Empty)[:zb0008]
-			} else {
-				z.Empty = make([]base.NodeID, zb0008)
-			}
-			for za0007 := range z.Empty {
-				bts, err = z.Empty[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Empty", za0007)
-					return
-				}
-			}
-		case "Holds":
-			z.Holds, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holds")
-				return
-			}
-		case "Former":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Former")
-				return
-			}
-			if cap(z.Former) >= int(zb0009) {
-				z.Former = (z.Former)[:zb0009]
-			} else {
-				z.Former = make([]formerMember, zb0009)
-			}
-			for za0008 := range z.Former {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Former", za0008)
-					return
-				}
-				for zb0010 > 0 {
-					zb0010--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Former", za0008)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Node":
-						bts, err = z.Former[za0008].Node.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Former", za0008, "Node")
-							return
-						}
-					case "Token":
-						z.Former[za0008].Token, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Former", za0008, "Token")
-							return
-						}
-					case "Joined":
-						z.Former[za0008].Joined, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Former", za0008, "Joined")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Former", za0008)
-							return
-						}
-					}
-				}
-			}
-		case "LastNode":
-			bts, err = z.LastNode.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastNode")
-				return
-			}
-		case "Hearsay":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Hearsay")
-				return
-			}
-			if cap(z.Hearsay) >= int(zb0011) {
-				z.Hearsay = (z.Hearsay)[:zb0011]
-			} else {
-				z.Hearsay = make([]base.Gap, zb0011)
-			}
-			for za0009 := range z.Hearsay {
-				bts, err = z.Hearsay[za0009].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Hearsay", za0009)
-					return
-				}
-			}
-		case "Copied":
-			z.Copied, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Copied")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *peerInfo) Msgsize() (s int) {
-	s = 3 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Members {
-		s += z.Members[za0001].Msgsize()
-	}
-	s += 8 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + z.Role.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 9 + z.Occupant.Msgsize() + 5 + msgp.ArrayHeaderSize
-	for za0002 := range z.Join {
-		s += msgp.StringPrefixSize + len(z.Join[za0002])
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Callers {
-		s += msgp.StringPrefixSize + len(z.Callers[za0003])
-	}
-	s += 8 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint32Size)) + 9 + msgp.Uint32Size + 5 + msgp.BoolSize + 4 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (2 * (msgp.Uint64Size))) + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Empty {
-		s += z.Empty[za0007].Msgsize()
-	}
-	s += 6 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0008 := range z.Former {
-		s += 1 + 5 + z.Former[za0008].Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Former[za0008].Token) + 7 + msgp.Uint64Size
-	}
-	s += 9 + z.LastNode.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0009 := range z.Hearsay {
-		s += z.Hearsay[za0009].Msgsize()
-	}
-	s += 7 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *vouchQuestion) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "Cluster"
-	o = append(o, 0x8a, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Cluster)
-	// string "Node"
-	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "Moved"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Moved)
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
-	// string "Objection"
-	o = append(o, 0xa9, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Objection)
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o = msgp.AppendUint32(o, z.Lineage)
-	// string "Splinter"
-	o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x6e, 0x74, 0x65, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Splinter)))
-	for za0001 := range z.Splinter {
-		o = msgp.AppendString(o, z.Splinter[za0001])
-	}
-	// string "CallBack"
-	o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.CallBack)
-	// string "Echo"
-	o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
-	o = msgp.AppendUint64(o, z.Echo)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Cluster":
-			z.Cluster, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cluster")
-				return
-			}
-		case "Node":
-			bts, err = z.Node.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-		case "Addr":
-			z.Addr, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Addr")
-				return
-			}
-		case "Moved":
-			z.Moved, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moved")
-				return
-			}
-		case "Token":
-			z.Token, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Token")
-				return
-			}
-		case "Objection":
-			z.Objection, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Objection")
-				return
-			}
-		case "Lineage":
-			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lineage")
-				return
-			}
-		case "Splinter":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Splinter")
-				return
-			}
-			if cap(z.Splinter) >= int(zb0002) {
-				z.Splinter = (z.Splinter)[:zb0002]
-			} else {
-				z.Splinter = make([]string, zb0002)
-			}
-			for za0001 := range z.Splinter {
-				z.Splinter[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Splinter", za0001)
-					return
-				}
-			}
 		case "CallBack":
-			z.CallBack, bts, err = msgp.ReadUint64Bytes(bts)
+			z.CallBack, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CallBack")
 				return
@@ -820,11 +181,7 @@ func (z *vouchQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *vouchQuestion) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 6 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Token) + 10 + msgp.StringPrefixSize + len(z.Objection) + 8 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Splinter {
-		s += msgp.StringPrefixSize + len(z.Splinter[za0001])
-	}
-	s += 9 + msgp.Uint64Size + 5 + msgp.Uint64Size
+func (z *question) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Addr) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.Uint64Size
 	return
 }

@@ -1,19 +1,16 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
-	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -24,10 +21,11 @@ const firstRetireTime = 3 * time.Second
 var (
 	errBadBlock = fmt.Errorf("%w: a part of its store cannot be read", folder.ErrDamaged)
 	errGivenUp  = fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged)
+	errOutgrown = fmt.Errorf("%w: it is from when this node voted alone, and the cluster has gone on since", folder.ErrDamaged)
 )
 
 func untrustworthy(err error) bool {
-	return errors.Is(err, folder.ErrDamaged) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrWentBack) || store.IsCorrupt(err)
+	return errors.Is(err, folder.ErrDamaged) || errors.Is(err, raftlog.ErrCorrupt) || store.IsCorrupt(err)
 }
 
 // curedByRebuilding reports whether err is the fault of this node's data, and there may be a peer to rebuild that from.
@@ -68,8 +66,6 @@ func (n *Node) fail(err error) {
 	defer n.failing.Unlock() // only a simulated machine gets so far, where Die ends the goroutine
 	n.Logger.Error("the node cannot go on", "error", err)
 	switch {
-	case errors.Is(err, replica.ErrForked):
-		n.restartIf(n.recordObjection(err) == nil)
 	case !n.curedByRebuilding(err):
 		n.Die(false)
 	case store.IsCorrupt(err):
@@ -152,18 +148,18 @@ func (n *Node) retire(ctx context.Context, cause error) (meta.Result, error) {
 }
 
 func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
+	via, err := n.findSponsor(ctx)
+	if err != nil {
+		return meta.Result{}, err
+	}
+	return n.retireVia(ctx, via)
+}
+
+func (n *Node) retireVia(ctx context.Context, via sponsor) (meta.Result, error) {
+	if !n.awaitEcho(ctx, askTime) && !n.wasGivenUp(ctx, via) { // it may be a copy, which may only hear what has become of its node
+		return meta.Result{}, errUnreached
+	}
 	id := n.folder.Identity()
-	answers := n.askPeers(ctx, sample(n.addresses(id.Members)))
-	addr, err := clusterToJoin(withinLineage(answers, id, n.Join), id.Members)
-	if addr == "" {
-		return meta.Result{}, cmp.Or[error](err, base.Errorf(base.Unavailable, "no other node of the cluster answers"))
-	}
-	if unreached := n.awaitEcho(ctx); unreached != nil { // it may then only hear what has become of it
-		if _, err := n.askVia(ctx, addr, id.Cluster, answers[addr].Lineage, &control.Request{Member: id.Token}); base.CodeOf(err) != base.NotFound {
-			return meta.Result{}, unreached
-		}
-	}
-	retirement := &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}
-	resp, err := n.askVia(ctx, addr, cmp.Or(id.Cluster, answers[addr].Cluster), answers[addr].Lineage, &control.Request{Retire: retirement})
+	resp, err := n.askVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}})
 	return resp.Result, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
@@ -18,7 +19,7 @@ func TestDamageRestartsNoNodeThatWasToldToStop(t *testing.T) {
 		n := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir())), quitting: ctx.Done()}
 		n.Logger, n.Die = slog.New(slog.DiscardHandler), func(restart bool) { restarts = append(restarts, restart) }
 		must.Do(n.folder.Load())
-		must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = oldPlaces }))
+		must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = []meta.Node{{ID: 1}, {ID: 2}} }))
 		if stopping {
 			stop()
 		}

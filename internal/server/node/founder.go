@@ -6,17 +6,18 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // survey asks the nodes that this one's --join names, those that theirs name, and so on. All of them must answer, and have no cluster.
-func (n *Node) survey(ctx context.Context) (map[string]peerInfo, error) {
-	all := map[string]peerInfo{}
+func (n *Node) survey(ctx context.Context) (identity.Answers, error) {
+	all := identity.Answers{}
 	for addrs := n.addresses(nil); len(addrs) > 0; {
 		answers, next := n.askPeers(ctx, addrs), map[string]bool{}
 		maps.Copy(all, answers)
 		for _, t := range answers {
-			if t.Cluster != "" || len(t.Members) > 0 {
+			if t.Cluster != "" || len(t.Roster.Members) > 0 {
 				return nil, errExists
 			}
 			for _, named := range t.Join {
@@ -38,7 +39,7 @@ func (n *Node) survey(ctx context.Context) (map[string]peerInfo, error) {
 // chooseFounder returns the address of the storage node that should found a cluster, or "" if there is none. The others find it only through
 // their --join, or that of a node which they name, so it is one that most of them lead to. Among those it has the lowest token.
 // If all lead to some nodes, so does every survey, and each chooses the same.
-func chooseFounder(answers map[string]peerInfo) (founder string) {
+func chooseFounder(answers identity.Answers) (founder string) {
 	namers := map[string][]string{} // by token, since a node may answer under several addresses
 	for _, t := range answers {
 		for _, named := range t.Join {

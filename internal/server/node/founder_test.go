@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -26,9 +27,9 @@ func TestTheFounderIsOneThatTheOthersCanFind(t *testing.T) {
 		"an export node names a store": {map[string]string{"e": "ef", "f": "e"}, "f"},
 		"an export node is alone":      {map[string]string{"e": "e"}, ""},
 	} {
-		answers := map[string]peerInfo{}
+		answers := identity.Answers{}
 		for addr, join := range c.joins {
-			answer := peerInfo{Addr: addr, Token: addr, Join: strings.Split(join, "")}
+			answer := identity.Report{Addr: addr, Token: addr, Join: strings.Split(join, "")}
 			if addr == "e" {
 				answer.Role = meta.ExportNode
 			}

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -17,11 +20,31 @@ func guestMay(req *control.Request) bool {
 	return req.Command != nil && req.Command.Join != nil || req.Retire != nil || req.Member != "" || req.Spare != nil
 }
 
-// askVia is [Node.askMeta] by way of the node at addr, which passes the request on only if it belongs to that lineage of the cluster.
-func (n *Node) askVia(ctx context.Context, addr, cluster string, lineage uint32, req *control.Request) (resp control.Response, err error) {
-	ctx, cancel := context.WithTimeout(ctx, metaTime+vouchTime)
+// sponsor is a member that asks for a guest, and the address at which it answered.
+type sponsor struct {
+	identity.Report
+	at string
+}
+
+var errNoSponsor = base.Errorf(base.Unavailable, "no other node of the cluster answers")
+
+// findSponsor asks a few of the nodes that this one knows of, and those that have called it.
+func (n *Node) findSponsor(ctx context.Context) (sponsor, error) {
+	self := n.report()
+	answers := n.askPeers(ctx, append(sample(n.addresses(self.Roster.Members)), sample(n.callers.take())...))
+	addr, err := identity.Sponsor(self, answers)
+	if addr == "" {
+		return sponsor{}, cmp.Or[error](err, errNoSponsor)
+	}
+	return sponsor{answers[addr], addr}, nil
+}
+
+// askVia is [Node.askMeta] by way of a member, which passes the request on only if it still belongs to the cluster that it reported.
+func (n *Node) askVia(ctx context.Context, via sponsor, req *control.Request) (resp control.Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, metaTime+askTime)
 	defer cancel()
-	body, err := n.transport.Call(ctx, addr, route.MethodGuest, statemachine.Encode(nil, &guestRequest{cluster, lineage, statemachine.Encode(nil, req)}))
+	guest := &guestRequest{cmp.Or(n.folder.Identity().Cluster, via.Cluster), via.Lineage.Name, statemachine.Encode(nil, req)}
+	body, err := n.transport.Call(ctx, via.at, route.MethodGuest, statemachine.Encode(nil, guest))
 	if err == nil {
 		_, err = resp.UnmarshalMsg(body)
 	}
@@ -31,30 +54,28 @@ func (n *Node) askVia(ctx context.Context, addr, cluster string, lineage uint32,
 	return resp, err
 }
 
-// isGivenUp reports whether one of some peers serves without this store, and its meta leader confirms that it had the store and gave it up.
-// Nothing less may end a store: a cluster that merely does not know it may be an earlier state of its own.
-func (n *Node) isGivenUp(ctx context.Context, peers map[string]peerInfo) bool {
-	id := n.folder.Identity()
-	for addr, t := range peers {
-		if t.mayDismiss(id, n.log.Load().Witnessed(t.Node)) {
-			_, err := n.askVia(ctx, addr, id.Cluster, t.Lineage, &control.Request{Member: id.Token})
-			if base.CodeOf(err) == base.NotFound {
-				return true
-			}
-			break
+// askAboutDismissal returns an error if the cluster has given this store up, or now does. A verdict only says whom to ask:
+// nothing less than the word of a meta leader that had the store's token may end it.
+func (n *Node) askAboutDismissal(ctx context.Context, v identity.Verdict, answers identity.Answers) error {
+	if v.Successor != "" {
+		via := sponsor{answers[v.Successor], v.Successor}
+		if _, err := n.retireVia(ctx, via); err != nil {
+			n.Logger.Warn("the cluster that has outgrown this folder does not give it up yet", "error", err)
+			return nil
 		}
+		// The new store joins by that cluster's members.
+		return errors.Join(errOutgrown, n.folder.Update(func(id *folder.Identity) { id.SetRoster(via.Roster) }), n.folder.MarkOutgrown())
 	}
-	for addr, t := range peers {
-		if t.Cluster == id.Cluster && t.Serving && !isMember(t.Members, id.Token) {
-			n.Logger.Error(unknownAdvice, "peer", addr)
-			break
-		}
+	if v.Dismisser != "" && n.wasGivenUp(ctx, sponsor{answers[v.Dismisser], v.Dismisser}) {
+		return errGivenUp
 	}
-	return false
+	return nil
 }
 
-const unknownAdvice = "a node serves without this one, and has not shown that it gave this one up, so this node's data stays in place. " +
-	"If the cluster was rolled back on purpose, or this node was removed or replaced, move its folder aside and start it without. Keep that folder, which may have the only copy of some writes"
+func (n *Node) wasGivenUp(ctx context.Context, via sponsor) bool {
+	_, err := n.askVia(ctx, via, &control.Request{Member: n.folder.Identity().Token})
+	return base.CodeOf(err) == base.NotFound
+}
 
 func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 	var guest guestRequest
@@ -69,14 +90,14 @@ func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 			reply(nil, err)
 		case n.member.Load() == nil:
 			reply(nil, errStarting)
-		case guest.Cluster != n.folder.Identity().Cluster || guest.Lineage != n.folder.Identity().Lineage:
+		case guest.Cluster != n.folder.Identity().Cluster || guest.Lineage != n.folder.Identity().LineageName:
 			reply(nil, errors.New("the node belongs to another cluster"))
-		case n.objection.isToSplinter():
-			reply(nil, errors.New("the node is from before most of its cluster joined"))
+		case n.refusal.err() != nil:
+			reply(nil, n.refusal.err())
 		case !guestMay(&req):
 			reply(nil, errors.New("only a member may ask that"))
 		default:
-			resp, err := n.askMeta(context.Background(), &req)
+			resp, err := n.askMeta(n.life, &req)
 			if resp.Result.Err != nil {
 				err = nil // the guest finds the refusal in the response
 			}

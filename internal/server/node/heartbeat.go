@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -12,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -92,9 +92,10 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	defer cancel()
 	resp, err := n.meta.Call(ctx, &control.Request{Heartbeat: hb})
 	switch {
-	case base.CodeOf(err) == base.Forbidden:
-		n.fail(err)
 	case err != nil:
+		if base.CodeOf(err) == base.Forbidden {
+			n.Logger.Error("this node does not serve", "reason", err)
+		}
 		m.keeper.ReturnSurvey(hb.Survey)
 		return unheard
 	case resp.Briefing.Stranger:
@@ -130,9 +131,10 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 
 func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if b.Catalog != nil {
-		n.stopIfLeftBehind(b.Catalog.Nodes)
 		m.host.Brief(b.Catalog.LastTable, b.Catalog.Expelled)
 		n.book.Learn(b.Catalog.Nodes)
+		n.members.Store(new(n.roster().With(b.Catalog.Nodes)))
+		wait.Signal(n.unsaved)
 		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
 	}
 	n.book.SetDown(b.Down)
@@ -202,18 +204,19 @@ func (n *Node) load(m *member) meta.Load {
 	return load
 }
 
-// remember keeps on disk what the node will need to find its cluster, and the time, after a restart.
+// remember has the catalog list the node's addresses, and keeps on disk what it will need to find the time after a restart.
 func (n *Node) remember(view *meta.View) error {
 	id, boot := n.folder.Identity(), n.clock.boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
-		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: new(n.self())}}); err != nil {
+		self := n.self()
+		self.Moves = me.Moves + 1
+		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: &self}}); err != nil {
 			return err
 		}
 	}
-	members := n.book.Latest(view.Nodes)
 	drift := boot.Began.Sub(id.Boot.Began).Abs()
-	if slices.Equal(id.Members, members) && boot.ID == id.Boot.ID && boot.Era == id.Boot.Era && drift < time.Second/2 {
+	if boot.ID == id.Boot.ID && boot.Era == id.Boot.Era && drift < time.Second/2 {
 		return nil
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Members, id.Boot = members, boot })
+	return n.folder.Update(func(id *folder.Identity) { id.Boot = boot })
 }

@@ -39,7 +39,7 @@ var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been cr
 
 func (n *Node) self() meta.Node {
 	id := n.folder.Identity()
-	return meta.Node{ID: id.Node, Addr: n.Addr, Moves: id.Moves, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role(), Zone: n.Zone}
+	return meta.Node{ID: id.Node, Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role(), Zone: n.Zone}
 }
 
 // startAfresh gives a store that has no id a new token. The folder may be an image from before its node joined,
@@ -55,27 +55,21 @@ func (n *Node) startAfresh(log *raftlog.Log) error {
 func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
-		known, pause := n.folder.Identity().Members, retryPause
-		answers := n.askPeers(ctx, sample(n.addresses(known)))
-		if addr, err := clusterToJoin(withinLineage(answers, n.folder.Identity(), n.Join), known); err != nil {
-			n.Logger.Error("cannot tell which cluster to join", "error", err)
-		} else if t := answers[addr]; addr != "" {
-			resp, err := n.askVia(ctx, addr, t.Cluster, t.Lineage, &control.Request{Command: &meta.Command{Join: new(n.self())}})
+		pause := retryPause
+		if via, err := n.findSponsor(ctx); err == nil {
+			resp, err := n.askVia(ctx, via, &control.Request{Command: &meta.Command{Join: new(n.self())}})
 			if base.CodeOf(err) == base.InUse {
 				n.Logger.Error("waiting to be let into the cluster", "error", err)
 				pause = refusalPause
 			}
 			if err == nil {
 				return n.folder.Update(func(id *folder.Identity) {
-					id.Cluster, id.Node, id.Members = t.Cluster, resp.Result.Node, t.Members
-					id.Lineage, id.Ancestors = t.Lineage, t.Ancestors
-					id.Hearsay = t.knownGaps()
-					id.Former = map[base.NodeID]folder.FormerMember{}
-					for _, m := range t.Former {
-						id.Former[m.Node] = folder.FormerMember{Token: m.Token, Joined: m.Joined}
-					}
+					id.Cluster, id.Node = via.Cluster, resp.Result.Node
+					id.MoveTo(n.Addr, via.Lineage, via.Roster)
 				})
 			}
+		} else if !errors.Is(err, errNoSponsor) {
+			n.Logger.Error("cannot tell which cluster to join", "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -105,7 +99,7 @@ func (n *Node) found(f founding) error {
 	state := meta.Genesis(rand.Text(), n.self(), f.admin, min(f.nodes, meta.MaxReplicas), segmentBytes)
 	state.Catalog.Ceiling = meta.FirstCeiling(mathrand.Uint64())
 	return n.folder.Update(func(id *folder.Identity) {
-		id.Cluster, id.Members = state.Catalog.Cluster, state.Catalog.Nodes
+		id.Cluster, id.Members, id.Addr, id.LoneVoter = state.Catalog.Cluster, state.Catalog.Nodes, n.Addr, true
 		id.Node, id.Genesis = state.Catalog.Nodes[0].ID, statemachine.Encode(nil, &state)
 	})
 }

@@ -1,9 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +16,7 @@ import (
 
 const (
 	keepFolderEvery = 500 * time.Millisecond
-	// reachedEvery is how often the identity is saved in any case. That bounds the age of a backup that could pass for the original.
+	// reachedEvery is how often the identity is saved in any case. That bounds how much a log can lose from its end unnoticed.
 	reachedEvery = time.Minute
 	// segmentsToJoin is the room, in segments of the log, that a new store needs until it is a member. It is well within the disk guard's reserve.
 	segmentsToJoin = 8
@@ -37,8 +37,30 @@ func (n *Node) keepFolder(m *member) {
 			continue
 		}
 		swept := n.folder.Sweep(func(node base.NodeID) bool { return n.isSpent(m, view, node) })
-		if err := errors.Join(swept, n.noteNeeds(m)); err != nil {
+		if err := errors.Join(swept, n.noteNeeds()); err != nil {
 			n.Logger.Warn("could not keep the node's folder up to date", "error", err)
+		}
+	}
+}
+
+// keepRoster saves the members and their runs as soon as they change, so that the next start finds the members, and hears no run that is over.
+func (n *Node) keepRoster() {
+	for wait.For(n.life, retryPause) == nil {
+		select {
+		case <-n.unsaved:
+		case <-n.life.Done():
+			return
+		}
+		id, roster := n.folder.Identity(), n.roster()
+		roster.Members = n.book.Latest(roster.Members)
+		runs := n.runsOf(roster.Members)
+		if slices.Equal(id.Members, roster.Members) && maps.Equal(id.Runs, runs) {
+			continue
+		}
+		if err := n.folder.Update(func(id *folder.Identity) { id.SetRoster(roster); id.Runs = runs }); err != nil {
+			n.Logger.Warn("could not save the list of members", "error", err)
+			_ = wait.For(n.life, refusalPause)
+			wait.Signal(n.unsaved)
 		}
 	}
 }
@@ -50,10 +72,9 @@ func (n *Node) noteReached() {
 }
 
 // noteNeeds saves which members a start can do without.
-func (n *Node) noteNeeds(m *member) error {
+func (n *Node) noteNeeds() error {
 	empty := slices.DeleteFunc(slices.Clone(n.book.Down()), n.ranges.Holds)
-	group := m.host.Replica(base.MetaRange)
-	lone := group != nil && group.Descriptor().HasQuorum(func(node base.NodeID) bool { return node == m.host.Node })
+	lone := n.votesAlone()
 	if id := n.folder.Identity(); slices.Equal(empty, id.Empty) && lone == id.LoneVoter {
 		return nil
 	}
@@ -110,15 +131,12 @@ func (n *Node) makeRoomToJoin(ctx context.Context) error {
 }
 
 func (n *Node) canSpareAsGuest(ctx context.Context, node base.NodeID) bool {
-	id := n.folder.Identity()
-	answers := n.askPeers(ctx, sample(n.addresses(id.Members)))
-	addr, err := clusterToJoin(withinLineage(answers, id, n.Join), id.Members)
-	if addr == "" {
-		n.Logger.Warn(setAsideStays, "error", cmp.Or(err, errors.New("no other node of the cluster answers")))
+	via, err := n.findSponsor(ctx)
+	if err != nil {
+		n.Logger.Warn(setAsideStays, "error", err)
 		return false
 	}
-	peer := answers[addr]
 	return n.canSpare(ctx, node, func(ctx context.Context, req *control.Request) (control.Response, error) {
-		return n.askVia(ctx, addr, peer.Cluster, peer.Lineage, req)
+		return n.askVia(ctx, via, req)
 	})
 }

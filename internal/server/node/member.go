@@ -77,6 +77,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		return nil, err
 	}
 	n.member.Store(m)
+	n.passWordOn()
 	n.transport.BulkMux().HandleFunc("POST "+snapshotPath, m.host.ServeSnapshot)
 	n.transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(m.host.Receive))
 	n.registerMetrics(m)
@@ -87,9 +88,11 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	go n.heartbeatLoop(m)
 	go n.keepFolder(m)
+	go n.keepRoster()
 	go m.scrubber.Run(n.life)
 	go n.watchSeat()
-	go n.patrol()
+	go n.callAbsent()
+	go n.watch()
 	m.keeper.Start(n.life)
 	return m, nil
 }

@@ -2,8 +2,8 @@
 // and the loops that keep it in step with the meta group.
 //
 // Invariants:
-//   - A store takes part in no Raft group until its peers have vouched for it.
-//   - A store that has gone back in time, or whose log is damaged, is never used again.
+//   - A store takes part in no Raft group until package identity has let its process run.
+//   - A store whose log is damaged is never used again.
 //   - A store is set aside only once the cluster has given it up. The node then carries on as a new member.
 //   - A node serves users only while it has heard from the meta leader lately.
 package node
@@ -27,6 +27,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
@@ -37,10 +38,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
-	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Config is how a node is started.
@@ -93,13 +94,16 @@ type Node struct {
 	bigFrames bigFrames
 	governor  *governor.Governor
 	seat      atomic.Pointer[governor.Seat]
-	callers   callers
-	echo      echo
-	objection objection
-	witnesses tray[struct{}] // members that have called this node, for its start to ask
-	suspects  tray[uint64]   // peers that were refused, with the Seq that each has forgotten
 
-	firstMarks map[base.NodeID]uint64 // as they were before it met any member
+	callers callers
+	word    word
+	refusal refusal
+	reached atomic.Bool                     // a peer has called it at its address
+	misled  atomic.Uint64                   // the last process whose address led to another when this node called it back
+	run     uint64                          // the number of this process's run
+	emptied bool                            // it is a member, and has deleted its store on purpose
+	members atomic.Pointer[identity.Roster] // once it acts as one
+	unsaved chan struct{}                   // has a token if the roster or the runs have changed
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -125,7 +129,7 @@ func Run(ctx context.Context, cfg Config) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
-	n.clock.machine, n.briefing.clock, n.objection.clock = cfg.Clock, cfg.Clock, cfg.Clock
+	n.clock.machine, n.briefing.clock = cfg.Clock, cfg.Clock
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
 	n.quitting = ctx.Done()
@@ -207,15 +211,17 @@ func within(limit time.Duration, f func(context.Context)) {
 
 // assemble makes the parts that work before the node is a member.
 func (n *Node) assemble() (err error) {
-	if n.transport, err = transport.New(transport.Config{Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale, Called: n.noteWitness}); err != nil {
+	n.callers.called, n.unsaved = make(chan struct{}, 1), make(chan struct{}, 1)
+	if n.transport, err = transport.New(transport.Config{
+		Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale,
+		Refused: n.noteCaller, Learned: func() { wait.Signal(n.unsaved) },
+	}); err != nil {
 		return err
 	}
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.meta.Clock = n.Clock
 	n.briefing.init()
-	n.echo.init()
-	n.suspects.filled = make(chan struct{}, 1)
 	n.governor = governor.Start(n.life, governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})
@@ -237,16 +243,13 @@ func (n *Node) assemble() (err error) {
 	return err
 }
 
-// becomeMember opens the node's store, or a new one if that cannot be trusted, and starts its replicas.
+// becomeMember opens the node's store, or a new one if that is damaged, and starts its replicas.
 func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
 	if n.curedByRebuilding(err) {
 		if err = n.giveUpData(ctx, err); err == nil {
 			db, err = n.openData(ctx)
 		}
-	}
-	if errors.Is(err, replica.ErrForked) {
-		err = n.object(ctx, err)
 	}
 	if err == nil && n.folder.Identity().Node == 0 {
 		err = n.join(ctx)
@@ -273,59 +276,59 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	switch {
 	case id.Removed:
 		return nil, n.errRemoved()
-	case id.Objection != "":
-		return nil, replica.ErrForked
 	case n.folder.HasBadBlock():
 		if err := n.mindBadBlock(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if err := n.countMove(); err != nil {
-		return nil, err
-	}
-	disk, err := n.FS.GetDiskUsage(n.Dir)
-	if err == nil && id.Node == 0 {
-		err = n.makeRoomToJoin(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
-	if err != nil {
-		return nil, err
-	}
-	if id.Node == 0 { // before any peer is told its token
-		if err := n.startAfresh(log); err != nil {
-			return nil, errors.Join(err, log.Close())
+	if id.Node == 0 {
+		if err := n.makeRoomToJoin(ctx); err != nil {
+			return nil, err
 		}
 	}
-	log.Shrink(n.Memory.Scale)
-	n.log.Store(log)
-	if id.Node != 0 && id.Format < firstFormatWithOwnMarks {
-		err = log.OutrunForeignMarks(id.Node)
-	}
-	if err == nil && id.Node != 0 {
-		err = n.proveCurrent(ctx)
-	}
-	if err == nil {
-		// Only peers of this release can have vouched for the node. So a node that was upgraded alone is not migrated, and can still go back.
-		err = n.folder.Migrate()
-	}
 	var db *store.Store
+	if err = n.openLog(); err == nil {
+		err = n.start(ctx)
+	}
 	if err == nil {
-		n.beginRun()
 		db, err = store.Open(store.Config{
-			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
+			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0 && !n.emptied, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
 			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damaged.Load(), Logger: n.Logger, Fail: n.fail,
 		})
 	}
 	if err != nil {
-		n.log.Store(nil)
-		return nil, errors.Join(err, log.Close())
+		if log := n.log.Swap(nil); log != nil {
+			err = errors.Join(err, log.Close())
+		}
+		return nil, err
 	}
-	n.AtExit(log)
+	n.AtExit(n.log.Load())
 	n.AtExit(db)
 	return db, nil
+}
+
+// openLog opens the log, after which the node answers its peers' questions.
+func (n *Node) openLog() error {
+	id := n.folder.Identity()
+	disk, err := n.FS.GetDiskUsage(n.Dir)
+	if err != nil {
+		return err
+	}
+	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+	switch {
+	case err != nil:
+		return err
+	case id.Node == 0: // before any peer is told its token
+		err = n.startAfresh(log)
+	case id.Format < firstFormatWithOwnMarks:
+		err = log.OutrunForeignMarks(id.Node)
+	}
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
+	log.Shrink(n.Memory.Scale)
+	n.log.Store(log)
+	return nil
 }
 
 // A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.

@@ -26,14 +26,17 @@ const (
 
 // knownMembers returns the members as far as this node knows them.
 func (n *Node) knownMembers() ([]meta.Node, error) {
-	members := n.folder.Identity().Members
-	if view := n.briefing.view.Load(); view != nil {
-		members = view.Nodes
-	}
+	members := n.roster().Members
 	if len(members) == 0 {
 		return nil, errStarting
 	}
-	return n.book.Latest(members), nil
+	members = n.book.Latest(members)
+	for i, m := range members {
+		if addr := n.word.addressOf(m.ID); addr != "" && n.transport.Occupant(m.Addr) != m.ID {
+			members[i].Addr = addr
+		}
+	}
+	return members, nil
 }
 
 // callMembers gives an order to each member that is not lost, and returns those members and the answers.
@@ -170,16 +173,29 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 // takeVouch acts on an operator's word that this node's disk has not gone back.
 func (n *Node) takeVouch() {
 	logging.Audit(n.Logger, "an operator has vouched for this node's disk")
-	if m := n.member.Load(); m != nil {
-		m.host.Vouch()
-		n.briefing.request()
-	}
+	n.word.vouch()
+	n.passWordOn()
 }
 
 // takeGiveUp acts on an operator's word that another node will never run again.
 func (n *Node) takeGiveUp(id base.NodeID) {
 	logging.Audit(n.Logger, "an operator has given up a node", "target", id)
-	if m := n.member.Load(); m != nil {
+	n.word.giveUp(id)
+	n.passWordOn()
+}
+
+// passWordOn tells the replicas what an operator has said, which may have been before they started.
+func (n *Node) passWordOn() {
+	m := n.member.Load()
+	if m == nil {
+		return
+	}
+	vouched, givenUp := n.word.given()
+	if vouched {
+		m.host.Vouch()
+		n.briefing.request()
+	}
+	for _, id := range givenUp {
 		m.host.GiveUp(id)
 	}
 }

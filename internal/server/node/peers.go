@@ -14,14 +14,14 @@ import (
 // handlePeers sets the handlers of all that other nodes may send.
 func (n *Node) handlePeers() {
 	t := n.transport
-	t.Handle(route.MethodVouch, n.serveVouch)
+	t.Handle(route.MethodReport, n.serveReport)
 	t.Handle(route.MethodInit, n.serveInit)
 	t.Handle(route.MethodGuest, n.serveGuest)
 	t.Handle(route.MethodOrder, n.serveOrder)
 	t.Handle(route.MethodRecovery, n.serveRecovery)
 	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.briefing.request() })
 	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
-		if n.objection.isToSplinter() {
+		if n.refusal.err() != nil {
 			reply(statemachine.Encode(nil, &control.Response{Elsewhere: true}), nil)
 		} else {
 			n.meta.Serve(body, reply, n.metaGuess)
@@ -68,7 +68,7 @@ func (n *Node) metaGuess() string {
 
 // metaCandidates returns the meta group's members, and one other node in case those have all changed.
 func (n *Node) metaCandidates() []string {
-	all := n.addresses(meta.StorageNode.Among(n.folder.Identity().Members))
+	all := n.addresses(meta.StorageNode.Among(n.roster().Members))
 	addrs := []string{all[rand.IntN(len(all))]}
 	known, _ := n.ranges.Find("")
 	for _, r := range known.Descriptor.Replicas {

@@ -42,7 +42,7 @@ var errCutOff = base.Errorf(base.Unavailable, "the node has not heard from the m
 
 // View implements [api.Cluster].
 func (n *Node) View() (*meta.View, error) {
-	if err := n.objection.standing(); err != nil {
+	if err := n.refusal.err(); err != nil {
 		return nil, err
 	}
 	if n.briefing.isCurrent() {

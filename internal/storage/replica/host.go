@@ -43,10 +43,6 @@ var (
 	ErrUnknown = errors.New("the range lost its leader before the command was applied")
 	// ErrTooLarge means that a command is over [MaxCommand]. Nothing was done, and no replica will take it.
 	ErrTooLarge = errors.New("the command is too large to replicate")
-	// ErrWentBack means that this node has lost something that it once acknowledged.
-	ErrWentBack = errors.New("this node's data is older than what it has told its peers")
-	// ErrForked means that a range has gone on without entries which this node knows to be committed.
-	ErrForked = errors.New("the cluster has gone on without writes that it had acknowledged")
 )
 
 // Network is how a host reaches its peers.

@@ -1,0 +1,78 @@
+package identity
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// A cluster whose storage nodes have all changed their addresses may be a clone, whose original can run too. So it takes a new lineage.
+// Its first storage node names that lineage alone, and the others follow. Nothing is saved until then, so a move that is given up leaves no trace.
+
+// settleAddress decides whether a node at a new address has moved by itself, or with its whole cluster.
+func (r round) settleAddress() *Verdict {
+	if !r.Moving || r.storage.any(isServing) {
+		return nil
+	}
+	if !r.isStorage() {
+		return wait("this export node has a new address, and no storage node of its cluster serves")
+	}
+	awaited, silent := r.awaited(), r.silent()
+	isAwaited := func(p heard) bool {
+		return slices.ContainsFunc(awaited, func(m meta.Node) bool { return m.ID == p.Node })
+	}
+	stayed := r.storage.where(isAwaited).any(func(p heard) bool { return !p.Moving })
+	switch {
+	case stayed && (len(silent) == 0 || r.Vouched):
+		return nil
+	case len(silent) > 0:
+		return wait("this node has a new address, so it waits until the cluster serves or every storage node has answered. It has not heard from %s. "+
+			"Start those nodes, with a --join that names this one, or run 'tidemark nodes give-up' for each that is gone for good", describe(silent))
+	case len(awaited) > 0 && awaited[0].ID != r.Node:
+		return wait("the whole cluster has moved, and node %d has yet to name its new lineage", awaited[0].ID)
+	case r.storage.where(isAwaited).any(func(p heard) bool { return !p.Reached }):
+		return wait("the whole cluster has moved, and not every node is reached at its --advertise yet")
+	}
+	return r.beginLineage()
+}
+
+func (r round) beginLineage() *Verdict {
+	roster := r.roster()
+	lineage := Lineage{Name: r.Fresh, Ancestors: append(slices.Clone(r.Lineage.Ancestors), r.Lineage.Name)}
+	movers := append(group{{Report: r.Report}}, r.storage.where(func(p heard) bool { return p.Moving && p.Reached })...)
+	roster.Members = slices.Clone(roster.Members)
+	for i, m := range roster.Members {
+		if at := slices.IndexFunc(movers, func(p heard) bool { return p.Node == m.ID }); at >= 0 {
+			roster.Members[i].Addr, roster.Members[i].Moves = movers[at].Addr, m.Moves+1
+			lineage.Movers = append(lineage.Movers, Mover{m.ID, movers[at].Seq})
+		}
+	}
+	return &Verdict{Action: Move, Why: "every storage node has a new address, so the cluster parts from any original", Lineage: lineage, Roster: &roster}
+}
+
+// followMove takes a node into a later lineage of its cluster, if that expects it at its new address, or is all that its --join names.
+// A storage node goes only with the very log that the move took along, since the original may have given the same terms to other entries.
+func (r round) followMove() *Verdict {
+	joins := func(p heard) bool { return slices.Contains(r.Join, p.at) }
+	stays := r.kin.any(func(p heard) bool { return joins(p) && !p.Moving && p.isStorage() })
+	later := r.others.where(func(p heard) bool {
+		return slices.Contains(p.Lineage.Ancestors, r.Lineage.Name) && p.Node != r.Node && (r.Moving && p.Roster.hasAt(r.Token, r.Addr) || joins(p) && !stays)
+	})
+	if len(later) == 0 {
+		return nil
+	}
+	p := slices.MaxFunc(later, func(a, b heard) int { return len(a.Lineage.Ancestors) - len(b.Lineage.Ancestors) })
+	switch {
+	case later.any(func(o heard) bool {
+		return o.Lineage.Name != p.Lineage.Name && !slices.Contains(p.Lineage.Ancestors, o.Lineage.Name)
+	}):
+		return wait("this node's --join names two clones of its cluster, so take one of them out")
+	case !p.Roster.Has(r.Token) || r.isStorage() && !slices.Contains(p.Lineage.Movers, Mover{r.Node, r.Seq}):
+		return wait("the cluster at %s was moved or copied without this folder. To add this node to it, move the folder aside and start the node without", p.Addr)
+	case !r.isStorage() && later.any(func(o heard) bool { return o.isStorage() && o.hasForgotten(r.Marks[o.Node]) }):
+		return &Verdict{Action: Clear, Why: "this node has run with the original since its cluster was copied, so it drops its observers", Roster: &r.Roster}
+	case !r.Reached && r.Moving:
+		return wait("its peers do not reach it at its --advertise, %s, which may be mistyped or lead to another process", r.Addr)
+	}
+	return &Verdict{Action: Move, Why: "this node follows its cluster, which has moved", Lineage: p.Lineage, Roster: &p.Roster}
+}

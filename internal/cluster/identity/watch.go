@@ -1,0 +1,90 @@
+package identity
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Watch decides what a running member does about some peers that it is not connected to. run is its own.
+func Watch(self Self, run base.Run, answers Answers) Verdict {
+	r := newRound(self, answers)
+	restart := func(rule func() *Verdict) func() *Verdict {
+		return func() *Verdict {
+			if v := rule(); v != nil && v.Action != Wait && !r.Serving && !r.isStorage() {
+				return &Verdict{Action: Restart, Why: v.Why}
+			}
+			return nil
+		}
+	}
+	return r.decide(r.heedWitness, restart(r.followMove), restart(r.followRollback), func() *Verdict { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
+}
+
+// yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.
+func (r round) yieldToLaterRun(run base.Run) *Verdict {
+	for _, p := range r.kin {
+		if !r.Serving && r.Roster.Has(p.Token) && p.Roster.Has(r.Token) && p.Run.After(run) {
+			return &Verdict{Action: Restart, Why: fmt.Sprintf("node %d knows a later run of this node, at %s", p.Node, p.Run.Addr)}
+		}
+	}
+	return nil
+}
+
+// yieldAddress ends a run that began while no peer answered, if its address turns out to lead to another process. That may be its original.
+func (r round) yieldAddress() *Verdict {
+	for _, p := range r.storage {
+		if !r.Reached && p.Misled && r.Roster.Has(p.Token) {
+			return &Verdict{Action: Restart, Why: fmt.Sprintf("node %d reaches another process at this one's --advertise", p.Node)}
+		}
+	}
+	return nil
+}
+
+// catchUp learns from peers what a node would need in order to admit them, and otherwise says why it cannot.
+func (r round) catchUp() *Verdict {
+	v, forgetful := &Verdict{}, r.forgetful()
+	remembers := func(p heard) bool { return r.Roster.Has(p.Token) && !forgetful.has(p.Node) }
+	if !r.isStorage() && r.storage.where(isServing).any(remembers) {
+		for _, p := range forgetful {
+			if p.Running && !p.Skipped.Alone.Hold(r.Marks[p.Node]) {
+				v.Pardoned = append(v.Pardoned, p.Report)
+			}
+		}
+	}
+	if r.Serving { // the catalog tells it the rest
+		return v
+	}
+	roster := r.Roster
+	for _, p := range r.kin {
+		// One that is unknown, does not serve, and saw this node go further may be left over from a rollback.
+		trusted := r.Roster.Has(p.Token) || p.Serving || !r.hasForgotten(p.Seen)
+		if trusted && !r.Alone && p.Roster.Has(r.Token) && roster.agreesWith(p.Roster) && len(forgetful.where(r.refuses)) == 0 {
+			roster = roster.extended(p.Roster)
+		}
+	}
+	if roster.highest() > r.Roster.highest() {
+		v.Roster = &roster
+	}
+	v.Why = r.explainAbsence()
+	return v
+}
+
+func (r round) refuses(p heard) bool {
+	return r.Roster.Has(p.Token) && Admit(r.Role, r.Roster, r.Marks[p.Node], p.Node, p.Token, p.Skipped) != nil
+}
+
+// explainAbsence says why a node does not serve beside a peer that does, if a report shows that.
+func (r round) explainAbsence() string {
+	for _, p := range r.others.where(isServing) {
+		switch {
+		case p.Lineage.Name != r.Lineage.Name && slices.Contains(p.Lineage.Ancestors, r.Lineage.Name):
+			return fmt.Sprintf("the cluster at %s was moved or copied without this node. To bring an export node along, restart it with a --join that names only the new addresses", p.Addr)
+		case p.Lineage.Name != r.Lineage.Name:
+		case !p.Roster.Has(r.Token) || !r.Roster.agreesWith(p.Roster) || p.Skipped.Alone.Hold(r.Marks[p.Node]):
+			return fmt.Sprintf("the node at %s serves without this one, and has not shown that it gave this one up, so this node's data stays in place. "+
+				"If the cluster was rolled back on purpose, move this node's folder aside and start it without. Keep that folder, which may have the only copy of some writes", p.Addr)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,156 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// listenTime is how long a lone voter waits for a call. Running members dial an absent storage node more often than that.
+	listenTime = 3 * watchEvery / 2
+	// explainEvery is how often a node that waits says why. It is over listenTime.
+	explainEvery = 2 * listenTime
+	// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
+	firstFormatWithOwnMarks = 3
+)
+
+// start returns once the process may act as its node, with its run begun. A new store's first run follows no other.
+func (n *Node) start(ctx context.Context) error {
+	if n.run = 1; n.folder.Identity().Node == 0 {
+		return n.folder.Migrate()
+	}
+	floor, err := n.awaitStart(ctx)
+	if err != nil {
+		n.refusal.lift()
+		return err
+	}
+	n.run, err = n.beginRun(floor)
+	return err
+}
+
+// awaitStart asks the peers until [identity.Start] lets the node run, and returns the number that the run must exceed.
+func (n *Node) awaitStart(ctx context.Context) (floor uint64, _ error) {
+	began := time.Now()
+	explained := began
+	var leads []string
+	for {
+		self := n.facts()
+		members := self.Roster.Members
+		if !self.Moving && !self.Alone { // an ordinary restart needs no export node
+			members = meta.StorageNode.Among(members)
+		}
+		answers := n.askPeers(ctx, n.addresses(members, slices.Concat(leads, n.callers.take())...))
+		if len(answers) > 1 { // its own is one
+			self.Reached = n.awaitEcho(ctx, retryPause)
+		}
+		if self.Alone {
+			n.knock(ctx, answers)
+		}
+		self.Listened = time.Since(began) >= listenTime
+		v := identity.Start(self, answers)
+		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
+		if err := n.askAboutDismissal(ctx, v, answers); err != nil {
+			return 0, err
+		}
+		switch v.Action {
+		case identity.Run:
+			return floor, nil
+		case identity.Exit, identity.Restart:
+			return 0, errors.New(v.Why)
+		case identity.Rebuild:
+			return 0, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
+		case identity.Move:
+			n.Logger.Info("the cluster has moved", "reason", v.Why, "lineage", v.Lineage.Name)
+			if err := n.folder.Update(func(id *folder.Identity) { id.MoveTo(n.Addr, v.Lineage, *v.Roster) }); err != nil {
+				return 0, err
+			}
+			continue
+		case identity.Clear:
+			n.Logger.Warn("starting afresh", "reason", v.Why)
+			if err := n.clearObservers(*v.Roster); err != nil {
+				return 0, err
+			}
+			continue
+		case identity.Wait:
+			if time.Since(explained) >= explainEvery {
+				explained = time.Now()
+				n.Logger.Warn("waiting for peers", "reason", v.Why)
+			}
+			n.refusal.set(v.Why)
+		}
+		if err := wait.For(ctx, retryPause); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// clearObservers gives an export node an empty log and store. After a crash meanwhile, it lacks one of them, and joins as a new member.
+func (n *Node) clearObservers(roster identity.Roster) error {
+	if err := errors.Join(n.log.Swap(nil).Close(), n.FS.RemoveAll(n.folder.Data("store")), n.FS.RemoveAll(n.folder.Data("log"))); err != nil {
+		return err
+	}
+	n.emptied = true
+	return errors.Join(n.folder.Update(func(id *folder.Identity) { id.SetRoster(roster); id.Runs = nil }), n.openLog())
+}
+
+// beginRun moves the log's Seq above every run of the node that it has heard of, and up to the time of day, and records the gap.
+// That Seq is the run's number. Any run that the log has forgotten lies in the gap. A full disk must not keep the node from starting.
+func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
+	id, log, alone := n.folder.Identity(), n.log.Load(), n.votesAlone() || !n.folder.IsMigrated()
+	if id.Home() != n.Addr || !n.folder.IsMigrated() {
+		if err := errors.Join(n.folder.Migrate(), n.folder.Update(func(id *folder.Identity) { id.Addr, id.Moving = n.Addr, false })); err != nil {
+			return 0, err
+		}
+	}
+	before := log.Seq()
+	number = max(max(before, floor, id.Reached)+1, uint64(max(n.Clock.Wall().UnixMicro(), 0)))
+	err := errors.Join(log.Migrate(), log.Skip(number))
+	if log.Seq() == number {
+		err = errors.Join(err, n.folder.Update(func(id *folder.Identity) { id.NoteGap(before, number, alone) }))
+	}
+	if err != nil {
+		n.Logger.Warn("could not record this start", "error", err)
+	}
+	return number, nil
+}
+
+// identify opens the transport to the other members, once this store may run or has joined.
+func (n *Node) identify() {
+	id := n.folder.Identity()
+	n.refusal.lift()
+	n.members.Store(new(id.Roster()))
+	n.book.Learn(append(slices.Clone(id.Members), n.self()))
+	n.transport.Learn(id.Runs)
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Run: n.run, Skipped: id.Skipped()}, n.admit)
+}
+
+// admit is asked before any frame of a peer's can raise the mark that would show it to have gone back.
+func (n *Node) admit(peer transport.Identity) error {
+	roster := n.roster()
+	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
+		n.briefing.request() // it may just have joined
+	}
+	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node), peer.Node, peer.Token, peer.Skipped)
+}
+
+// runsOf returns the latest runs of the other members.
+func (n *Node) runsOf(members []meta.Node) map[base.NodeID]base.Run {
+	runs, self := map[base.NodeID]base.Run{}, n.folder.Identity().Node
+	for _, m := range members {
+		if run := n.transport.Run(m.ID); m.ID != self && run != (base.Run{}) {
+			runs[m.ID] = run
+		}
+	}
+	return runs
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	watchEvery = time.Second
+	// refusalTime is how long a lone voter goes on refusing after it last heard of writes that it lacks.
+	refusalTime = 10 * time.Second
+)
+
+// refusal is why the node must not serve, if there is such a reason. It is never saved.
+type refusal struct{ why atomic.Pointer[base.Error] }
+
+func (r *refusal) set(why string) { r.why.Store(base.Errorf(base.Unavailable, "%s", why)) }
+func (r *refusal) lift()          { r.why.Store(nil) }
+
+func (r *refusal) err() error {
+	if why := r.why.Load(); why != nil {
+		return why
+	}
+	return nil
+}
+
+// callAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
+func (n *Node) callAbsent() {
+	for wait.For(n.life, watchEvery) == nil {
+		for _, m := range meta.StorageNode.Among(n.roster().Members) {
+			if addr := n.book.Addr(m.ID); addr != "" && !n.book.Alive(m.ID) {
+				n.transport.Probe(addr)
+			}
+		}
+	}
+}
+
+// watch does what [identity.Watch] says about the peers that the node is not connected to.
+func (n *Node) watch() {
+	var leads []string
+	var refused time.Time
+	for wait.For(n.life, watchEvery/10) == nil {
+		select {
+		case <-n.callers.called:
+		case <-time.After(watchEvery):
+		}
+		if time.Since(refused) > refusalTime {
+			n.refusal.lift()
+		}
+		self, addrs := n.facts(), slices.Concat(leads, n.callers.take())
+		storage := meta.StorageNode.Among(self.Roster.Members)
+		switch {
+		case self.Role == meta.ExportNode && len(addrs) > 0: // it counts those that have gone back
+			addrs = n.addresses(storage, addrs...)
+		case !self.Serving || !self.Reached && len(storage) > 1:
+			addrs = append(sample(addrs), sample(n.addresses(storage))...)
+		case !self.Alone:
+			continue
+		}
+		answers := n.askPeers(n.life, addrs)
+		self.Report = n.report()
+		v := identity.Watch(self, n.transport.Run(self.Node), answers)
+		if leads = nil; v.Action == identity.Wait {
+			leads, refused = slices.Collect(maps.Keys(answers)), time.Now()
+		}
+		n.obey(v, answers)
+	}
+}
+
+func (n *Node) obey(v identity.Verdict, answers identity.Answers) {
+	if v.Action == identity.Wait {
+		n.refusal.set(v.Why)
+	}
+	switch err := n.askAboutDismissal(n.life, v, answers); {
+	case errors.Is(err, errGivenUp):
+		if given, err := n.askToRetire(n.life); err == nil { // which says whether it was removed
+			n.leave(given.Removed)
+		}
+	case err != nil:
+		n.fail(err)
+	case v.Action == identity.Restart:
+		n.Logger.Warn("starting again", "reason", v.Why)
+		n.restartIf(true)
+	case v.Why != "":
+		n.Logger.Error("this node does not serve", "reason", v.Why)
+	}
+	if v.Roster != nil && !n.briefing.isCurrent() {
+		n.book.Learn(v.Roster.Members)
+		n.members.Store(v.Roster)
+		wait.Signal(n.unsaved)
+	}
+	for _, p := range v.Pardoned {
+		n.log.Load().Witness(p.Node, p.Seq)
+	}
+}
