@@ -78,7 +78,10 @@ The last column below says where an entry describes a mechanism that has since b
 | [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | |
 | [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each batch of reads](bug-frozen-clocks.md) |
-| [at-most-once](at-most-once.md) | Changes that are repeated, or come late | |
+| [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by callers-declare |
+| [callers-declare](callers-declare.md) | Requiring an etag, a date and the secret, in place of guesses | |
+| [unknown-commands](unknown-commands.md) | Stopping at a command, or a field, of a later release | |
+| [slow-or-gone](slow-or-gone.md) | Half-closed connections, and uploads that a proxy has queued | |
 | [identity](identity.md) | Which process is a node, and which cluster it belongs to | |
 | [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |
 | [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |

@@ -1,6 +1,6 @@
 # A bare DELETE that is repeated deletes the next table
 
-Still open. It is what is left of [a held DELETE](bug-delete-held-in-proxy.md) and of [nginx's repeats](bug-nginx-repeats-delete.md), which model-run tests found.
+Closed by [a change of the interface](callers-declare.md), after this was written. It is what is left of [a held DELETE](bug-delete-held-in-proxy.md) and of [nginx's repeats](bug-nginx-repeats-delete.md), which model-run tests found.
 
 **How it shows.** A DELETE has no `Idempotency-Key` and no `Tidemark-Sent`. Its 204 is lost after it leaves the node. Someone creates the table again, and the client or its proxy repeats the DELETE.
 

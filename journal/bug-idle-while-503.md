@@ -29,3 +29,8 @@ In that case the export must end, or one dead node would keep every abandoned ex
 
 **A second look.** A refused connection shows that a node is dead and not cut off, so a silent node could excuse every export for as long as it did not refuse. But a machine that has lost its power is silent too, and every abandoned export would then keep its history and its place for its whole lease.
 Such exports could instead be ended only once their room was needed. That would still end the partner's export at times, and would make the idle limit late as well. We left the rule as it is.
+
+**A proof that no rule can tell.** Take two runs that are the same until node N stops being heard, and in which nobody uses the export at any other node afterwards. In the first, N is cut off and its partner keeps asking it.
+In the second, N has lost its power for good and the partner has gone. The other nodes receive exactly the same messages in both, for ever, so they end the export at the same time in both or in neither.
+If they end it, the first run has an idle end while its partner is asking. If they do not, the second keeps an abandoned export for its whole lease. N cannot help, since nothing that it sends arrives.
+So one of the two promises needs a bound on how long a node may be cut off, and `--dead-after` is already the time after which the cluster takes a silent node for dead.

@@ -1,5 +1,7 @@
 # A proxy on the node's machine handed out the admin key
 
+Closed by [always asking for the secret](callers-declare.md), after this was written.
+
 **Found by** a model-run stress test. It was a known issue before that, with a warning in the manual.
 
 **How it showed.** A caller with no secret sent `POST /v1/init` through a reverse proxy, and got the admin key.

@@ -48,3 +48,8 @@ and no late command of that attempt can arrive. Nothing reports that to the meta
 **A fourth look.** The released manual promises the 410 with its reason for ever, and a repeat is dated afresh at each try, so no date shows that a record is spent. Any horizon thus breaks a released promise, or lets a repeat apply twice.
 Giving an admin's key the partners' limit would bound nothing, since an admin makes keys, and it would stop a backup job after a million runs. The records are in the store, and take no memory.
 A schedule leaves a record only for a snapshot that is deleted or evicted, and none for one that runs out.
+
+**A proof for the records of requests.** The manual promises that a repeat of an export's creation, or of an admin's change, gets the first answer however late it is sent. Suppose that the meta group had at most *b* bits.
+There are more than 2<sup>*b*</sup> sets of ids that a client could have used, so two different sets leave the same state. Some id is in one and not in the other. A request with that id and the present date must change nothing after the first history,
+and must be carried out after the second, and the cluster cannot tell which it has had. Requiring dates does not help, because a date is that of a copy and not of its request.
+This covers exports, snapshots and admins' changes. It does not cover verdicts, which a protocol could collect, or evictions of scheduled snapshots.

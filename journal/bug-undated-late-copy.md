@@ -1,6 +1,6 @@
 # A late copy of a transaction that has no date is applied again
 
-Still open. It is what is left of [replayed transactions](bug-late-copy-go-client.md) and of [a late commit on a new table](bug-late-commit-hits-new-table.md), which model-run tests found.
+Closed by [a change of the interface](callers-declare.md), after this was written. It is what is left of [replayed transactions](bug-late-copy-go-client.md) and of [a late commit on a new table](bug-late-commit-hits-new-table.md), which model-run tests found.
 
 **How it shows.** A transaction has an `Idempotency-Key` and no `Tidemark-Sent`. A proxy holds a copy until its outcome has been dropped, or until its tables have been replaced.
 
