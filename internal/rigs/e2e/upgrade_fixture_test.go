@@ -39,6 +39,9 @@ var releases = []release{
 	newRelease("3d4643cfbbe3dc82b00aa567d47fb8a14f5f9782", "has disk format 4, and this release reads formats 1 to 3"),
 }
 
+// firstWithDates is the earliest release whose Go client dates its transactions. Programs are updated to it, or a later one, before the nodes.
+var firstWithDates = releases[2]
+
 var errNoHistory = errors.New("this checkout has no git history, from which earlier releases are built")
 
 func buildRelease(commit string) (string, error) {
@@ -116,7 +119,7 @@ type transfer struct {
 func startRelease(t *testing.T, from release) *upgrade {
 	t.Helper()
 	programs := from.programs(t)
-	u := &upgrade{from: from, old: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(programs, "transfers")}
+	u := &upgrade{from: from, old: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(firstWithDates.programs(t), "transfers")}
 	u.rig = &rig{Cluster: startWatched(t, localcluster.Config{Binary: u.old, Nodes: 3, OnNew: func(n *localcluster.Node) error {
 		if n.Export || u.addsToday {
 			n.Command[0] = u.today
@@ -165,7 +168,7 @@ func (u *upgrade) install(executable string, nodes ...*localcluster.Node) {
 	}
 }
 
-// startTransfers runs a program with the old release's Go client. Once finish has returned, the record has all that it wrote.
+// startTransfers runs a program with an old release's Go client. Once finish has returned, the record has all that it wrote.
 func (u *upgrade) startTransfers() (finish func()) {
 	u.t.Helper()
 	cmd := u.command(u.program, strconv.Itoa(upgradeAccounts))
