@@ -50,7 +50,7 @@ type Command struct {
 	PurgeTable  base.TableID `msg:",omitempty"` // its ranges are closed and finished, so they can go
 	CreateKey   *Key         `msg:",omitempty"`
 	DeleteKey   string       `msg:",omitempty"`
-	Answering   *Answering   `msg:",omitempty"`
+	Answering   *Answering   `msg:",omitempty"` // only in logs of disk format 3
 
 	BeginLoad   *BeginLoad `msg:",omitempty"`
 	RenewLoad   LoadID     `msg:",omitempty"`
@@ -147,7 +147,7 @@ type Result struct {
 	Load     LoadID         `msg:",omitempty"`
 	// Early says that a table was not created, because a node may still take its name to mean a deleted one.
 	Early bool `msg:",omitempty"`
-	// Answering must be sent back before a bare deletion is answered.
+	// Answering is only in the recorded results of disk format 3.
 	Answering *Answering `msg:",omitempty"`
 }
 

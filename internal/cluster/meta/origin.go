@@ -173,7 +173,7 @@ func (m *Machine) noteChange(o *Origin, s Subject, deleted bool) {
 	} else {
 		h.Deleted, h.Freed = m.Now, m.Catalog.Version
 	}
-	h.GuessedHistory.note(o, deleted)
+	h.replayChange(o, deleted)
 	m.setHistory(s, h)
 }
 

@@ -32,7 +32,7 @@ type Answering struct {
 	Freed   CatalogVersion
 }
 
-func (h *GuessedHistory) note(o *Origin, deleted bool) {
+func (h *GuessedHistory) replayChange(o *Origin, deleted bool) {
 	if !deleted {
 		h.Questioned = 0
 	} else if h.Route, h.Unanswered = o.Route, 0; o.Bare {

@@ -31,11 +31,6 @@ func nextHeld(t *testing.T, held <-chan context.Context) context.Context {
 	return <-held
 }
 
-func wantEnded(t *testing.T, work context.Context) {
-	t.Helper()
-	eventually(t, "the work ends", func() bool { return work.Err() != nil })
-}
-
 func TestAClientThatHasStoppedSendingGetsItsAnswer(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
@@ -73,7 +68,7 @@ func TestWorkEndsWhenItsClientHasGone(t *testing.T) {
 				must.Get(c.stopSending().in.Peek(readFirst))
 			}
 			must.Do(c.Close())
-			wantEnded(t, work)
+			eventually(t, "the work ends", func() bool { return work.Err() != nil })
 		}
 	}
 }

@@ -102,7 +102,7 @@ type Decide struct {
 	Repeat string
 	// Failure is also sent to the key of each receipt, and must wait while another attempt holds that.
 	Failure *base.Error
-	// Undated says that a late copy could not be told from a new transaction, so the outcome is kept for longer.
+	// Undated is set only in logs of disk format 3, and has the outcome kept for longer.
 	Undated bool
 	// Timed says that the attempt is aborted if it is overdue. Older logs do not say so.
 	Timed bool
