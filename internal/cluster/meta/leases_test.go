@@ -22,14 +22,14 @@ func (r *rig) outage() {
 	r.expect("", Command{Format: CurrentFormat, Gap: Uncounted})
 }
 
-// answer returns what a node would say of an export, when some of three voters' wall clocks are so long after noon.
-func (r *rig) answer(id ExportID, clocks ...time.Duration) base.Code {
+// answer returns what a node would say of export "e", when some of three voters' wall clocks are so long after noon.
+func (r *rig) answer(clocks ...time.Duration) base.Code {
 	walls := WallClocks{Voters: 3}
 	for _, after := range slices.Sorted(slices.Values(clocks)) {
 		walls.Readings = append(walls.Readings, noon.Add(after))
 	}
 	r.expect("", Command{Passed: walls.Passed()})
-	if err := NewView(r.Catalog).At(r.now, walls).Export(id).Refusal(); err != nil {
+	if err := NewView(r.Catalog).At(r.now, walls).Export("e").Refusal(); err != nil {
 		return base.CodeOf(err)
 	}
 	return ""
@@ -52,10 +52,10 @@ func TestALeaseThatHasCrossedAGapGoesByMostWallClocks(t *testing.T) {
 	} {
 		r := newRig(t)
 		r.pin(at(0, export("e", "")))
-		must.Equal(t, name+", without a gap", r.answer("e", c.clocks...), "")
+		must.Equal(t, name+", without a gap", r.answer(c.clocks...), "")
 		r.outage()
 		r.restart()
-		must.Equal(t, name, r.answer("e", c.clocks...), c.want)
+		must.Equal(t, name, r.answer(c.clocks...), c.want)
 	}
 }
 
@@ -65,10 +65,10 @@ func TestALeaseLosesNoTimeToAnOutageBeforeIt(t *testing.T) {
 	r.outage()
 	r.pin(at(outage, export("e", "")))
 	r.expect("", Command{Gap: Uncounted}) // each command of the term has it
-	must.Equal(t, "in the same term, whatever the clocks say", r.answer("e", 9*outage, 9*outage), "")
+	must.Equal(t, "in the same term, whatever the clocks say", r.answer(9*outage, 9*outage), "")
 	r.outage()
 	must.Equal(t, "the era", r.Catalog.Era.Number, 2)
-	must.Equal(t, "in its last second", r.answer("e", outage+time.Hour-time.Second, outage+time.Hour-time.Second), "")
+	must.Equal(t, "in its last second", r.answer(outage+time.Hour-time.Second, outage+time.Hour-time.Second), "")
 }
 
 func TestALeaseEndsByTheCountedTimeWhateverTheClocksSay(t *testing.T) {
@@ -76,7 +76,7 @@ func TestALeaseEndsByTheCountedTimeWhateverTheClocksSay(t *testing.T) {
 	r.pin(at(0, export("e", "")))
 	r.outage()
 	r.now = base.Time(time.Hour)
-	must.Equal(t, "the answer", r.answer("e", 0, 0, 0), base.SnapshotExpired)
+	must.Equal(t, "the answer", r.answer(0, 0, 0), base.SnapshotExpired)
 }
 
 func TestAnExportEndsNoLaterThanASnapshotThatHasCrossedAGap(t *testing.T) {
@@ -86,8 +86,8 @@ func TestAnExportEndsNoLaterThanASnapshotThatHasCrossedAGap(t *testing.T) {
 	late := at(50*time.Second, export("e", "s"))
 	late.Export.Lease = 30 * time.Second
 	r.expect("", Command{Claim: &late})
-	must.Equal(t, "while the clocks disagree", r.answer("e", 0, time.Minute), base.Unavailable)
-	must.Equal(t, "once they are past the snapshot's expiry", r.answer("e", time.Minute, time.Minute), base.SnapshotExpired)
+	must.Equal(t, "while the clocks disagree", r.answer(0, time.Minute), base.Unavailable)
+	must.Equal(t, "once they are past the snapshot's expiry", r.answer(time.Minute, time.Minute), base.SnapshotExpired)
 	r.expect(base.SnapshotExpired, Command{Claim: new(export("another", "s"))})
 }
 
@@ -108,6 +108,6 @@ func TestTheUpgradeLeavesALeaseInDoubtToTheWallClocks(t *testing.T) {
 	r.expect("", Command{Doubt: &Doubt{By: 2 * time.Hour}})
 	r.outage()
 	must.Equal(t, "the doubts", []any{r.Catalog.Doubt == nil, r.Catalog.Exports[0].Doubt}, []any{true, time.Duration(0)})
-	must.Equal(t, "before its expiry", r.answer("e", 0, 0), "")
-	must.Equal(t, "after it", r.answer("e", time.Hour, time.Hour), base.SnapshotExpired)
+	must.Equal(t, "before its expiry", r.answer(0, 0), "")
+	must.Equal(t, "after it", r.answer(time.Hour, time.Hour), base.SnapshotExpired)
 }

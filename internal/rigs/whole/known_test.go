@@ -13,7 +13,7 @@ func TestALoneNodesWrongClockHidesNoOutage(t *testing.T) {
 	const outage = 25 * time.Second
 	var answer error
 	Run(t, Options{Storage: 1}, func(c *Cluster) {
-		c.addCounter()
+		c.addCounter("counter")
 		m, path := c.Storage[0], c.lease(20*time.Second)
 		m.SetSkew(-outage)
 		cutPower(outage, m)

@@ -12,12 +12,12 @@ import (
 )
 
 // addCounter makes a table of one row that the rig's clients leave alone.
-func (c *Cluster) addCounter() {
+func (c *Cluster) addCounter(name string) {
 	c.Must(func(m *Machine) error {
-		return m.Change(http.MethodPost, "/v1/tables", `{"name":"counter","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"n","type":"int64"}]}`, nil)
+		return m.Change(http.MethodPost, "/v1/tables", `{"name":"`+name+`","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"n","type":"int64"}]}`, nil)
 	})
 	c.Must(func(m *Machine) error {
-		return m.Change(http.MethodPost, "/v1/txn", `{"ops":[{"op":"put","table":"counter","row":{"id":1,"n":0}}]}`, nil)
+		return m.Change(http.MethodPost, "/v1/txn", `{"ops":[{"op":"put","table":"`+name+`","row":{"id":1,"n":0}}]}`, nil)
 	})
 }
 
@@ -27,7 +27,8 @@ func (c *Cluster) lease(length time.Duration) string {
 	c.Must(func(m *Machine) error {
 		return m.Call(http.MethodPost, "/v1/exports", fmt.Sprintf(`{"table":"counter","lease_s":%.0f}`, length.Seconds()), &e)
 	})
-	return e.URL[strings.Index(e.URL, "/download/"):]
+	_, rest, _ := strings.Cut(e.URL, "/download/")
+	return "/download/" + rest
 }
 
 // wantLease fails unless each node's first answer about an export, once it serves, has some text, or is its file if the text is empty.
@@ -59,7 +60,7 @@ func cutPower(length time.Duration, machines ...*Machine) {
 
 func TestOneWrongClockNeitherEndsNorRevivesALease(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.addCounter()
+		c.addCounter("counter")
 		for i, skew := range []time.Duration{24 * time.Hour, -30 * time.Second, -24 * time.Hour} {
 			c.Storage[i].SetSkew(skew)
 			short, long := c.lease(20*time.Second), c.lease(time.Hour)
@@ -74,7 +75,7 @@ func TestOneWrongClockNeitherEndsNorRevivesALease(t *testing.T) {
 
 func TestALeaseIsNeitherServedNorEndedWhileMostClocksAreWrongInDifferentWays(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.addCounter()
+		c.addCounter("counter")
 		path := c.lease(time.Hour)
 		c.Storage[0].SetSkew(24 * time.Hour)
 		c.Storage[1].SetSkew(-24 * time.Hour)
@@ -91,7 +92,7 @@ func TestALeaseIsNeitherServedNorEndedWhileMostClocksAreWrongInDifferentWays(t *
 func TestALeaseKeepsItsLengthWhenAClockIsSetRightInASecondOutage(t *testing.T) {
 	const outage, length = 30 * time.Second, 50 * time.Second
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.addCounter()
+		c.addCounter("counter")
 		c.Storage[0].SetSkew(-outage)
 		cutPower(outage, c.Storage...)
 		path, granted := c.lease(length), time.Now()
@@ -106,7 +107,7 @@ func TestALeaseKeepsItsLengthWhenAClockIsSetRightInASecondOutage(t *testing.T) {
 
 func TestALoneNodesClockThatIsBehindRevivesNoLease(t *testing.T) {
 	Run(t, Options{Storage: 1}, func(c *Cluster) {
-		c.addCounter()
+		c.addCounter("counter")
 		m, path := c.Storage[0], c.lease(20*time.Second)
 		m.Kill()
 		time.Sleep(25 * time.Second)
@@ -129,7 +130,7 @@ func TestALoneNodesClockThatIsBehindRevivesNoLease(t *testing.T) {
 func TestACopyThatWasDatedAcrossAnOutageIsNeverApplied(t *testing.T) {
 	const outage, add = 20 * time.Second, `{"ops":[{"op":"add","table":"counter","key":{"id":1},"column":"n","delta":1}]}`
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.addCounter()
+		c.addCounter("counter")
 		header, _ := c.Storage[0].call(http.MethodGet, "/healthz", "", nil)
 		told, _ := base.ParseTime(header.Get(base.TimeHeader))
 		cutPower(outage, c.Storage...)
