@@ -285,9 +285,9 @@ func (z *Mover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 21
+	// map header, size 22
 	// string "Cluster"
-	o = append(o, 0xde, 0x0, 0x15, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x16, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
@@ -354,6 +354,12 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Serving"
 	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Serving)
+	// string "Waiting"
+	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
+	for za0003 := range z.Waiting {
+		o = msgp.AppendString(o, z.Waiting[za0003])
+	}
 	// string "Seq"
 	o = append(o, 0xa3, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.Seq)
@@ -514,6 +520,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Serving")
 				return
 			}
+		case "Waiting":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waiting")
+				return
+			}
+			if cap(z.Waiting) >= int(zb0004) {
+				z.Waiting = (z.Waiting)[:zb0004]
+			} else {
+				z.Waiting = make([]string, zb0004)
+			}
+			for za0003 := range z.Waiting {
+				z.Waiting[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waiting", za0003)
+					return
+				}
+			}
 		case "Seq":
 			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -578,7 +603,11 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Join {
 		s += msgp.StringPrefixSize + len(z.Join[za0002])
 	}
-	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
+	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Waiting {
+		s += msgp.StringPrefixSize + len(z.Waiting[za0003])
+	}
+	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
 	return
 }
 

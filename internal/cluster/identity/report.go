@@ -40,6 +40,8 @@ type Report struct {
 	Running bool     // it acts as a member
 	Serving bool     // it has heard from the meta leader lately
 
+	Waiting []string // the new addresses from which members have asked it. Their --join may name only this node.
+
 	Seq     uint64 // of its log
 	Skipped base.Skipped
 	Behind  bool // its folder itself shows that its log once reached further

@@ -40,6 +40,9 @@ func (r round) decide(rules ...func() *Verdict) Verdict {
 	v.Dismisser = r.dismisser()
 	for _, p := range r.kin {
 		v.Floor = max(v.Floor, p.Seen, p.Run.Number)
+		if r.Moving {
+			v.Leads = append(v.Leads, p.Waiting...)
+		}
 		if p.Twin != "" {
 			v.Leads = append(v.Leads, p.Twin)
 		}

@@ -98,6 +98,11 @@ func TestARunIsNumberedAboveAllThatItsPeersKnow(t *testing.T) {
 	must.Equal(t, "the floor", Start(selfOf(starting(1, three)), answersOf(saw(500, starting(2, three)), knows)).Floor, 900)
 }
 
+func TestMovedNodesFindEachOtherThroughTheOneThatTheyAllJoin(t *testing.T) {
+	hub := with(moved(starting(2, three)), func(r *Report) { r.Waiting = []string{"new3"} })
+	must.Equal(t, "whom it asks next", Start(selfOf(moved(starting(1, three))), answersOf(hub)).Leads, []string{"new3", "old1", "old2", "old3"})
+}
+
 func TestOnlyAServingClusterIsAskedToGiveUpAnOutgrownFounder(t *testing.T) {
 	for want, witness := range map[string]Report{"": starting(2, three), "old2": serving(2, three)} {
 		must.Equal(t, "the successor", Start(selfOf(starting(1, one)), answersOf(saw(101, witness))).Successor, want)

@@ -161,7 +161,10 @@ func TestAForgetfulNodeMakesNoMajority(t *testing.T) {
 					}
 				}
 			}
-			r.revive()
+			if startNodes(t, witness); name == "empty disk" { // which has no vote to confirm the others with
+				r.vouchAt(witness)
+			}
+			r.awaitWhole()
 			r.holdsBalances(2)
 		})
 	}

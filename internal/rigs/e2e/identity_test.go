@@ -197,7 +197,7 @@ func TestANodeMovesWhileAnotherIsDown(t *testing.T) {
 	mover.Addr, mover.URL = spare.Addr, spare.URL
 	setFlag(mover, "--listen", spare.Addr)
 	noError(t, mover.Start())
-	r.awaitObjection(mover, "has a new address")
+	r.refusesFor(2*time.Second, mover)
 	r.vouchAt(mover)
 	r.insist(mover, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
 	noError(t, down.Start())

@@ -97,6 +97,7 @@ type Node struct {
 
 	callers callers
 	word    word
+	movers  movers
 	refusal refusal
 	reached atomic.Bool                     // a peer has called it at its address
 	misled  atomic.Uint64                   // the last process whose address led to another when this node called it back

@@ -32,7 +32,7 @@ func (n *Node) knownMembers() ([]meta.Node, error) {
 	}
 	members = n.book.Latest(members)
 	for i, m := range members {
-		if addr := n.word.addressOf(m.ID); addr != "" && n.transport.Occupant(m.Addr) != m.ID {
+		if addr := n.movers.addressOf(m.ID); addr != "" && n.transport.Occupant(m.Addr) != m.ID {
 			members[i].Addr = addr
 		}
 	}

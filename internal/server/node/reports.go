@@ -44,7 +44,7 @@ func (n *Node) report() identity.Report {
 	r := identity.Report{
 		Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: n.folder.Role(), Roster: n.roster(), Empty: id.Empty,
 		Process: n.transport.Process(), Addr: n.Addr, Join: n.Join, Moving: id.Node != 0 && id.Home() != n.Addr,
-		Reached: n.reached.Load(), Running: n.members.Load() != nil, Serving: stale == nil, Skipped: id.Skipped(),
+		Reached: n.reached.Load(), Running: n.members.Load() != nil, Serving: stale == nil, Waiting: n.movers.addresses(), Skipped: id.Skipped(),
 	}
 	if log := n.log.Load(); log != nil {
 		r.Seq = log.Seq()
@@ -96,7 +96,7 @@ func (n *Node) serveReport(body []byte, reply func([]byte, error)) {
 		r := n.report()
 		r.Seen, r.Twin = log.Witnessed(asker.Node), n.transport.Twin(asker.Node, asker.Process)
 		if asker.Cluster == r.Cluster && asker.Node != 0 {
-			n.word.noteAddress(asker)
+			n.movers.note(asker)
 		}
 		r.Misled = n.misled.Load() == asker.Process
 		if r.Run = n.transport.Run(asker.Node); !r.Running {
@@ -183,4 +183,34 @@ func (c *callers) take() []string {
 	addrs := slices.Collect(maps.Keys(c.addrs))
 	c.addrs = nil
 	return addrs
+}
+
+// movers holds the addresses of members that wait at new ones. They must find each other, and an operator's word must reach them, though nothing else is sent there yet.
+type movers struct {
+	mu    sync.Mutex
+	addrs map[base.NodeID]string
+}
+
+func (m *movers) note(asker question) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.addrs == nil {
+		m.addrs = map[base.NodeID]string{}
+	}
+	if delete(m.addrs, asker.Node); asker.Moving {
+		m.addrs[asker.Node] = asker.Addr
+	}
+}
+
+func (m *movers) addresses() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.addrs))
+}
+
+// addressOf returns where a member waits, or "".
+func (m *movers) addressOf(node base.NodeID) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.addrs[node]
 }
