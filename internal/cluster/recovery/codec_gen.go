@@ -155,12 +155,12 @@ func (z *Answer) Msgsize() (s int) {
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.States == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -206,7 +206,10 @@ func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		// string "Stateless"
+		o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
+		o = msgp.AppendBool(o, z.Stateless)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "States"
 			o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
@@ -297,6 +300,12 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Stateless":
+			z.Stateless, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stateless")
+				return
+			}
 		case "States":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -334,7 +343,7 @@ func (z *Copy) Msgsize() (s int) {
 	for za0001 := range z.Doubtful {
 		s += z.Doubtful[za0001].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize
+	s += 10 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.States {
 		s += msgp.BytesPrefixSize + len(z.States[za0002])
 	}

@@ -64,7 +64,9 @@ func (w world) steps(r rules, next func(world)) {
 			})
 		}
 		if n.reading > n.holds && n.reading > 0 {
-			with(func(_ *world, n *modelNode) { n.holds, n.hasData, n.retired, n.reading = n.reading, n.readData, false, 0 })
+			with(func(_ *world, n *modelNode) {
+				n.holds, n.hasData, n.retired, n.reading = n.reading, n.readData, false, 0
+			})
 			if !r.atomicInstall {
 				with(func(_ *world, n *modelNode) { n.holds, n.hasData, n.retired = none, false, false })
 			}

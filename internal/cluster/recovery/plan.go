@@ -105,7 +105,9 @@ func (s Situation) Plan(copies []Copy) (plan []meta.Recovery) {
 		if !s.isLost(d, copies) {
 			continue
 		}
-		straddles := func(c Copy) bool { return c.Descriptor.Span.Start < d.Span.Start && d.Span.Start < c.Descriptor.Span.End }
+		straddles := func(c Copy) bool {
+			return c.Descriptor.Span.Start < d.Span.Start && d.Span.Start < c.Descriptor.Span.End
+		}
 		if len(plan) == 0 || plan[len(plan)-1].Range.Span.End != d.Span.Start || !slices.ContainsFunc(copies, straddles) {
 			plan = append(plan, meta.Recovery{Range: base.Descriptor{Span: d.Span}})
 		}

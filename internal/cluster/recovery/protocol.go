@@ -17,6 +17,8 @@ type Copy struct {
 	Observer    bool
 	Damaged     bool        // its store has a bad block somewhere
 	Doubtful    []base.Span // where that hides rows
+	// Stateless says that it is only rows, whose replica's state was in a bad block. Its descriptor has nothing but a span, all of which is doubtful.
+	Stateless bool
 	// States has its own state, and those of the ranges that its log splits off. It is sent only to a founder.
 	States [][]byte `msg:",omitempty"`
 }
@@ -33,7 +35,7 @@ type Question struct {
 
 // Read asks for the first records of an interval of a copy, which must not have changed.
 type Read struct {
-	Range       base.RangeID
+	Range       base.RangeID // zero for a stateless copy
 	Term, Index uint64
 	Start, End  string
 }

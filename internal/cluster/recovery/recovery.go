@@ -16,13 +16,21 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// compare puts the better of two copies first. That is the one of the later era, then the one that has split off from the
+// compare puts the better of two copies first. That is one with a state, then the one of the later era, then the one that has split off from the
 // other, and within one Raft group the one that Raft would elect.
 func compare(a, b Copy) int {
 	return cmp.Or(
+		oneIf(a.Stateless)-oneIf(b.Stateless),
 		cmp.Compare(b.Descriptor.Era(), a.Descriptor.Era()), cmp.Compare(b.Descriptor.Span.Start, a.Descriptor.Span.Start),
 		cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index),
 	)
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 // Stretch is some keys that have the same copies, and are equally readable in each.
@@ -64,13 +72,9 @@ func Stretches(span base.Span, copies []Copy) (all []Stretch) {
 				s.Copies = append(s.Copies, &copies[j])
 			}
 		}
-		doubts := func(c *Copy) int {
-			if c.doubts(start) {
-				return 1
-			}
-			return 0
-		}
-		slices.SortFunc(s.Copies, func(a, b *Copy) int { return cmp.Or(compare(*a, *b), doubts(a)-doubts(b), cmp.Compare(a.Node, b.Node)) })
+		slices.SortFunc(s.Copies, func(a, b *Copy) int {
+			return cmp.Or(compare(*a, *b), oneIf(a.doubts(start))-oneIf(b.doubts(start)), cmp.Compare(a.Node, b.Node))
+		})
 		all = append(all, s)
 	}
 	return all

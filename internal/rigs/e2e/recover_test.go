@@ -72,6 +72,7 @@ func TestRangesThatHaveLostTwoNodesAreRecoveredFromTheThird(t *testing.T) {
 }
 
 func TestARowInABadBlockOnEveryNodeIsAllThatARecoveryLoses(t *testing.T) {
+	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	memos, n := r.putMemos(100), r.Nodes()[0]
@@ -91,20 +92,52 @@ func TestARowInABadBlockOnEveryNodeIsAllThatARecoveryLoses(t *testing.T) {
 	out, err := r.recover("", "--yes")
 	noError(t, err)
 	wantSaid(t, out, "a bad block")
-	report := must.Get(newClient(t, r.Cluster, client.Config{}).PlanRecovery(t.Context(), "t"))
-	var from, before int
-	must.Get(fmt.Sscanf(fmt.Sprintf("%s", report.Recovered[0].Unreadable), `[{{"id":%d} {"id":%d}}]`, &from, &before))
-	if len(report.Recovered) != 1 || from > 50 || before <= 50 || before-from > 5 {
-		t.Fatalf("the report is %+v", report)
-	}
 	for _, n := range r.Nodes() {
 		r.awaitLogged(n, "setting this node's data aside")
 	}
 	r.awaitWhole()
+	r.hasAllButUnreadable(memos)
+}
+
+// A lone node has no peer to be rebuilt from, so it must become sound again in place.
+func TestALoneNodeWithABadBlockIsRecoveredAndExportsAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	memos, n := r.putMemos(100), r.Nodes()[0]
+	noError(t, n.Stop())
+	flipIn(t, n, memos[50][:16])
+	noError(t, n.Start())
+	await(t, "the node to meet its bad block", func() bool {
+		a, _ := r.try(time.Second, n, http.MethodGet, "/v1/tables/t/row?id=50", "")
+		if !notYet(a) {
+			t.Fatalf("an unreadable row got %d %s", a.status, a.body)
+		}
+		return strings.Contains(readText(t, n.Log), "'tidemark ranges recover' gives them up")
+	})
+	r.insist(n, http.MethodGet, "/v1/tables/t/row?id=3999", "").is(200)
+
+	out, err := r.recover("", "--yes")
+	noError(t, err)
+	wantSaid(t, out, "a bad block", "recovered 1 range")
+	r.awaitLogged(n, "no bad block any more")
+	r.hasAllButUnreadable(memos)
+	r.awaitWhole()
+}
+
+// hasAllButUnreadable requires that row 50 is lost, and besides it only a few rows that the recovery has named.
+func (r *rig) hasAllButUnreadable(memos []string) {
+	r.t.Helper()
+	n := r.running()[0]
+	report := must.Get(newClient(r.t, r.Cluster, client.Config{}).PlanRecovery(r.t.Context(), "t"))
+	var from, before int
+	must.Get(fmt.Sscanf(fmt.Sprintf("%s", report.Recovered[0].Unreadable), `[{{"id":%d} {"id":%d}}]`, &from, &before))
+	if len(report.Recovered) != 1 || from > 50 || before <= 50 || before-from > 5 {
+		r.t.Fatalf("the report is %+v", report)
+	}
 	exported := r.insist(n, http.MethodGet, r.export(""), "").is(200).body
 	for id, memo := range memos {
 		if !strings.Contains(exported, memo) && (id < from || id >= before) {
-			t.Fatalf("row %d is lost, and was not named", id)
+			r.t.Fatalf("row %d is lost, and was not named", id)
 		}
 	}
 	r.insist(n, http.MethodGet, "/v1/tables/t/row?id=50", "").is(404)

@@ -24,6 +24,11 @@ func (f *Folder) MarkOutgrown() error { return errors.Join(f.mark("outgrown"), f
 // MarkBadBlock notes that a part of the store cannot be read. The rest, and the log, may serve until the cluster can spare them.
 func (f *Folder) MarkBadBlock() error { return f.mark("bad-block") }
 
+// ClearBadBlock undoes [Folder.MarkBadBlock].
+func (f *Folder) ClearBadBlock() error {
+	return errors.Join(f.fs.Remove(f.Data("bad-block")), f.syncDir(f.Data()))
+}
+
 // HasBadBlock reports whether [Folder.MarkBadBlock] was called for this data.
 func (f *Folder) HasBadBlock() bool { return f.exists(f.Data("bad-block")) }
 

@@ -57,7 +57,7 @@ func (n *Node) quitRemoved() {
 	n.quit()
 }
 
-// fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers.
+// fail stops the process. If its data is at fault it starts again, to be rebuilt from its peers or to serve around a bad block.
 func (n *Node) fail(err error) {
 	if n.damaged.Load() && store.IsCorrupt(err) {
 		n.abandonWork(err)
@@ -66,10 +66,10 @@ func (n *Node) fail(err error) {
 	defer n.failing.Unlock() // only a simulated machine gets so far, where Die ends the goroutine
 	n.Logger.Error("the node cannot go on", "error", err)
 	switch {
-	case !n.curedByRebuilding(err):
-		n.Die(false)
 	case store.IsCorrupt(err):
 		n.restartIf(n.folder.MarkBadBlock() == nil)
+	case !n.curedByRebuilding(err):
+		n.Die(false)
 	default:
 		n.restartIf(n.folder.MarkDamaged() == nil)
 	}

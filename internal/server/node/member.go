@@ -90,6 +90,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.keepFolder(m)
 	go n.keepRoster()
 	go m.scrubber.Run(n.life)
+	if n.damaged.Load() {
+		go n.cure(m)
+	}
 	go n.watchSeat()
 	go n.callAbsent()
 	go n.watch()

@@ -17,17 +17,18 @@ func (n *Node) newScrubber(m *member) *scrub.Scrubber {
 	return scrub.New(scrub.Config{
 		Tables: db, Bytes: func() int64 { return int64(db.Metrics().DiskSpaceUsage()) },
 		ScrubRest: func(pace func(int) error) error { return errors.Join(db.ScrubManifest(pace), m.host.ScrubLog(pace)) },
-		Permit: func(ctx context.Context, bytes int) error {
-			return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*scrubCost)
-		},
-		IsDamage: untrustworthy, BadTable: n.foundBadTable, BadRest: n.foundBadRest,
+		Permit:    n.permitScrub, IsDamage: untrustworthy, BadTable: n.foundBadTable, BadRest: n.foundBadRest,
 		FS: n.FS, Path: n.folder.Data("scrubbed"), Logger: n.Logger,
 	})
 }
 
-// foundBadTable treats a bad block as if a read had met it. A node that cannot be rebuilt serves on until one does.
+func (n *Node) permitScrub(ctx context.Context, bytes int) error {
+	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*scrubCost)
+}
+
+// foundBadTable treats a bad block as if a read had met it.
 func (n *Node) foundBadTable(err error) {
-	if !n.damaged.Load() && n.curedByRebuilding(err) {
+	if !n.damaged.Load() {
 		n.fail(err)
 	}
 }

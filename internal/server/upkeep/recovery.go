@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,7 +69,7 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 		for i := range answer.Copies {
 			answer.Copies[i].States = nil
 		}
-		return answer, err
+		return answer, cmp.Or(err, k.addLeftovers(&answer, q.Examine))
 	}
 	view, err := k.View()
 	if err != nil {
@@ -89,6 +90,7 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 		answer.Page, err = k.read(ctx, retired, q.Read)
 	default:
 		answer.Copies, err = k.examine(ctx, retired, k.remainsOf)
+		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine))
 	}
 	return answer, err
 }
@@ -137,6 +139,25 @@ func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, remainsOf
 	return copies, nil
 }
 
+// addLeftovers adds a stateless copy of each span in which this node has rows that belong to no replica.
+func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error {
+	for _, span := range spans {
+		held := slices.ContainsFunc(k.Host.Overlapping(span), func(r *replica.Replica) bool { return r.Descriptor().Span == span })
+		for in := filedUnder(statemachine.RowSpace, span); !held && in.Start < in.End; {
+			page, err := k.Host.Leftovers(in)
+			if err != nil {
+				return err
+			}
+			if in.Start, held = page.Next, len(page.Keys) > 0; held {
+				answer.Copies = append(answer.Copies, recovery.Copy{
+					Node: k.Host.Node, Descriptor: base.Descriptor{Span: span}, Stateless: true, Stuck: true, Damaged: true, Doubtful: []base.Span{span},
+				})
+			}
+		}
+	}
+	return nil
+}
+
 // doubtsOf returns the spans in which bad blocks hide a copy's rows. A block's bounds
 // are no keys that an operator could read, so each span is widened to the rows around it.
 func (k *Keeper) doubtsOf(ctx context.Context, m *replica.Remains) (spans []base.Span, _ error) {
@@ -174,9 +195,14 @@ func filedUnder(prefix string, span base.Span) statemachine.Interval {
 }
 
 func (k *Keeper) read(ctx context.Context, retired []*replica.Replica, q *recovery.Read) (recovery.Page, error) {
+	in := statemachine.Interval{Start: q.Start, End: q.End}
+	if q.Range == 0 {
+		page, err := k.Host.Leftovers(in)
+		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}, err
+	}
 	for _, r := range retired {
 		if m := k.remainsOf(r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
-			page, err := k.page(ctx, m, statemachine.Interval{Start: q.Start, End: q.End})
+			page, err := k.page(ctx, m, in)
 			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
 				break
 			}

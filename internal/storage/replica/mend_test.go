@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -224,24 +223,25 @@ func TestAVoterIsMendedFromOneThatHasDeletedARowOfItsOwnBadBlock(t *testing.T) {
 	}
 }
 
-// Node 1 must not keep what it has in such a place. It could be mended only by applying the entries in between.
+// Node 1 must not keep what it has in such a place. So it stays stalled, until a recovery takes the other's copy.
 func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
 	_, text := wideRow(wideRows + 1)
 	for _, c := range []struct {
-		command, key, want string
-		flipped            []string
-	}{{"erase b150", "b150", "", nil}, {"b010+ " + text, "b010+", text, []string{text}}} {
+		command, key string
+		flipped      []string
+	}{{"erase b150", "b150", nil}, {"b010+ " + text, "b010+", []string{text}}} {
 		withVoterAhead(t, []string{"b050 !", c.command}, func(r *rig) {
 			r.restart(2, c.flipped...)
 			r.heal()
 			time.Sleep(2 * longestMendPause)
-			known.Bug(t, "bad-block-on-every-replica", func() error {
-				if r.host(1).Holding("b").stopAt != 0 {
-					return known.Broken("the replica is not mended, although its rows and its log are enough")
-				}
-				must.Equal(r.t, c.key, value(r.host(1).Holding("b"), base.Key(c.key)), c.want)
-				return nil
-			})
+			behind := r.host(1).Holding("b")
+			must.Equal(r.t, "whether it has stopped, and a recovery sees that", []bool{behind.Stalled(), behind.Remains().Stuck}, []bool{true, true})
+			ahead := r.host(2).Holding("b").Remains()
+			must.Equal(r.t, "whether the other copy is the better", ahead.Reached.Index > behind.Remains().Reached.Index, true)
+			key := statemachine.RowSpace + c.key
+			if page := ahead.Page(statemachine.Interval{Start: key, End: key + "\x00"}); len(page.Doubtful) == 0 || len(page.Keys) > 0 {
+				r.t.Fatalf("a recovery must name %s and take no version of it, but finds %q and doubts %q", c.key, page.Keys, page.Doubtful)
+			}
 		})
 	}
 }

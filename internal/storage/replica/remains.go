@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"io/fs"
 	"iter"
 	"math"
 	"slices"
@@ -28,6 +30,15 @@ type Remains struct {
 
 // Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
 func (m *Remains) Page(in statemachine.Interval) store.Page { return m.unsaved.Page(in, tileBytes) }
+
+// Leftovers returns the first of the records in an interval that this node had before a [salvage] which left some replica missing. There may be none.
+func (h *Host) Leftovers(in statemachine.Interval) (store.Page, error) {
+	page, err := h.Store.KeepsakePage(in, tileBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return store.Page{Next: in.End}, nil
+	}
+	return page, err
+}
 
 // Remains returns nil if the replica has been removed.
 func (r *Replica) Remains() *Remains {

@@ -46,8 +46,8 @@ func (h *Host) salvageIfNeeded() error {
 	}
 	for {
 		err := (&salvage{h, map[base.RangeID]snapshot{}}).run()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errNoMetaState) {
+			return err
 		}
 		h.Logger.Error("the state of some replicas is in a bad block, and the peers have yet to supply it", "error", err)
 		if err := wait.For(h.ctx, longestMendPause); err != nil {
@@ -56,10 +56,12 @@ func (h *Host) salvageIfNeeded() error {
 	}
 }
 
-// run changes nothing until a peer answers.
+var errNoMetaState = errors.New("the meta group's state is in a bad block, and there is no peer to supply it. The store's files are kept as they were in its folder before-salvage")
+
+// run changes nothing until a peer answers, if there is any.
 func (s *salvage) run() error {
 	offers, silent, catchingUp := s.askPeers()
-	if len(silent) == len(s.Peers) {
+	if len(s.Peers) > 0 && len(silent) == len(s.Peers) {
 		return errors.Join(append(silent, errors.New("no peer answers"))...)
 	}
 	if err := s.Store.MakeKeepsake(); err != nil {
@@ -78,6 +80,9 @@ func (s *salvage) run() error {
 		}
 	}
 	missing := s.logsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
+	if len(s.Peers) == 0 && slices.Contains(missing, base.MetaRange) {
+		return errNoMetaState
+	}
 	if len(missing) > 0 && catchingUp {
 		return fmt.Errorf("a peer is still applying its log, and may then have the ranges %v", missing)
 	}
@@ -85,7 +90,7 @@ func (s *salvage) run() error {
 		return errors.Join(append(silent, fmt.Errorf("no peer that answers can supply the ranges %v", missing))...)
 	}
 	if len(missing) > 0 {
-		s.Logger.Warn("no peer could supply some replicas, which stay missing until a split or a snapshot brings them back", "ranges", missing)
+		s.Logger.Warn("no peer could supply some replicas, which stay missing until a split, a snapshot or a recovery brings them back", "ranges", missing)
 	}
 	s.finish()
 	s.Logger.Info("took the state that was lost from the peers")

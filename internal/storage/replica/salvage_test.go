@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -185,7 +184,7 @@ func TestARangeThatTheLearnerNeverHadBeginsAgainFromItsLog(t *testing.T) {
 	})
 }
 
-func TestAStateThatNoPeerHasDoesNotHoldUpTheOtherRanges(t *testing.T) {
+func TestAStateThatNoPeerHasHoldsUpNoOtherRangeAndLeavesItsRowsForARecovery(t *testing.T) {
 	withPair(t, []string{"b 1", "x 1", "split m"}, func(r *rig) {
 		r.write("b", "b 2", "keep "+stateText("b"))
 		r.write("x", "x 2", "keep "+stateText("x"))
@@ -194,15 +193,12 @@ func TestAStateThatNoPeerHasDoesNotHoldUpTheOtherRanges(t *testing.T) {
 		r.loseState("x")
 		r.servesAfterRestarts(map[base.Key]string{"b": "12"})
 		h := r.host(1)
-		known.Bug(t, "bad-block-on-every-replica", func() error {
-			if h.Holding("x") != nil {
-				r.reads(r.leader("x", 1), "x", "12")
-				return nil
-			}
-			must.Equal(r.t, "a row that belongs to no replica", string(h.Store.NewBuffer().Get(statemachine.RowSpace+"x")), "")
-			must.Equal(r.t, "whether the old files are kept", r.hasKeepsake(), true)
-			return known.Broken("the range is lost with the only copy of its state")
-		})
+		must.Equal(r.t, "whether the range has a replica", h.Holding("x") != nil, false)
+		must.Equal(r.t, "a row that belongs to no replica", string(h.Store.NewBuffer().Get(statemachine.RowSpace+"x")), "")
+		left := must.Get(h.Leftovers(statemachine.Interval{Start: statemachine.RowSpace + "m", End: statemachine.RowSpace + "z"}))
+		must.Equal(r.t, "what a recovery finds", fmt.Sprintf("%s %s", left.Keys, left.Values), "[cx] [12]")
+		h.Abandon(secondRange)
+		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
 	})
 }
 

@@ -37,6 +37,10 @@ func (b *Buffer) Page(in statemachine.Interval, bytes int) Page {
 	for _, w := range b.sorted(func(key string) bool { return in.Start <= key && key < page.Next }) {
 		records[w.key] = w.value
 	}
+	return page.with(records)
+}
+
+func (page Page) with(records map[string][]byte) Page {
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		if records[key] != nil {
 			page.Keys, page.Values = append(page.Keys, key), append(page.Values, records[key])
@@ -61,13 +65,17 @@ func (s *Store) soundRecords(in statemachine.Interval, room int) (map[string][]b
 
 // remnants reads only the files, so the interval must not have changed since the last flush.
 func (s *Store) remnants(in statemachine.Interval, room int) (map[string][]byte, Page) {
+	return s.mergeFiles(in, room).result()
+}
+
+func (s *Store) mergeFiles(in statemachine.Interval, room int) *merger {
 	for {
 		levels, err := s.db.SSTables()
 		s.check(err)
 		tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return !overlap(boundsOf(t), in) })
 		m := &merger{in: in, newest: map[string]version{}}
 		if !slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return !s.addTable(m, t, room/len(tables)) }) {
-			return m.result()
+			return m
 		}
 	}
 }
@@ -145,30 +153,37 @@ func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 
 // addPoints reads an interval of a file until it has no room or meets a bad block. It returns the first key that it may have missed.
 func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, room int, seqOf func(pebble.SeqNum) pebble.SeqNum) (string, int, error) {
-	iter, err := reader.NewIter(sstable.NoTransforms, []byte(in.Start), []byte(in.End), sstable.AssertNoBlobHandles)
-	if err != nil {
-		return in.Start, room, err
-	}
-	defer iter.Close()
-	for kv := iter.SeekGE([]byte(in.Start), 0); kv != nil; kv = iter.Next() {
-		key, found := string(kv.K.UserKey), version{seq: seqOf(kv.SeqNum())}
+	err := eachPoint(reader, in, func(stored pebble.InternalKey, value []byte) bool {
+		key, found := string(stored.UserKey), version{seq: seqOf(stored.SeqNum())}
 		if room < 0 && key >= in.Start { // and so not between two versions of one key
 			m.in.End = key
-			break
+			return false
 		}
-		if kind := kv.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
-			value, _, err := kv.Value(nil)
-			if err != nil {
-				return in.Start, room, err
-			}
+		if kind := stored.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
 			found.value = bytes.Clone(value)
 		}
 		if old, has := m.newest[key]; !has || old.seq < found.seq {
 			m.newest[key] = found
 		}
-		in.Start, room = key+"\x00", room-len(key)-len(found.value)
+		in.Start, room = key+"\x00", room-len(key)-len(value)
+		return true
+	})
+	return in.Start, room, err
+}
+
+// eachPoint yields every version and deletion of each key in an interval of a file, the latest first.
+func eachPoint(reader *sstable.Reader, in statemachine.Interval, yield func(key pebble.InternalKey, value []byte) bool) error {
+	iter, err := reader.NewIter(sstable.NoTransforms, []byte(in.Start), []byte(in.End), sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
 	}
-	return in.Start, room, iter.Error()
+	defer iter.Close()
+	for kv := iter.SeekGE([]byte(in.Start), 0); kv != nil; kv = iter.Next() {
+		if value, _, err := kv.Value(nil); err != nil || !yield(kv.K, value) {
+			return err
+		}
+	}
+	return iter.Error()
 }
 
 // nextBlock returns the first key that a file's index puts in a later block than an interval's start, or else the interval's end.

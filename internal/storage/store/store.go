@@ -62,6 +62,7 @@ type Store struct {
 	overdraft overdraft
 	quota     quota
 	recent    recent
+	keepsake  sync.Mutex // held while that is open
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
@@ -96,7 +97,7 @@ func (s *Store) openDatabase() (err error) {
 			return err
 		}
 		s.witness.durable = s.witness.noted // Pebble may begin a new manifest only at its next change
-		if err := dropBadOptions(s.cfg, s.options); err != nil {
+		if err := errors.Join(dropBadOptions(s.cfg, s.options), s.witness.swapRewritten()); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,138 @@
+package whole
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// holders returns the machines of the first range of some table.
+func (c *Cluster) holders() []*Machine {
+	var of struct{ Ranges []client.Range }
+	c.Must(func(m *Machine) error {
+		return m.Call(http.MethodGet, "/v1/tables/"+c.lastingTables()[c.Rand.IntN(2)]+"/ranges", "", &of)
+	})
+	holders := slices.DeleteFunc(slices.Clone(c.Storage), func(m *Machine) bool { return !slices.Contains(of.Ranges[0].Replicas, "http://"+addrOf(m.Name())) })
+	c.Rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	return holders
+}
+
+// lastingTables returns the clients' tables, with the two that they never delete first.
+func (c *Cluster) lastingTables() (names []string) {
+	var list struct{ Tables []client.Table }
+	c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables", "", &list) })
+	for _, table := range list.Tables {
+		names = append(names, table.Name)
+	}
+	return names
+}
+
+// recoverAll recovers every table, as the command does. It calls begun after each plan has begun, and returns what was lost.
+func (c *Cluster) recoverAll(begun func()) (lost []client.LostRange) {
+	defer c.Clients.Recovering()()
+	for _, table := range c.lastingTables() {
+		path := "/v1/tables/" + table + "/recovery"
+		c.Must(func(m *Machine) error {
+			var state client.Recovery
+			if err := m.Call(http.MethodGet, path, "", &state); err != nil && strings.Contains(err.Error(), "table_not_found") {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if state.Plan != "" {
+				if err := m.Change(http.MethodPost, path, fmt.Sprintf(`{"plan":%q}`, state.Plan), nil); err != nil {
+					return err
+				}
+				lost = append(lost, state.Lost...)
+				begun()
+			}
+			if state.Plan != "" || slices.ContainsFunc(state.Recovered, func(r client.LostRange) bool { return !r.Done }) {
+				return fmt.Errorf("%s is not yet recovered: %+v", table, state)
+			}
+			return nil
+		})
+	}
+	if len(lost) == 0 {
+		c.Fatalf("no range was lost")
+	}
+	return lost
+}
+
+// loseInTurn cuts two members of a range off, the second before the first has lost its vote. So the third has every write that was acknowledged,
+// if only in its log, and a recovery that lost or tore any would break a promise.
+func (c *Cluster) loseInTurn(lose func(*Machine)) []*Machine {
+	pair := c.holders()[:2]
+	lose(pair[0])
+	c.MustServe(failoverTime)
+	var burst sync.WaitGroup
+	burst.Go(func() { c.Clients.Burst(c.Seed) })
+	time.Sleep(time.Duration(c.Rand.IntN(30)) * time.Millisecond)
+	lose(pair[1])
+	return pair
+}
+
+func eachSeed(t *testing.T, o Options, story func(*Cluster)) {
+	for o.Seed = *firstSeed; o.Seed < *firstSeed+max(*lives, 1); o.Seed++ {
+		t.Run(fmt.Sprint(o.Seed), func(t *testing.T) { Run(t, o, story) })
+	}
+}
+
+func TestOldMembersThatReturnAfterARecoveryFormNoSecondGroup(t *testing.T) {
+	eachSeed(t, Options{Storage: 5, Export: 1, DeadAfter: 30 * time.Second}, func(c *Cluster) {
+		var apart []*Machine
+		c.loseInTurn(func(m *Machine) { apart = append(apart, m); c.Isolate(m) })
+		time.Sleep(c.DeadAfter + 5*time.Second)
+		c.recoverAll(func() {})
+		c.MustServe(failoverTime)
+		c.Heal()
+		c.Isolate(apart...) // the two find each other first
+		time.Sleep(5 * time.Second)
+		c.Heal()
+		c.Clients.Burst(c.Seed)
+		c.MustServe(failoverTime)
+	})
+}
+
+func TestARecoveryOutlastsPowerCuts(t *testing.T) {
+	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
+		for _, m := range c.loseInTurn((*Machine).PowerOff) {
+			c.giveUpNode(c.ID(m))
+			c.Retire(m)
+		}
+		time.Sleep(outageTime)
+		c.recoverAll(func() {
+			var cuts sync.WaitGroup
+			for _, m := range c.Storage {
+				nth := 1 + c.Rand.IntN(15)
+				cuts.Go(func() { m.PowerOffInSync(nth, time.Second); m.Start() })
+			}
+			cuts.Wait()
+		})
+	})
+}
+
+func TestARangeWithNoVoterLeftIsRecoveredFromItsObserver(t *testing.T) {
+	eachSeed(t, Options{Storage: 6, Export: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		time.Sleep(15 * time.Second)
+		for i, m := range c.holders() {
+			if i == 2 {
+				time.Sleep(outageTime) // for the meta group to replace the first two
+			}
+			id := c.ID(m)
+			c.Retire(m)
+			c.giveUpNode(id)
+		}
+		c.Clients.Rest(false)
+		observer := c.ID(c.Export[0])
+		if lost := c.recoverAll(func() {}); !slices.ContainsFunc(lost, func(r client.LostRange) bool { return slices.Equal(r.Sources, []uint32{observer}) }) {
+			c.Fatalf("no range came from node %d: %+v", observer, lost)
+		}
+	})
+}

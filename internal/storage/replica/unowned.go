@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// DeleteUnowned deletes the parts of some intervals that no replica needs, and returns the rest.
+// A bad block has keys of several replicas, or of several epochs, and hides whatever lies between those too.
+func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statemachine.Interval) {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	replicas := h.Replicas()
+	for _, r := range replicas { // so that none saves records where it has had none
+		r.mu.Lock()
+		defer r.mu.Unlock()
+	}
+	if !slices.Equal(replicas, h.Replicas()) { // one has split meanwhile
+		return intervals
+	}
+	owned := []statemachine.Interval{wholeSpace(statemachine.StateSpace), wholeSpace(statemachine.TombstoneSpace)}
+	for id, rec := range h.records(0, math.MaxUint64) {
+		owned = append(owned, h.open(id, rec).machine.Intervals()...)
+	}
+	unowned, buffer := statemachine.Without(intervals, owned), h.Store.NewBuffer()
+	for _, in := range unowned {
+		buffer.DeleteRange(in.Start, in.End)
+	}
+	buffer.Commit()
+	return statemachine.Without(intervals, unowned)
+}
