@@ -91,7 +91,7 @@ func (f *File) fillOwnPieces(start, end int64, as form) error {
 			return err
 		}
 		req := f.request(p, as)
-		if start = p.end; s.supplier.Home(req.Span).ID != s.source.Self() {
+		if start = p.end; s.supplier.Home(req.Piece()).ID != s.source.Self() {
 			continue
 		}
 		b := s.ahead.TryGet()

@@ -30,7 +30,7 @@ type fileID struct {
 	format base.Format
 }
 
-func fileOf(e *meta.Export) fileID { return fileID{layout.Instant{TS: e.TS, Table: e.Table}, e.Format} }
+func fileOf(e *meta.Export) fileID { return fileID{layout.InstantOf(e), e.Format} }
 
 // File is an active export, seen as a run of bytes. It holds no resources.
 type File struct {
@@ -39,7 +39,7 @@ type File struct {
 	id      fileID
 	table   *schema.Table
 	header  []byte
-	totals  base.Totals // of the rows
+	rows    base.Extent
 }
 
 // Piece is a run of whole rows in a file, or its header.
@@ -67,8 +67,16 @@ func (s *Service) Open(id meta.ExportID) (*File, error) {
 	if table == nil || pinned == nil {
 		return nil, base.Errorf(base.Unavailable, "the instant of export %s is not pinned on this node", id)
 	}
-	f := &File{service: s, export: *e, id: fileOf(e), table: table.Schema, header: table.Schema.Header(e.Format), totals: pinned.Totals}
-	if size := int64(len(f.header)) + f.totals.In[e.Format].Bytes; size != e.Size.Bytes {
+	f := &File{service: s, export: *e, id: fileOf(e), table: table.Schema, rows: base.Extent{Span: base.TableSpan(e.Table), Totals: pinned.Totals}}
+	if e.Recipe != nil {
+		recipe, err := s.supplier.Recipe(v, e.Recipe.ID)
+		if err != nil {
+			return nil, err
+		}
+		f.table, f.rows = recipe.Table(), base.Extent{Span: recipe.Keys, Totals: *e.Measured}
+	}
+	f.header = f.table.Header(e.Format)
+	if size := int64(len(f.header)) + f.rows.Totals.In[e.Format].Bytes; size != e.Size.Bytes {
 		return nil, fmt.Errorf("export %s promises %d bytes, but its instant has %d", id, e.Size.Bytes, size)
 	}
 	return f, nil
@@ -145,7 +153,7 @@ func (f *File) describe(p filePiece) Piece {
 	if p.isHeader() {
 		size = base.Size{Bytes: p.end, Checksum: schema.Checksum(f.header)}
 	}
-	return Piece{Offset: p.start, Size: size, Home: f.service.supplier.Home(p.Span)}
+	return Piece{Offset: p.start, Size: size, Home: f.service.supplier.Home(piece.ID{Span: p.Span, Recipe: f.id.Recipe})}
 }
 
 // pieceAt returns the piece that holds an offset below the file's size.
@@ -169,7 +177,7 @@ func (f *File) pieceAt(ctx context.Context, offset int64) (filePiece, error) {
 // sectionAt returns the index and the first offset of the section that holds an offset past
 // the header. It fails if that section has been released.
 func (f *File) sectionAt(ctx context.Context, offset int64) (sections *layout.Tiling, i int, start int64, err error) {
-	sections, err = f.service.layouts.Sections(ctx, f.id.Instant, f.totals)
+	sections, err = f.service.layouts.Sections(ctx, f.id.Instant, f.rows)
 	if err != nil {
 		return nil, 0, 0, f.explain(err, f.Size())
 	}
@@ -199,9 +207,20 @@ func (f *File) explain(err error, end int64) error {
 		return ended
 	case end <= e.Confirmed:
 		return errReleased
+	case e.Recipe != nil: // the cause may name keys and totals of rows that the export leaves out
+		return &concealed{base.Errorf(base.Unavailable, "part of the table cannot be read now"), err}
 	}
 	return base.Errorf(base.Unavailable, "part of the table cannot be read now: %v", err)
 }
+
+// concealed is an error with a cause that only the log may show.
+type concealed struct {
+	shown *base.Error
+	cause error
+}
+
+func (c *concealed) Error() string { return fmt.Sprintf("%v: %v", c.shown, c.cause) }
+func (c *concealed) Unwrap() error { return c.shown }
 
 // retry calls attempt until it succeeds, the bytes are gone for good, or ctx ends.
 func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
@@ -255,5 +274,5 @@ func (f *File) load(ctx context.Context, p filePiece, as form, round int, b *pie
 
 func (f *File) request(p filePiece, as form) piece.Request {
 	want := piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[f.id.format]}
-	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Columns: as.columns, Want: want, Entitled: as.entitled, From: p.Span.Start}
+	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Columns: as.columns, Want: want, Entitled: as.entitled, From: p.Span.Start, Recipe: f.id.Recipe}
 }

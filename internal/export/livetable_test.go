@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -24,6 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -327,7 +329,12 @@ func (n *liveNode) LookupExport(_ context.Context, id meta.ExportID) (meta.Expor
 
 func (n *liveNode) Usage(context.Context) (meta.Usage, error) { return meta.Usage{}, nil }
 
-func (n *liveNode) Sections(_ context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error) {
+func (n *liveNode) ReportMeasurement(context.Context, *meta.Measurement) error {
+	return errors.ErrUnsupported
+}
+
+func (n *liveNode) Sections(_ context.Context, at layout.Instant) ([]base.Extent, error) {
+	ts, table := at.TS, at.Table
 	return []base.Extent{{Span: base.TableSpan(table), Totals: n.table.view.Load().Pinned(ts, table).Totals}}, nil
 }
 

@@ -6,6 +6,9 @@
 // and cached on one node, its home, for every export of that instant. Other instants
 // are made by editing it.
 //
+// A slice has no totals from the write path. It has a recipe, and is measured before it is served: see prepare.go.
+// Its sections and pieces then come from that measurement, and everything else is as for a whole table.
+//
 // This package serves clients. The other jobs have packages of their own, each of which imports only those after it:
 // supply gets a piece to a node, cache keeps it, render makes it, and layout finds it. They share piece, pace and metrics.
 //
@@ -84,6 +87,7 @@ type Service struct {
 	activity       activity
 	downloads      sync.Map // has each *download that may be broken off
 	prefetcher     prefetcher
+	preparer       preparer
 	reading, ahead *piece.Pool
 	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
 
@@ -115,6 +119,7 @@ func New(cfg Config) (*Service, error) {
 		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
+		preparer:    preparer{changed: make(chan struct{}, 1)},
 	}
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
@@ -127,23 +132,27 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.layouts = layout.New(dividing{cfg.Source, s.supplier}, cfg.Memory)
+	s.layouts, s.preparer.following = s.supplier.Layouts(), semaphore.NewWeighted(cfg.Memory.Bytes(followingCalls))
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })
+	s.sweeper.Go(func() { s.keepPreparing(ctx) })
 	return s, nil
 }
 
-// TakeActivity returns the exports that clients have used since the last call.
-func (s *Service) TakeActivity() []meta.Activity { return s.activity.take() }
+// TakeActivity returns the exports that clients have used since the last call, and those that the node is preparing.
+func (s *Service) TakeActivity() []meta.Activity {
+	return append(s.activity.take(), s.preparer.progress()...)
+}
 
 // NoteUse records that a client has asked for an export's bytes, although it has been refused.
 func (s *Service) NoteUse(id meta.ExportID) { s.activity.note(id, 0) }
 
 // Prune drops what no active export in v can read, or is likely to build on. It returns before that is done.
-// It should see every view, since it also notes when keys appear.
+// It should see every view, since it also notes when keys and exports appear.
 func (s *Service) Prune(v *meta.View) {
 	s.entitled.learn(v)
+	wait.Signal(s.preparer.changed)
 	select {
 	case s.views <- v:
 	default: // the next sweep will see v, or a newer view
@@ -178,6 +187,7 @@ func (s *Service) DropCache() {
 func (s *Service) Close() {
 	s.stop()
 	s.sweeper.Wait()
+	s.preparer.ended.Wait()
 	s.supplier.Close()
 }
 
@@ -209,7 +219,6 @@ func (s *Service) sweep(ctx context.Context) {
 }
 
 func (s *Service) prune(v *meta.View, now time.Time) {
-	s.layouts.Retain(v)
 	s.supplier.Prune(v, now)
 	if len(v.Pins) == 0 {
 		s.replies.clear()

@@ -2124,24 +2124,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Sections == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "TS"
-				o = append(o, 0x83, 0xa2, 0x54, 0x53)
-				o, err = z.Sections.TS.MarshalMsg(o)
+				o, err = z.Sections.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sections", "TS")
+					err = msgp.WrapError(err, "Sections")
 					return
 				}
-				// string "Table"
-				o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-				o, err = z.Sections.Table.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Sections", "Table")
-					return
-				}
-				// string "Skip"
-				o = append(o, 0xa4, 0x53, 0x6b, 0x69, 0x70)
-				o = msgp.AppendInt(o, z.Sections.Skip)
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
@@ -2317,45 +2304,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Sections == nil {
 					z.Sections = new(SectionsOf)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Sections.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Sections")
 					return
-				}
-				for zb0002 > 0 {
-					zb0002--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Sections")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "TS":
-						bts, err = z.Sections.TS.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sections", "TS")
-							return
-						}
-					case "Table":
-						bts, err = z.Sections.Table.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sections", "Table")
-							return
-						}
-					case "Skip":
-						z.Sections.Skip, bts, err = msgp.ReadIntBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sections", "Skip")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Sections")
-							return
-						}
-					}
 				}
 			}
 		case "Usage":
@@ -2392,14 +2344,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recover == nil {
 					z.Recover = new(Recover)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recover")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0002 > 0 {
+					zb0002--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recover")
@@ -2457,16 +2409,16 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Without":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Without")
 				return
 			}
-			if cap(z.Without) >= int(zb0004) {
-				z.Without = (z.Without)[:zb0004]
+			if cap(z.Without) >= int(zb0003) {
+				z.Without = (z.Without)[:zb0003]
 			} else {
-				z.Without = make([]base.NodeID, zb0004)
+				z.Without = make([]base.NodeID, zb0003)
 			}
 			for za0001 := range z.Without {
 				bts, err = z.Without[za0001].UnmarshalMsg(bts)
@@ -2517,7 +2469,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Sections == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 3 + z.Sections.TS.Msgsize() + 6 + z.Sections.Table.Msgsize() + 5 + msgp.IntSize
+		s += z.Sections.Msgsize()
 	}
 	s += 6 + msgp.BoolSize + 7
 	if z.Retire == nil {
@@ -2984,24 +2936,40 @@ func (z *Seat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SectionsOf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "TS"
-	o = append(o, 0x83, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		// string "Recipe"
+		o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x69, 0x70, 0x65)
+		o, err = z.Recipe.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recipe")
+			return
+		}
+		// string "Skip"
+		o = append(o, 0xa4, 0x53, 0x6b, 0x69, 0x70)
+		o = msgp.AppendInt(o, z.Skip)
 	}
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Table")
-		return
-	}
-	// string "Skip"
-	o = append(o, 0xa4, 0x53, 0x6b, 0x69, 0x70)
-	o = msgp.AppendInt(o, z.Skip)
 	return
 }
 
@@ -3035,6 +3003,12 @@ func (z *SectionsOf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
+		case "Recipe":
+			bts, err = z.Recipe.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recipe")
+				return
+			}
 		case "Skip":
 			z.Skip, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -3055,7 +3029,7 @@ func (z *SectionsOf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SectionsOf) Msgsize() (s int) {
-	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize() + 5 + msgp.IntSize
+	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize() + 7 + z.Recipe.Msgsize() + 5 + msgp.IntSize
 	return
 }
 

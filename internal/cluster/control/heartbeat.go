@@ -198,6 +198,10 @@ func (l *Leader) record(hb *Heartbeat) {
 	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
+		if a.Prepared > 0 {
+			e.prepared = max(e.prepared, a.Prepared)
+			continue
+		}
 		e.usedAt(hb.Node, l.presence.now())
 		e.speed.note(hb.Node, a)
 	}

@@ -34,11 +34,12 @@ type Request struct {
 	Balance bool `msg:",omitempty"`
 }
 
-// SectionsOf asks for a page of the sections of one table at one pin.
+// SectionsOf asks for a page of the sections of one table at one pin, or for those of a recipe's measurement there.
 type SectionsOf struct {
-	TS    base.Timestamp
-	Table base.TableID
-	Skip  int // how many earlier pages had
+	TS     base.Timestamp
+	Table  base.TableID
+	Recipe base.RecipeID `msg:",omitempty"`
+	Skip   int           // how many earlier pages had
 }
 
 // Recover asks which ranges of a table are lost. With a plan, it has them recovered if that still says so.

@@ -21,10 +21,14 @@ func (l *Leader) logSections(ts base.Timestamp, tables []base.TableID, all [][]b
 	return rest, nil
 }
 
-// sections returns a page of a table's sections, or nil if the pin has ended.
+// sections returns a page of sections, or nil if nothing holds them any more.
 func (l *Leader) sections(of *SectionsOf) (page meta.Sections) {
 	l.inspect(func(m *meta.Machine) {
-		if all := m.Sections(of.TS, of.Table); of.Skip < len(all) {
+		all := m.Sections(of.TS, of.Table)
+		if of.Recipe != "" {
+			all = m.MeasuredSections(of.TS, of.Recipe)
+		}
+		if of.Skip < len(all) {
 			page = all[of.Skip:].FirstPage()
 		}
 	})

@@ -30,6 +30,7 @@ type exportReport struct {
 	excused   time.Time     // when a node that its client may be asking last could not serve it
 	overSince time.Time     // zero while it is within its budget
 	speed     speed
+	prepared  int // percent
 }
 
 func (r *exportReport) usedAt(node base.NodeID, now time.Time) {
@@ -125,8 +126,8 @@ func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 
 // judge returns why an export must end, if it must.
 func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.EndReason {
-	if r.active.IsZero() {
-		r.active = now // a new leader cannot know how long it has been idle
+	if r.active.IsZero() || e.Preparing() {
+		r.active = now // a new leader cannot know how long it has been idle, and a client can do nothing while it is preparing
 	}
 	r.speed.sample(now, r.active)
 	switch {

@@ -54,9 +54,11 @@ func (l *Leader) usage() *meta.Usage {
 	}
 	held := l.heldBytes()
 	for _, e := range s.exports {
-		speed := &lookup(l.exports, e.ID).speed
+		report := lookup(l.exports, e.ID)
+		speed := &report.speed
 		u.Exports = append(u.Exports, meta.ExportUsage{
 			ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: speed.sent, Rate: speed.rate, MinuteRate: speed.minuteRate(), LimitedBy: l.bottleneck(speed, s.storage),
+			Prepared: report.prepared,
 		})
 	}
 	return u

@@ -170,8 +170,10 @@ type Export struct {
 	Snapshot  string    // the named snapshot that it was taken from, if any
 	TakenAt   time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
 
-	Rows int64
-	Size base.Size // of the whole file, a CSV header included
+	Recipe   *Recipe      `msg:",omitempty"` // nil for a whole table
+	Measured *base.Totals `msg:",omitempty"` // of the recipe's rows; until it is set, Rows and Size are unknown
+	Rows     int64
+	Size     base.Size // of the whole file, a CSV header included
 
 	Via       base.NodeID `msg:",omitempty"` // the node at which it was asked for
 	Created   base.Time
@@ -196,7 +198,8 @@ type ExportSpec struct {
 	Owner    KeyID
 	Table    string
 	Format   base.Format
-	Snapshot string // optional
+	Snapshot string       // optional
+	Slice    schema.Slice `msg:",omitempty"`
 	Lease    time.Duration
 	Idle     time.Duration
 	Budget   int64

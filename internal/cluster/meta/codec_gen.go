@@ -10,18 +10,36 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Activity) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Activity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Export"
-	o = append(o, 0x83, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
-	o = msgp.AppendString(o, string(z.Export))
-	// string "SentBytes"
-	o = append(o, 0xa9, 0x53, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.SentBytes)
-	// string "Stalled"
-	o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
-	o = msgp.AppendDuration(o, z.Stalled)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Prepared == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Export"
+		o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+		o = msgp.AppendString(o, string(z.Export))
+		// string "SentBytes"
+		o = append(o, 0xa9, 0x53, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SentBytes)
+		// string "Stalled"
+		o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+		o = msgp.AppendDuration(o, z.Stalled)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Prepared"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x64)
+			o = msgp.AppendInt(o, z.Prepared)
+		}
+	}
 	return
 }
 
@@ -65,6 +83,12 @@ func (z *Activity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stalled")
 				return
 			}
+		case "Prepared":
+			z.Prepared, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prepared")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -78,8 +102,8 @@ func (z *Activity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Activity) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 10 + msgp.Int64Size + 8 + msgp.DurationSize
+func (z *Activity) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 10 + msgp.Int64Size + 8 + msgp.DurationSize + 9 + msgp.IntSize
 	return
 }
 
@@ -1106,8 +1130,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(47)
-	var zb0001Mask uint64 /* 47 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1161,105 +1185,109 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.EndExport == nil {
+	if z.Measurement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Confirm == nil {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Sent == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.CreateSchedule == nil {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.DeleteSchedule == "" {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.CreateTable == nil {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.DeleteTable == "" {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.CloseFirst == false {
+	if z.DeleteTable == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x4000000
 	}
-	if z.DeleteKey == "" {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Answering == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.BeginLoad == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.RenewLoad == "" {
+	if z.BeginLoad == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.FinishLoad == "" {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.AbandonLoad == "" {
+	if z.FinishLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Verdict == nil {
+	if z.AbandonLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Recover == nil {
+	if z.Verdict == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.FinishRecovery == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Join == nil {
+	if z.FinishRecovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
+	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000
+		zb0001Mask |= 0x10000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000
+		zb0001Mask |= 0x40000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x200000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x400000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1421,6 +1449,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Measurement"
+			o = append(o, 0xab, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+			if z.Measurement == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Measurement.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Measurement")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1433,7 +1474,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1448,7 +1489,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -1460,12 +1501,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1478,12 +1519,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1496,12 +1537,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1513,7 +1554,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1526,12 +1567,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1544,7 +1585,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1557,22 +1598,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1598,7 +1639,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -1610,7 +1651,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -1637,7 +1678,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1657,7 +1698,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1669,7 +1710,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1688,7 +1729,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1700,7 +1741,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -1722,7 +1763,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -1971,6 +2012,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Claim.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Claim")
+					return
+				}
+			}
+		case "Measurement":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Measurement = nil
+			} else {
+				if z.Measurement == nil {
+					z.Measurement = new(Measurement)
+				}
+				bts, err = z.Measurement.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measurement")
 					return
 				}
 			}
@@ -2531,6 +2589,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Claim.Msgsize()
+	}
+	s += 12
+	if z.Measurement == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Measurement.Msgsize()
 	}
 	s += 10
 	if z.EndExport == nil {
@@ -3401,24 +3465,32 @@ func (z *Expel) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.Recipe == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.Measured == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
 	if z.SHA256 == "" {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x400000
 	}
 	if z.CrossedGap == false {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x800000
 	}
 	if z.Doubt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3465,6 +3537,49 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "TakenAt"
 			o = append(o, 0xa7, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.TakenAt)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Recipe"
+			o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x69, 0x70, 0x65)
+			if z.Recipe == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "ID"
+				o = append(o, 0x83, 0xa2, 0x49, 0x44)
+				o, err = z.Recipe.ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recipe", "ID")
+					return
+				}
+				// string "Granted"
+				o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
+				o, err = z.Recipe.Granted.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recipe", "Granted")
+					return
+				}
+				// string "Asked"
+				o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x64)
+				o, err = z.Recipe.Asked.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recipe", "Asked")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Measured"
+			o = append(o, 0xa8, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65, 0x64)
+			if z.Measured == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Measured.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured")
+					return
+				}
+			}
 		}
 		// string "Rows"
 		o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
@@ -3523,17 +3638,17 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ended")
 			return
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "SHA256"
 			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
 			o = msgp.AppendString(o, z.SHA256)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "CrossedGap"
 			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
 			o = msgp.AppendBool(o, z.CrossedGap)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -3621,6 +3736,75 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "TakenAt")
 				return
+			}
+		case "Recipe":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recipe = nil
+			} else {
+				if z.Recipe == nil {
+					z.Recipe = new(Recipe)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recipe")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Recipe")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						bts, err = z.Recipe.ID.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recipe", "ID")
+							return
+						}
+					case "Granted":
+						bts, err = z.Recipe.Granted.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recipe", "Granted")
+							return
+						}
+					case "Asked":
+						bts, err = z.Recipe.Asked.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recipe", "Asked")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recipe")
+							return
+						}
+					}
+				}
+			}
+		case "Measured":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Measured = nil
+			} else {
+				if z.Measured == nil {
+					z.Measured = new(base.Totals)
+				}
+				bts, err = z.Measured.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured")
+					return
+				}
 			}
 		case "Rows":
 			z.Rows, bts, err = msgp.ReadInt64Bytes(bts)
@@ -3720,7 +3904,19 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Export) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 11 + msgp.BoolSize + 6 + msgp.DurationSize
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + z.Table.Msgsize() + 10 + msgp.StringPrefixSize + len(z.TableName) + 7 + z.Format.Msgsize() + 3 + z.TS.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 8 + msgp.TimeSize + 7
+	if z.Recipe == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + z.Recipe.ID.Msgsize() + 8 + z.Recipe.Granted.Msgsize() + 6 + z.Recipe.Asked.Msgsize()
+	}
+	s += 9
+	if z.Measured == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Measured.Msgsize()
+	}
+	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 11 + msgp.BoolSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -3839,12 +4035,12 @@ func (z *ExportProgress) Msgsize() (s int) {
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.CountOnly == false {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3870,6 +4066,13 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Snapshot"
 		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 		o = msgp.AppendString(o, z.Snapshot)
+		// string "Slice"
+		o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
+		o, err = z.Slice.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice")
+			return
+		}
 		// string "Lease"
 		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
 		o = msgp.AppendDuration(o, z.Lease)
@@ -3889,7 +4092,7 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Repeat"
 		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74)
 		o = msgp.AppendString(o, z.Repeat)
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "CountOnly"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x4f, 0x6e, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.CountOnly)
@@ -3954,6 +4157,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Slice":
+			bts, err = z.Slice.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slice")
+				return
+			}
 		case "Lease":
 			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -4004,16 +4213,16 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
 	// string "HeldBytes"
 	o = append(o, 0xa9, 0x48, 0x65, 0x6c, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
@@ -4030,6 +4239,9 @@ func (z *ExportUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LimitedBy"
 	o = append(o, 0xa9, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x65, 0x64, 0x42, 0x79)
 	o = msgp.AppendString(o, string(z.LimitedBy))
+	// string "Prepared"
+	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Prepared)
 	return
 }
 
@@ -4095,6 +4307,12 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LimitedBy = Bottleneck(zb0003)
 			}
+		case "Prepared":
+			z.Prepared, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prepared")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4109,7 +4327,7 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportUsage) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(string(z.LimitedBy))
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(string(z.LimitedBy)) + 9 + msgp.IntSize
 	return
 }
 
@@ -5576,6 +5794,107 @@ func (z MapVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Measurement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "TS"
+	o = append(o, 0x83, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Recipe"
+	o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x69, 0x70, 0x65)
+	o, err = z.Recipe.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recipe")
+		return
+	}
+	// string "Sections"
+	o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sections)))
+	for za0001 := range z.Sections {
+		o, err = z.Sections[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sections", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Measurement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Recipe":
+			bts, err = z.Recipe.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recipe")
+				return
+			}
+		case "Sections":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sections")
+				return
+			}
+			if cap(z.Sections) >= int(zb0002) {
+				z.Sections = (z.Sections)[:zb0002]
+			} else {
+				z.Sections = make(Sections, zb0002)
+			}
+			for za0001 := range z.Sections {
+				bts, err = z.Sections[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sections", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Measurement) Msgsize() (s int) {
+	s = 1 + 3 + z.TS.Msgsize() + 7 + z.Recipe.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sections {
+		s += z.Sections[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -6778,6 +7097,88 @@ func (z RangeMap) Msgsize() (s int) {
 	for zb0003 := range z {
 		s += z[zb0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Recipe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	// string "Granted"
+	o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
+	o, err = z.Granted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Granted")
+		return
+	}
+	// string "Asked"
+	o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x64)
+	o, err = z.Asked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Asked")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recipe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Granted":
+			bts, err = z.Granted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Granted")
+				return
+			}
+		case "Asked":
+			bts, err = z.Asked.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Asked")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recipe) Msgsize() (s int) {
+	s = 1 + 3 + z.ID.Msgsize() + 8 + z.Granted.Msgsize() + 6 + z.Asked.Msgsize()
 	return
 }
 

@@ -35,11 +35,12 @@ type Command struct {
 	EvictPin base.Timestamp `msg:",omitempty"`
 	Witness  *Witness       `msg:",omitempty"` // only in format 3
 
-	Claim          *Claim     `msg:",omitempty"` // without a new pin
-	EndExport      *EndExport `msg:",omitempty"`
-	Confirm        *Confirm   `msg:",omitempty"`
-	Sent           []Sent     `msg:",omitempty"`
-	DeleteSnapshot string     `msg:",omitempty"`
+	Claim          *Claim       `msg:",omitempty"` // without a new pin
+	Measurement    *Measurement `msg:",omitempty"`
+	EndExport      *EndExport   `msg:",omitempty"`
+	Confirm        *Confirm     `msg:",omitempty"`
+	Sent           []Sent       `msg:",omitempty"`
+	DeleteSnapshot string       `msg:",omitempty"`
 
 	CreateSchedule *Schedule `msg:",omitempty"`
 	DeleteSchedule string    `msg:",omitempty"`

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -69,6 +68,9 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 		}
 		tables[0] = *then
 	}
+	if refusal := m.vetRecipe(spec, tables[0]); refusal != nil {
+		return nil, refusal
+	}
 	return tables, m.checkLimits(c)
 }
 
@@ -128,15 +130,15 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 }
 
 func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, named *Snapshot) Result {
-	spec, totals := c.Export, m.Catalog.Pinned(ts, table).Totals
+	spec := c.Export
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
 		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
-		Rows: totals.Rows, Size: totals.In[spec.Format],
 		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
 		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
 	}
 	if spec.CountOnly {
+		e.Rows = m.Catalog.Pinned(ts, table).Totals.Rows
 		return Result{Export: &e} // nothing is kept, so the pin is released unless another claim needs it
 	}
 	if named != nil {
@@ -151,9 +153,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	if e.CrossedGap = named != nil && named.CrossedGap; e.CrossedGap && named.ExpiresAt.Before(e.ExpiresAt) {
 		e.ExpiresAt = named.ExpiresAt
 	}
-	header := mustCompile(m.pinnedTable(table).Definition).Header(spec.Format)
-	e.Size.Bytes += int64(len(header))
-	e.Size.Checksum += schema.Checksum(header)
+	m.size(&e, spec)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
 	m.countExport(spec.Owner)
 	return Result{Export: &e, Created: true}
@@ -165,6 +165,8 @@ func (m *Machine) confirm(c *Confirm) Result {
 		return failure(base.ExportNotFound, "there is no export %q", c.ID)
 	case e.Ended != "":
 		return Result{Err: base.Expired(e.Ended)}
+	case e.Preparing():
+		return Result{Err: base.AsError(e.Refusal())}
 	case c.Offset > e.Size.Bytes:
 		return failure(base.PastEnd, "offset %d is past the export's end, %d", c.Offset, e.Size.Bytes)
 	case c.Offset <= e.Confirmed:
@@ -183,9 +185,9 @@ func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
 	if offset == e.Size.Bytes {
 		return base.TableSpan(e.Table).End
 	}
-	end := e.Size.Bytes - m.Catalog.Pinned(e.TS, e.Table).Totals.In[e.Format].Bytes // of the header
-	needs := e.Needs
-	for _, s := range m.Sections(e.TS, e.Table) {
+	sections, rows := m.fileSections(e)
+	needs, end := e.Needs, e.Size.Bytes-rows.In[e.Format].Bytes // of the header
+	for _, s := range sections {
 		if end >= offset {
 			break
 		}
@@ -193,7 +195,7 @@ func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
 			needs, end = s.Span.Start, end+bytes
 		}
 	}
-	return needs
+	return m.sectionStart(e, needs)
 }
 
 func (m *Machine) expireLeases() {
@@ -222,11 +224,14 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 			rest = append(rest, e)
 			continue
 		}
-		e.Ended = reason
+		if e.Ended = reason; e.Recipe != nil {
+			e.Recipe = &Recipe{ID: e.Recipe.ID}
+		}
 		m.store.Set(endedExportSpace+e.ID.Stem(), statemachine.Encode(nil, &e))
 		ended = append(ended, e)
 	}
 	m.Catalog.Exports = withoutLongEnded(append(rest, ended...))
+	m.dropMeasurements(ended)
 	m.trimPins()
 }
 

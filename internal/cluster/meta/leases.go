@@ -116,6 +116,8 @@ func (e *Export) Refusal() error {
 	switch {
 	case e.Ended != "":
 		return base.Expired(e.Ended)
+	case e.Preparing():
+		return base.Errorf(base.Unavailable, "export %s is still preparing: ask again once it is active", e.ID)
 	case e.Lapsed && e.CrossedGap:
 		return base.Errorf(base.Unavailable, "the lease of export %s may have run out in an outage, and the nodes' wall clocks do not agree on that: ask again", e.ID)
 	case e.Lapsed:

@@ -29,6 +29,7 @@ const (
 	verdictSpace       = statemachine.MetaSpace + "j"
 	finishedLoadSpace  = statemachine.MetaSpace + "l"
 	exportCountSpace   = statemachine.MetaSpace + "c"
+	measurementSpace   = statemachine.MetaSpace + "m"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
@@ -161,6 +162,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		m.hearWitness(c.Witness)
 	case c.Claim != nil:
 		return m.claim(*c.Claim, 0)
+	case c.Measurement != nil:
+		m.measure(c.Measurement)
 	case c.EndExport != nil:
 		m.endExport(c.EndExport)
 	case c.Sent != nil:

@@ -111,6 +111,7 @@ type ExportUsage struct {
 	Rate       int64 // of SentBytes, a second
 	MinuteRate int64 // the same over the last minute, since a slow partner takes its bytes in bursts
 	LimitedBy  Bottleneck
+	Prepared   int // percent, while it is preparing
 }
 
 // Bottleneck is what holds an export back. It is empty for one that is not being downloaded.
@@ -131,6 +132,8 @@ type Activity struct {
 	Export    ExportID
 	SentBytes int64         // since the last report
 	Stalled   time.Duration // likewise: how long it had requests on the node, and none was writing to its client
+	// Prepared, unless it is zero, says nothing of a client. It is the percentage of the export that the node has measured.
+	Prepared int `msg:",omitempty"`
 }
 
 // SentBytes returns how much of the export has been sent. A change of meta leader loses the last moments' count, so it may have been less than the client has confirmed.

@@ -117,6 +117,11 @@ func (c *Catalog) Pinned(ts base.Timestamp, table base.TableID) *PinnedTable {
 	return nil
 }
 
+// IsReady reports whether a table is pinned at ts, and its totals are known.
+func (c *Catalog) IsReady(ts base.Timestamp, table base.TableID) bool {
+	return c.Pinned(ts, table) != nil && slices.ContainsFunc(c.Pins, func(p Pin) bool { return p.TS == ts && p.Ready })
+}
+
 // Deleted reports whether a table is known to have been deleted or replaced, and not just newer than the catalog.
 func (c *Catalog) Deleted(table base.TableID) bool {
 	return table <= c.LastTable && !slices.ContainsFunc(c.Tables, hasID(table)) &&

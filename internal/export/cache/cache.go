@@ -213,7 +213,7 @@ func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b 
 		c.log.Debug("not caching a piece", "error", err)
 		c.evicted.note(req.Piece(), req.TS)
 		unused = c.letGo(nil, file)
-	} else if unused = c.insert(e); old == nil {
+	} else if unused = c.insert(e); old == nil && req.SortedBy == "" {
 		c.hot.keep(e, b)
 	}
 	c.mu.Unlock()

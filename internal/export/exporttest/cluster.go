@@ -61,6 +61,8 @@ type Cluster struct {
 
 	mu   sync.Mutex
 	view atomic.Pointer[meta.View]
+
+	measured sync.Map // base.RecipeID to meta.Sections
 }
 
 // Node is an [export.Source], and the service that reads from it.

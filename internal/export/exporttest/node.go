@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -75,8 +76,18 @@ func (n *Node) Locate(key base.Key) (meta.Range, bool) {
 }
 
 // Sections implements [export.Source].
-func (n *Node) Sections(context.Context, base.Timestamp, base.TableID) ([]base.Extent, error) {
+func (n *Node) Sections(_ context.Context, at layout.Instant) ([]base.Extent, error) {
+	if measured, ok := n.cluster.measured.Load(at.Recipe); ok {
+		return measured.(meta.Sections), nil
+	}
 	return n.cluster.Sections, nil
+}
+
+// ReportMeasurement implements [export.Source].
+func (n *Node) ReportMeasurement(_ context.Context, m *meta.Measurement) error {
+	n.cluster.measured.LoadOrStore(m.Recipe, m.Sections)
+	n.cluster.Change(func(catalog *meta.Catalog) { catalog.Measure(m) })
+	return nil
 }
 
 // Pieces implements [export.Source].

@@ -28,21 +28,28 @@ const (
 	keptSections = 4096
 )
 
-// Source lists the parts of pinned tables.
+// Source lists the parts of pinned tables, and of what recipes make of them.
 type Source interface {
-	// Sections returns the table's ranges as they were when it was pinned. They tile the table,
-	// and never change. It asks the meta group, so callers should keep the answer.
-	Sections(ctx context.Context, ts base.Timestamp, table base.TableID) ([]base.Extent, error)
+	// Sections returns the table's ranges as they were when it was pinned, or the sections of a recipe's measurement.
+	// They never change. It asks the meta group, so callers should keep the answer.
+	Sections(ctx context.Context, at Instant) ([]base.Extent, error)
 	// Pieces returns the extents that tile a section. Each holds a few megabytes of rows at most,
 	// or none. They never change. It asks replicas, so callers should keep the answer.
-	Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error)
+	Pieces(ctx context.Context, at Instant, section base.Extent) ([]base.Extent, error)
 }
 
-// Instant is a table at a timestamp.
+// Instant is a table at a timestamp, or what a recipe makes of that.
 type Instant struct {
-	TS    base.Timestamp
-	Table base.TableID
+	TS     base.Timestamp
+	Table  base.TableID
+	Recipe base.RecipeID
 }
+
+// InstantOf returns what an export has the rows of.
+func InstantOf(e *meta.Export) Instant { return Instant{e.TS, e.Table, e.RecipeID()} }
+
+// Whole returns the instant without its recipe.
+func (at Instant) Whole() Instant { return Instant{TS: at.TS, Table: at.Table} }
 
 // part names a tiling: the sections of an instant or, if section is set, the pieces of the section that starts there.
 type part struct {
@@ -67,13 +74,12 @@ func New(source Source, scale memory.Scale) *Layouts {
 	return &Layouts{source: source, pieces: pieces}
 }
 
-// Sections returns the sections of an instant whose rows have the given totals.
-func (l *Layouts) Sections(ctx context.Context, at Instant, totals base.Totals) (*Tiling, error) {
+// Sections returns the sections of an instant whose rows make the given extent.
+func (l *Layouts) Sections(ctx context.Context, at Instant, whole base.Extent) (*Tiling, error) {
 	if t, ok := l.sections.Load(at); ok {
 		return t.(*Tiling), nil
 	}
-	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Sections(ctx, at.TS, at.Table) }
-	whole := base.Extent{Span: base.TableSpan(at.Table), Totals: totals}
+	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Sections(ctx, at) }
 	return l.fetch(ctx, part{Instant: at}, whole, list, func(t *Tiling) { l.sections.Store(at, t) })
 }
 
@@ -83,13 +89,13 @@ func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (
 	if t, ok := l.pieces.Get(key); ok {
 		return t, nil
 	}
-	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Pieces(ctx, at.TS, section.Span) }
+	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Pieces(ctx, at, section) }
 	return l.fetch(ctx, key, section, list, func(t *Tiling) { l.pieces.Add(key, t) })
 }
 
 // fetch lists the parts of whole. Concurrent callers share one request, which continues even if a caller gives up.
 func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list func(context.Context) ([]base.Extent, error), keep func(*Tiling)) (*Tiling, error) {
-	result := l.flights.DoChan(fmt.Sprintf("%d %d %x", key.TS, key.Table, key.section), func() (any, error) {
+	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x", key.TS, key.Table, key.Recipe, key.section), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()
 		return contain.Value(func() (*Tiling, error) {
@@ -118,7 +124,7 @@ func (l *Layouts) Retain(v *meta.View) {
 	active := map[Instant]bool{}
 	for i := range v.Exports {
 		if e := &v.Exports[i]; e.Ended == "" {
-			active[Instant{e.TS, e.Table}] = true
+			active[InstantOf(e)], active[InstantOf(e).Whole()] = true, true
 		}
 	}
 	for at := range l.sections.Range {

@@ -17,9 +17,9 @@ type onePiece struct {
 	asked int
 }
 
-func (s *onePiece) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
+func (s *onePiece) Pieces(_ context.Context, _ Instant, section base.Extent) ([]base.Extent, error) {
 	s.asked++
-	return []base.Extent{{Span: section}}, nil
+	return []base.Extent{section}, nil
 }
 
 // production lists 37,000 sections of 46 pieces, with keys of 40 bytes.
@@ -37,20 +37,20 @@ func tile(span base.Span, parts int, rows int64) []base.Extent {
 	return extents
 }
 
-func (production) Sections(_ context.Context, _ base.Timestamp, table base.TableID) ([]base.Extent, error) {
-	return tile(base.TableSpan(table), productionSections, productionPieces), nil
+func (production) Sections(_ context.Context, at Instant) ([]base.Extent, error) {
+	return tile(base.TableSpan(at.Table), productionSections, productionPieces), nil
 }
 
-func (production) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
-	return tile(section, productionPieces, 1), nil
+func (production) Pieces(_ context.Context, _ Instant, section base.Extent) ([]base.Extent, error) {
+	return tile(section.Span, productionPieces, 1), nil
 }
 
 // BenchmarkFortyInstants reports the memory of a node that has been through every piece of 40 instants. Run it with -benchtime 1x.
 func BenchmarkFortyInstants(b *testing.B) {
 	l := New(production{}, memory.Scale{})
 	for ts := range base.Timestamp(40) {
-		at := Instant{ts, 1}
-		sections := must.Get(l.Sections(b.Context(), at, base.Totals{Rows: productionSections * productionPieces}))
+		at := Instant{TS: ts, Table: 1}
+		sections := must.Get(l.Sections(b.Context(), at, base.Extent{Span: base.TableSpan(1), Totals: base.Totals{Rows: productionSections * productionPieces}}))
 		for i := range sections.Len() {
 			must.Get(l.Pieces(b.Context(), at, sections.Extent(i)))
 		}
@@ -66,7 +66,7 @@ func TestOnlyTheLastSectionsPiecesAreKept(t *testing.T) {
 	source := new(onePiece)
 	l := New(source, memory.Scale{})
 	visit := func(ts base.Timestamp) {
-		must.Get(l.Pieces(t.Context(), Instant{ts, 1}, base.Extent{Span: base.TableSpan(1)}))
+		must.Get(l.Pieces(t.Context(), Instant{TS: ts, Table: 1}, base.Extent{Span: base.TableSpan(1)}))
 	}
 	for ts := range base.Timestamp(keptSections + 1) {
 		visit(ts)

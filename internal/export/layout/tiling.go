@@ -41,6 +41,11 @@ func (t *Tiling) Find(f base.Format, offset int64) (i int, start int64) {
 	return i, t.ends[f][i] - t.extents[i].Totals.In[f].Bytes
 }
 
+// Holding returns the index of the extent that holds a key, which must be in the tiled span.
+func (t *Tiling) Holding(key base.Key) int {
+	return sort.Search(len(t.extents), func(i int) bool { return t.extents[i].Span.End > key })
+}
+
 // Len returns how many extents there are.
 func (t *Tiling) Len() int { return len(t.extents) }
 

@@ -31,6 +31,10 @@ const (
 	Formatting      // scanning rows and making their text, which is then packed as columns
 	Scanning        // rows, which another node renders
 	Passing         // over rows that are later than the instant; it is charged, and not counted
+	Sorting         // stored rows, which are checked against their totals first
+	Packing         // them into a sorted copy; it is charged, and not counted
+	Sifting         // the rows of a sorted copy
+	Measuring       // a slice's rows, as NDJSON
 	Comparing
 	Inspecting
 	Unpacking
@@ -44,6 +48,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
+	Sorting: 5, Packing: 1, Sifting: 1, Measuring: 1.5,
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
@@ -68,6 +73,7 @@ type Pacer struct {
 func New(g Governor, m *metrics.Set) *Pacer {
 	return &Pacer{governor: g, counters: [workKinds]prometheus.Counter{
 		Rendering: m.Rendered, Formatting: m.Rendered, Scanning: m.Scanned, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
+		Sorting: m.Sorted, Sifting: m.Sifted, Measuring: m.Measured,
 		FromCache: m.CacheRead, ToCache: m.CacheWritten, ToPeer: m.ToPeers, ToClient: m.ToClients,
 	}}
 }
@@ -115,6 +121,34 @@ func (p *Pacer) WaitBatched(ctx context.Context, w Work, bytes int) error {
 	return p.Wait(ctx, w, int(p.batches[w].Swap(0)))
 }
 
+// Meter paces one goroutine's work on many short rows.
+type Meter struct {
+	pacer   *Pacer
+	work    Work
+	unpaced int
+}
+
+// A meter calls [Pacer.GiveWay] every meterStep bytes, and [Pacer.Wait] every meterSlice.
+const meterStep, meterSlice = 16 << 10, 64 << 10
+
+// NewMeter returns a meter for one kind of work.
+func (p *Pacer) NewMeter(w Work) Meter { return Meter{pacer: p, work: w} }
+
+// Add accounts for more work, and waits if that completes a slice.
+func (m *Meter) Add(ctx context.Context, bytes int) error {
+	if m.unpaced += bytes; m.unpaced >= meterSlice {
+		bytes, m.unpaced = m.unpaced, 0
+		return m.pacer.Wait(ctx, m.work, bytes)
+	}
+	if m.unpaced%meterStep < bytes {
+		m.pacer.GiveWay()
+	}
+	return nil
+}
+
+// Finish accounts for the rest of the work.
+func (m *Meter) Finish(ctx context.Context) error { return m.pacer.WaitBatched(ctx, m.work, m.unpaced) }
+
 // Flush counts the work in unfilled batches, and does not wait for it.
 func (p *Pacer) Flush() {
 	for w := range workKinds {
@@ -125,7 +159,9 @@ func (p *Pacer) Flush() {
 }
 
 func (p *Pacer) count(w Work, bytes int64) {
-	p.counters[w].Add(float64(bytes))
+	if p.counters[w] != nil {
+		p.counters[w].Add(float64(bytes))
+	}
 	if w == ToClient {
 		p.wire.Add(bytes)
 	}

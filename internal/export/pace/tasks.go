@@ -27,6 +27,9 @@ func (p *Pacer) Follow(ctx context.Context) (_ context.Context, end func()) {
 	return context.WithValue(ctx, taskKey{}, t), func() { p.tasks.Delete(t) }
 }
 
+// Apart returns a context for other goroutines, whose work does not count as that under ctx.
+func Apart(ctx context.Context) context.Context { return context.WithValue(ctx, taskKey{}, nil) }
+
 // Waiting notes that the work under ctx waits for other work, until resume is called.
 func Waiting(ctx context.Context) (resume func()) {
 	t, followed := ctx.Value(taskKey{}).(*task)

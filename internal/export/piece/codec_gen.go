@@ -325,8 +325,8 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -373,6 +373,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Divide)
+	o, err = z.Recipe.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recipe")
+		return
+	}
+	o = msgp.AppendBool(o, z.Measure)
 	return
 }
 
@@ -537,6 +543,22 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Recipe.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recipe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Measure, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -551,15 +573,15 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize
+	s = 1 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -608,6 +630,22 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Runs", za0003)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Measured)))
+	for za0004 := range z.Measured {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Measured[za0004].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured", za0004, "Start")
+			return
+		}
+		o, err = z.Measured[za0004].Totals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured", za0004, "Totals")
+			return
+		}
+		o = msgp.AppendBool(o, z.Measured[za0004].Cut)
 	}
 	return
 }
@@ -824,6 +862,61 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured")
+			return
+		}
+		if cap(z.Measured) >= int(zb0007) {
+			z.Measured = (z.Measured)[:zb0007]
+		} else {
+			z.Measured = make([]Run, zb0007)
+		}
+		for za0004 := range z.Measured {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Measured", za0004)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Measured[za0004].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured", za0004, "Start")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.Measured[za0004].Totals.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured", za0004, "Totals")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Measured[za0004].Cut, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured", za0004, "Cut")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -850,6 +943,80 @@ func (z *Result) Msgsize() (s int) {
 	for za0003 := range z.Runs {
 		s += z.Runs[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Measured {
+		s += 1 + z.Measured[za0004].Start.Msgsize() + z.Measured[za0004].Totals.Msgsize() + msgp.BoolSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o, err = z.Totals.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Totals")
+		return
+	}
+	o = msgp.AppendBool(o, z.Cut)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Totals.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Totals")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cut, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Run) Msgsize() (s int) {
+	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace digest.Hash with:digestBytes
 //msgp:shim Entitlement as:uint64 using:uint64/Entitlement
-//msgp:vartuple Request Offer Change Result Contents Tally Tag
+//msgp:vartuple Request Offer Change Result Contents Tally Tag Run
 
 // Entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
 // The zero value allows none, so that client is never sent patches.
@@ -36,6 +36,12 @@ type Request struct {
 
 	// Divide says that the span is too long for a piece, and asks a replica for Runs in place of frames.
 	Divide bool
+
+	// Recipe asks a home for a piece of a measured export, or the home of a table's section for the recipe's stored rows in the span.
+	Recipe  base.RecipeID
+	Measure bool // the latter is asked for their runs instead
+
+	SortedBy string `msg:"-"` // see [ID]
 }
 
 // Unfinished reports whether there may be rows from r.From on. The keys after a piece's last row can be any number of ranges.
@@ -45,7 +51,7 @@ func (r Request) Unfinished() bool { return r.From < r.Span.End && r.Done.Rows <
 func (r Request) MaxRowBytes() int64 { return 6 * r.Want.Size.Bytes }
 
 // Piece returns what the request is for.
-func (r Request) Piece() ID { return ID{r.Format, r.Span, r.Columns} }
+func (r Request) Piece() ID { return ID{r.Format, r.Span, r.Columns, r.Recipe, r.SortedBy} }
 
 // Offer describes a rendering of the same piece at another instant, which the asker has.
 // The zero value offers nothing.
@@ -93,6 +99,16 @@ type Result struct {
 
 	// Runs answer a request to divide. They are the rows, cut wherever [Parts] says, each with its first key and no end.
 	Runs []base.Extent
+
+	// Measured answers a request to measure, as far as End.
+	Measured []Run
+}
+
+// Run is consecutive rows of a measured export.
+type Run struct {
+	Start  base.Key // the first row's
+	Totals base.Totals
+	Cut    bool // a piece may begin with it
 }
 
 // Contents says what some frames hold: plain text, or a stack of patches on another instant's.

@@ -53,6 +53,11 @@ func (n *Renderer) RenderStored(ctx context.Context, req piece.Request, end base
 	if err != nil {
 		return piece.Result{}, err
 	}
+	return n.RenderRows(ctx, table, req, end, rows, b)
+}
+
+// RenderRows answers a request with some stored rows of a table, which are all that there are from req.From up to end.
+func (n *Renderer) RenderRows(ctx context.Context, table *schema.Table, req piece.Request, end base.Key, rows []byte, b *piece.Buffer) (piece.Result, error) {
 	req.Offer, req.Stored = piece.Offer{}, false
 	return n.inSlot(ctx, func() (piece.Result, error) {
 		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
@@ -69,14 +74,19 @@ type storedRows struct {
 
 func (s storedRows) Span() base.Span { return s.span }
 
-func (s storedRows) Scan(_ base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) (err error) {
-	for at := 0; at < len(s.data) && err == nil; {
-		length, start := varint(s.data, at)
-		if start > len(s.data) || length > uint64(len(s.data)-start) {
+func (s storedRows) Scan(_ base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) error {
+	return EachStored(s.data, func(row schema.Row) error { return yield(0, row) })
+}
+
+// EachStored yields the stored rows of an answer, and stops at the first error.
+func EachStored(data []byte, yield func(schema.Row) error) (err error) {
+	for at := 0; at < len(data) && err == nil; {
+		length, start := varint(data, at)
+		if start > len(data) || length > uint64(len(data)-start) {
 			return errBadRows
 		}
 		at = start + int(length)
-		err = yield(0, s.data[start:at])
+		err = yield(data[start:at])
 	}
 	return err
 }

@@ -5,11 +5,32 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
-// divideRounds is how many choices of replicas are tried for one whose rows match their totals.
-const divideRounds = 4
+// scanRounds is how many choices of replicas are tried for one whose rows match their totals.
+const scanRounds = 4
+
+// listing is the supplier's [layout.Source]. It lists no piece of a table that is over [piece.MaxBytes].
+type listing struct{ *Supplier }
+
+func (l listing) Sections(ctx context.Context, at layout.Instant) ([]base.Extent, error) {
+	return l.source.Sections(ctx, at)
+}
+
+func (l listing) Pieces(ctx context.Context, at layout.Instant, section base.Extent) (pieces []base.Extent, err error) {
+	if at.Recipe != "" {
+		return l.measuredPieces(ctx, at, section)
+	}
+	extents, err := l.source.Pieces(ctx, at.TS, section.Span)
+	for i := 0; i < len(extents) && err == nil; i++ {
+		var parts []base.Extent
+		parts, err = l.Divide(ctx, at.TS, extents[i])
+		pieces = append(pieces, parts...)
+	}
+	return pieces, err
+}
 
 // Divide returns pieces of the usual size that tile an extent of an instant. The result depends only on the instant's rows, so all nodes agree on it.
 // It scans the extent if that is too long for a piece, as one can be in an instant that was pinned in disk format 1 or 2, during a bulk load.
@@ -21,7 +42,7 @@ func (s *Supplier) Divide(ctx context.Context, ts base.Timestamp, whole base.Ext
 	req := piece.Request{TS: ts, Format: base.NDJSON, Span: whole.Span, Want: want, From: whole.Span.Start, Divide: true}
 	ctx, end := s.outlast(ctx, req)
 	defer end()
-	for ; req.Round < divideRounds; req.Round++ {
+	for ; req.Round < scanRounds; req.Round++ {
 		if pieces, err = s.divide(ctx, req); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -8,19 +9,26 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
 // Home returns the node that caches a piece, at every instant and in every form. Rendezvous hashing moves only the
 // pieces of a node that comes or goes, and if two nodes disagree for a moment, that costs only an extra scan.
-func (s *Supplier) Home(span base.Span) meta.Node {
-	home := meta.Node{ID: s.source.Self()}
-	hash, best := hashOf(span.Start), uint64(0)
-	for _, node := range meta.Exporters(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects)) {
+func (s *Supplier) Home(id piece.ID) meta.Node {
+	home := Choose(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects), string(id.Recipe)+string(id.Span.Start))
+	home.ID = cmp.Or(home.ID, s.source.Self())
+	return home
+}
+
+// Choose returns the node, of those that serve exports, to which a name falls. It returns the zero node if there is none.
+func Choose(live []meta.Node, name string) (chosen meta.Node) {
+	hash, best := xxhash.Sum64String(name), uint64(0)
+	for _, node := range meta.Exporters(live) {
 		if a := affinity(hash, node.ID); a >= best {
-			home, best = node, a
+			chosen, best = node, a
 		}
 	}
-	return home
+	return chosen
 }
 
 func hashOf(start base.Key) uint64 { return xxhash.Sum64String(string(start)) }

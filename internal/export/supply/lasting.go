@@ -46,7 +46,9 @@ func (s *Supplier) wanted(req piece.Request) bool {
 		return false
 	}
 	v, err := s.source.View()
-	reads := func(e meta.Export) bool { return e.Ended == "" && e.TS == req.TS && e.Table == req.Span.Start.Table() }
+	reads := func(e meta.Export) bool {
+		return e.Ended == "" && e.TS == req.TS && e.Table == req.Span.Start.Table() && serves(req.Piece(), e.RecipeID())
+	}
 	return err != nil || !v.Released(req.TS, req.Span) && slices.ContainsFunc(v.Exports, reads)
 }
 

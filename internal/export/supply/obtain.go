@@ -18,7 +18,7 @@ import (
 // If leaveCached is set and the piece is in this node's cache, it may leave it there instead.
 // Once it has begun to make the piece, it does not return just because ctx has ended.
 func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
-	if home := s.Home(req.Span); home.ID != s.source.Self() {
+	if home := s.Home(req.Piece()); home.ID != s.source.Self() {
 		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
@@ -69,7 +69,7 @@ func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer)
 	s.metrics.Assembled.Inc()
 	var old *cache.Entry
 	// A retry starts from nothing, in case the old rendering is what was wrong.
-	if req.Round == 0 {
+	if req.Round == 0 && req.Recipe == "" {
 		old, req.Offer = s.cache.Offer(ctx, req)
 	}
 	defer piece.SpareIndexes.Put(req.Offer.IndexData)
@@ -98,9 +98,12 @@ func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer)
 // assemble has a piece rendered by the ranges that now hold its keys, and appends the parts to b. It checks the whole against the piece's totals, and adds its digest.
 func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buffer) (whole piece.Result, err error) {
 	var renderers []base.NodeID
-	offered := req.Offer
+	offered, renderPart := req.Offer, s.renderAnywhere
+	if req.Recipe != "" {
+		renderPart = s.renderGathered
+	}
 	for req.Unfinished() {
-		part, node, err := s.renderAnywhere(ctx, req, b)
+		part, node, err := renderPart(ctx, req, b)
 		if err != nil {
 			return piece.Result{}, err
 		}
@@ -197,6 +200,9 @@ func (s *Supplier) renderAt(ctx context.Context, node meta.Node, req piece.Reque
 }
 
 func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	if req.Stored {
+		return s.awaitReplica(ctx, node, req, b)
+	}
 	req.Stored = node.ID != s.source.Self() && node.Role != meta.ExportNode && s.onExportNode()
 	res, err := s.awaitReplica(ctx, node, req, b)
 	if err != nil || !res.Stored {

@@ -27,6 +27,7 @@ import (
 const (
 	piecePath  = "/export/v4/piece"  // a whole, checked piece from its home
 	renderPath = "/export/v4/render" // the first part of a span from a replica
+	derivePath = "/export/v4/derive" // a recipe's rows in a section, or their runs, from the section's home
 
 	keepAliveEvery = 150 * time.Millisecond
 	firstPatience  = 900 * time.Millisecond // how long a peer may be silent; it grows with each round

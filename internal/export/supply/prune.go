@@ -31,6 +31,15 @@ type unread struct {
 	ts     base.Timestamp
 	format base.Format
 	from   base.Key
+	recipe base.RecipeID
+}
+
+// serves reports whether a piece or a sorted copy can be of use to an export with a recipe, or with none.
+func serves(id piece.ID, recipe base.RecipeID) bool {
+	if id.SortedBy != "" {
+		return recipe != ""
+	}
+	return id.Recipe == recipe
 }
 
 func demandIn(v *meta.View) demand {
@@ -38,7 +47,7 @@ func demandIn(v *meta.View) demand {
 	for i := range v.Exports {
 		e := &v.Exports[i]
 		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
-			d[e.Table] = append(d[e.Table], unread{e.TS, e.Format, pinned.From})
+			d[e.Table] = append(d[e.Table], unread{e.TS, e.Format, pinned.From, e.RecipeID()})
 		}
 	}
 	for _, files := range d {
@@ -51,7 +60,7 @@ func demandIn(v *meta.View) demand {
 func (d demand) needs(id piece.ID, from, until base.Timestamp) bool {
 	files := d[id.Span.Start.Table()]
 	for i := sort.Search(len(files), func(i int) bool { return files[i].ts >= from }); i < len(files) && files[i].ts < until; i++ {
-		if files[i].format == id.Format && id.Span.Start >= files[i].from {
+		if f := files[i]; serves(id, f.recipe) && (f.format == id.Format || id.SortedBy != "") && id.Span.Start >= f.from {
 			return true
 		}
 	}
@@ -65,7 +74,22 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 	for i := range v.Snapshots {
 		named[v.Snapshots[i].TS] = true
 	}
+	recipes := map[base.RecipeID]bool{}
+	for i := range v.Exports {
+		if e := &v.Exports[i]; e.Ended == "" {
+			recipes[e.RecipeID()] = true
+		}
+	}
+	for id := range s.recipes.Range {
+		if !recipes[id.(base.RecipeID)] {
+			s.recipes.Delete(id)
+		}
+	}
+	s.layouts.Retain(v)
 	s.cache.Retain(func(is cache.Standing) bool {
+		if is.Piece.Recipe != "" || is.Piece.SortedBy != "" { // no other instant builds on it
+			return named[is.TS] || now.Sub(is.Used) < lingerFor || d.needs(is.Piece, is.TS, is.TS+1)
+		}
 		unused := now.Sub(is.Used)
 		spare := unused < lingerFor || unused < spareFor && len(d[is.Piece.Span.Start.Table()]) > 0
 		return named[is.TS] || is.Until == cache.Forever && spare || d.needs(is.Piece, is.TS, is.Until)

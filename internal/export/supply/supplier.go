@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - No piece is cached or handed on before it has matched its totals.
+//   - A piece of a measured export is made only from rows that have matched the write path's totals, and never from another instant's rendering.
 //   - A stack is handed on only for a client that is entitled to every instant in it.
 //   - Work on a piece ends when no export needs it, or when a node fails. It never ends because it has taken long, but it moves to another node if a link is very slow.
 package supply
@@ -15,11 +16,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
@@ -41,6 +46,10 @@ type Source interface {
 	LiveNodes() []meta.Node
 	// Locate returns the range that holds a key, as far as this node knows. It may be out of date.
 	Locate(key base.Key) (meta.Range, bool)
+	// Sections is that of a [layout.Source].
+	Sections(ctx context.Context, at layout.Instant) ([]base.Extent, error)
+	// Pieces returns the extents that tile a section of a table, as its replicas list them.
+	Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error)
 }
 
 // Config is what a [Supplier] is built from.
@@ -60,8 +69,9 @@ type Config struct {
 // These say how many pieces a node holds in memory for its peers, by purpose. The holder of a buffer only ever waits for
 // one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
-	homePieces   = 48 // being sent to peers from their home
-	renderPieces = 16 // being rendered for peers
+	homePieces   = 48  // being sent to peers from their home
+	derivedParts = 128 // being taken from sorted copies for peers; most are a small part of a piece
+	renderPieces = 16  // being rendered for peers
 )
 
 // maxBorrowedBytes bounds the cache of other homes' pieces, which are few and short-lived.
@@ -79,6 +89,11 @@ type Supplier struct {
 	peers    *peers
 	awaited  awaited
 	closed   atomic.Bool
+	layouts  *layout.Layouts
+
+	recipes      sync.Map // base.RecipeID to *Recipe
+	lanes        lanes
+	measurements *lru.Cache[measurementID, piece.Result]
 }
 
 // New returns a supplier with empty caches, and registers its handlers for peers.
@@ -95,14 +110,24 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
+	measurements, err := lru.New[measurementID, piece.Result](cfg.Memory.Count(keptMeasurements))
+	if err != nil {
+		return nil, err
+	}
 	s := &Supplier{
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
+		lanes: newLanes(render.Slots(cfg.Memory)), measurements: measurements,
 	}
+	s.layouts = layout.New(listing{s}, cfg.Memory)
+	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(derivedParts)), s.derive))
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
 }
+
+// Layouts returns what the node knows of where pieces lie.
+func (s *Supplier) Layouts() *layout.Layouts { return s.layouts }
 
 // Caches returns the cache of the node's own pieces, and that of the pieces that it has borrowed.
 func (s *Supplier) Caches() []*cache.Cache { return []*cache.Cache{s.cache, s.borrowed} }

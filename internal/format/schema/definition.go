@@ -1,6 +1,9 @@
 package schema
 
-//go:generate go tool msgp -file definition.go -o codec_gen.go -io=false -tests=false
+import "encoding/json"
+
+//go:generate go tool msgp -file definition.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace json.RawMessage with:rawBytes
 
 // Type is a column's type.
 type Type string
@@ -42,3 +45,38 @@ type Number struct {
 	Hi int64
 	Lo uint64
 }
+
+// Slice is some of a table's columns and rows. The zero value is the whole table.
+type Slice struct {
+	// Columns must include those of the primary key, and come out in the table's order. Without any, the slice has all.
+	Columns []string `json:"columns,omitempty"`
+	// Where has conditions that must all hold. They may be on columns that the slice leaves out.
+	Where []Condition `json:"where,omitempty"`
+}
+
+// Condition compares a column with a value. A null meets only [IsNull].
+type Condition struct {
+	Column string   `json:"column"`
+	Op     Operator `json:"op"`
+	// Value is written as in a row. [In] takes a list of values, and the tests for null take none.
+	Value json.RawMessage `json:"value,omitempty"`
+}
+
+// Operator is how a [Condition] compares. Strings, bytes and the text of json values are ordered by their bytes.
+type Operator string
+
+// The operators.
+const (
+	Equal          Operator = "="
+	NotEqual       Operator = "!="
+	Less           Operator = "<"
+	LessOrEqual    Operator = "<="
+	Greater        Operator = ">"
+	GreaterOrEqual Operator = ">="
+	In             Operator = "in"
+	IsNull         Operator = "is null"
+	IsNotNull      Operator = "is not null"
+)
+
+// rawBytes is how a message holds JSON.
+type rawBytes []byte

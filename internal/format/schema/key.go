@@ -40,6 +40,10 @@ func (c *column) appendKeyPart(dst, cell []byte) []byte {
 		return binary.BigEndian.AppendUint64(dst, uint64(v)^signBit)
 	}
 	text, f, _ := readString(cell)
+	return appendKeyText(dst, text, f)
+}
+
+func appendKeyText(dst, text []byte, f flags) []byte {
 	if f&needsEscape != 0 {
 		text = bytes.ReplaceAll(text, []byte{0}, []byte(keyNUL))
 	}

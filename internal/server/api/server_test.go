@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -193,11 +194,11 @@ func TestCreateExport(t *testing.T) {
 		return n.cluster.takeLast().(meta.ExportSpec)
 	}
 	plain := create(`{"table":"ledger"}`)
-	if want := (meta.ExportSpec{Owner: plain.Owner, Table: "ledger", Lease: 8 * time.Hour, Idle: 30 * time.Minute}); plain != want {
+	if want := (meta.ExportSpec{Owner: plain.Owner, Table: "ledger", Lease: 8 * time.Hour, Idle: 30 * time.Minute}); !reflect.DeepEqual(plain, want) {
 		t.Errorf("got %+v, want %+v", plain, want)
 	}
 	full := create(`{"table":"ledger","format":"csv","lease_s":1.5,"idle_s":2,"storage_budget_bytes":0,"snapshot":"s"}`)
-	if want := (meta.ExportSpec{Owner: plain.Owner, Table: "ledger", Format: base.CSV, Snapshot: "s", Lease: 1500 * time.Millisecond, Idle: 2 * time.Second, Budget: 1}); full != want {
+	if want := (meta.ExportSpec{Owner: plain.Owner, Table: "ledger", Format: base.CSV, Snapshot: "s", Lease: 1500 * time.Millisecond, Idle: 2 * time.Second, Budget: 1}); !reflect.DeepEqual(full, want) {
 		t.Errorf("got %+v, want %+v", full, want)
 	}
 	first := create(`{"table":"ledger"}`, "Idempotency-Key", "a").Repeat

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -152,16 +153,21 @@ func (n *Node) Usage(ctx context.Context) (meta.Usage, error) {
 }
 
 // Sections implements [export.Source].
-func (n *Node) Sections(ctx context.Context, ts base.Timestamp, table base.TableID) (all []base.Extent, _ error) {
-	for len(all) == 0 || all[len(all)-1].Span.End != base.TableSpan(table).End {
-		resp, err := n.askMeta(ctx, &control.Request{Sections: &control.SectionsOf{TS: ts, Table: table, Skip: len(all)}})
+func (n *Node) Sections(ctx context.Context, at layout.Instant) (all []base.Extent, _ error) {
+	for len(all) == 0 || all[len(all)-1].Span.End != base.TableSpan(at.Table).End {
+		resp, err := n.askMeta(ctx, &control.Request{Sections: &control.SectionsOf{TS: at.TS, Table: at.Table, Recipe: at.Recipe, Skip: len(all)}})
 		if err != nil {
 			return nil, err
 		}
 		if len(resp.Sections) == 0 {
-			return nil, base.Errorf(base.Unavailable, "the instant %s is no longer pinned", ts)
+			return nil, base.Errorf(base.Unavailable, "the instant %s is no longer pinned", at.TS)
 		}
 		all = append(all, resp.Sections...)
 	}
 	return all, nil
+}
+
+// ReportMeasurement implements [export.Source].
+func (n *Node) ReportMeasurement(ctx context.Context, m *meta.Measurement) error {
+	return n.command(ctx, meta.Command{Measurement: m})
 }

@@ -1,0 +1,181 @@
+package meta
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// The write path keeps totals only of whole tables. An export of anything else has a recipe, and is preparing until some node has measured that.
+// The active exports of one instant and recipe share one measurement, which is kept for as long as any of them is.
+
+// maxRecipeBytes bounds the active exports' recipes, since every node holds the whole catalog.
+const maxRecipeBytes = 16 << 20
+
+// Recipe is what a measured export makes of its table.
+type Recipe struct {
+	ID base.RecipeID
+	// Granted is what the owner's key may see, and Asked what it wants of that. Both are dropped when the export ends.
+	Granted, Asked schema.Slice
+}
+
+// Select compiles the recipe for its table.
+func (r *Recipe) Select(table *schema.Table) (*schema.Selection, error) {
+	return table.Select(r.Granted, r.Asked)
+}
+
+// Measurement is the size of a recipe's rows at an instant. It follows from those rows alone, so any node may report it.
+type Measurement struct {
+	TS     base.Timestamp
+	Recipe base.RecipeID
+	// Sections tile the keys from the first that the recipe may select, unless it has no rows. They are not the table's sections, and their size is bounded.
+	Sections Sections
+}
+
+func measurementKey(ts base.Timestamp, recipe base.RecipeID) string {
+	return string(binary.BigEndian.AppendUint64([]byte(measurementSpace), uint64(ts))) + string(recipe)
+}
+
+// RecipeID returns the id of the export's recipe, which is empty for a whole export.
+func (e *Export) RecipeID() base.RecipeID {
+	if e.Recipe == nil {
+		return ""
+	}
+	return e.Recipe.ID
+}
+
+// Sized reports whether the export's rows and size are known.
+func (e *Export) Sized() bool { return e.Recipe == nil || e.Measured != nil }
+
+// Preparing reports whether the export waits to be measured.
+func (e *Export) Preparing() bool { return e.Ended == "" && !e.Sized() }
+
+// recipeFor returns the recipe of an export of a table, and its selection. Both are nil if the export is whole.
+func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID) (*Recipe, *schema.Selection, error) {
+	r := &Recipe{Asked: spec.Slice}
+	if r.Asked.IsZero() && r.Granted.IsZero() {
+		return nil, nil, nil
+	}
+	selection, err := r.Select(mustCompile(m.pinnedTable(table).Definition))
+	if err != nil || selection.IsWhole() {
+		return nil, nil, err
+	}
+	sum := sha256.Sum256(selection.AppendIdentity([]byte(base.TableSpan(table).Start)))
+	r.ID = base.RecipeID(sum[:16])
+	return r, selection, nil
+}
+
+func (m *Machine) vetRecipe(spec *ExportSpec, table base.TableID) *Result {
+	r, _, err := m.recipeFor(spec, table)
+	if r == nil {
+		if err != nil {
+			return &Result{Err: base.AsError(err)}
+		}
+		return nil
+	}
+	bytes := r.Msgsize()
+	for i := range m.Catalog.Exports {
+		if other := m.Catalog.Exports[i].Recipe; other != nil {
+			bytes += other.Msgsize()
+		}
+	}
+	if bytes > maxRecipeBytes {
+		return new(failure(base.Busy, "the columns and conditions of the active exports are at their limit of %d MiB", maxRecipeBytes>>20))
+	}
+	return nil
+}
+
+// size gives a new export its rows and size, or else its recipe. Its spec has been vetted.
+func (m *Machine) size(e *Export, spec *ExportSpec) {
+	var selection *schema.Selection
+	if e.Recipe, selection, _ = m.recipeFor(spec, e.Table); e.Recipe == nil {
+		e.setSize(mustCompile(m.pinnedTable(e.Table).Definition), m.Catalog.Pinned(e.TS, e.Table).Totals)
+		return
+	}
+	if keys := selection.KeySpans(e.Table); len(keys) > 0 {
+		e.Needs = m.sectionStart(e, keys[0].Start)
+	}
+	if i := slices.IndexFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) && o.Sized() }); i >= 0 {
+		e.setMeasured(selection, *m.Catalog.Exports[i].Measured)
+	}
+}
+
+// shares reports whether e has not ended, and has the same measurement as another export.
+func (e *Export) shares(other *Export) bool {
+	return e.Ended == "" && e.TS == other.TS && e.RecipeID() == other.RecipeID()
+}
+
+func (e *Export) setSize(table *schema.Table, rows base.Totals) {
+	header := table.Header(e.Format)
+	e.Rows, e.Size = rows.Rows, rows.In[e.Format]
+	e.Size.Bytes += int64(len(header))
+	e.Size.Checksum += schema.Checksum(header)
+}
+
+func (e *Export) setMeasured(selection *schema.Selection, rows base.Totals) {
+	e.Measured = &rows
+	e.setSize(selection.Table(), rows)
+}
+
+// sectionStart returns where the table's section that holds a key begins, at an export's instant.
+func (m *Machine) sectionStart(e *Export, key base.Key) base.Key {
+	sections := m.Sections(e.TS, e.Table)
+	return sections[sort.Search(len(sections), func(i int) bool { return sections[i].Span.End > key })].Span.Start
+}
+
+func (m *Machine) measure(c *Measurement) {
+	if m.Catalog.Measure(c) {
+		m.store.Set(measurementKey(c.TS, c.Recipe), statemachine.Encode(nil, c.Sections))
+		m.changed()
+	}
+}
+
+// Measure makes the exports active that wait for a measurement, and reports whether there were any. A repeat finds none.
+func (c *Catalog) Measure(made *Measurement) bool {
+	var totals base.Totals
+	for _, s := range made.Sections {
+		totals.Add(s.Totals)
+	}
+	var selection *schema.Selection
+	for i := range c.Exports {
+		e := &c.Exports[i]
+		if !e.Preparing() || e.TS != made.TS || e.Recipe.ID != made.Recipe {
+			continue
+		}
+		if selection == nil {
+			selection, _ = e.Recipe.Select(mustCompile(find(c.Stored(), hasID(e.Table)).Definition)) // it has been vetted
+		}
+		e.setMeasured(selection, totals)
+	}
+	return selection != nil
+}
+
+// MeasuredSections returns the sections of a [Measurement], or nil if no active export has it.
+func (m *Machine) MeasuredSections(ts base.Timestamp, recipe base.RecipeID) Sections {
+	if value := m.store.Get(measurementKey(ts, recipe)); value != nil {
+		return decodeSections(value)
+	}
+	return nil
+}
+
+// fileSections returns the sections that tile an active export's file, and the totals of its rows.
+func (m *Machine) fileSections(e *Export) (Sections, base.Totals) {
+	if e.Recipe == nil {
+		return m.Sections(e.TS, e.Table), m.Catalog.Pinned(e.TS, e.Table).Totals
+	}
+	return m.MeasuredSections(e.TS, e.Recipe.ID), *e.Measured
+}
+
+// dropMeasurements deletes the measurements that only some exports, which have just ended, had.
+func (m *Machine) dropMeasurements(ended []Export) {
+	for i := range ended {
+		if e := &ended[i]; e.Measured != nil && !slices.ContainsFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) }) {
+			m.store.Delete(measurementKey(e.TS, e.Recipe.ID))
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package cache
+
+import (
+	"context"
+
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+)
+
+// Select puts some frames of a sorted copy into b: those that pick chooses by the copy's index. It reports false if the copy is not cached, or is not sound.
+func (c *Cache) Select(ctx context.Context, req piece.Request, b *piece.Buffer, pick func(index []byte) (patch.Layout, error)) (found bool, err error) {
+	e := c.exact(req)
+	if e == nil {
+		return false, nil
+	}
+	b.Index, err = e.file.read(ctx, piece.SpareIndexes.Grow(b.Index[:0], e.index.Total), e.indexLayout, c.disk)
+	if err == nil && piece.IndexSum(0, b.Index) != e.index.Sum {
+		err = piece.ErrDamaged
+	}
+	if b.Frames = b.Frames[:0]; err == nil {
+		var chosen patch.Layout
+		if chosen, err = pick(b.Index); err != nil || len(chosen) == 0 {
+			return true, err
+		}
+		// A sorted copy is never edited, so its frames begin its file.
+		b.Frames, err = e.file.readFrames(ctx, piece.SpareFrames.Grow(b.Frames, chosen.Len()), chosen, c.disk)
+	}
+	if err == nil {
+		err = b.Frames.Check(b.Frames.PlainLen())
+	}
+	if err != nil {
+		c.dropUnreadable(ctx, e, err)
+	}
+	return err == nil, context.Cause(ctx)
+}

@@ -1,0 +1,168 @@
+package export
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/supply"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// Each measurement that exports are waiting for is led by one live node, which every node can tell from its view. That node asks the
+// sections' homes, and reports the result to the meta group. Nobody hands over: any node gets the same result, and the first report stands.
+
+const (
+	// measuringWindow is how many sections a node has measured at once for the measurements that scan, shared out among them.
+	measuringWindow = 32
+	// followingCalls bounds the requests of the other measurements, which mostly read what those have sorted.
+	followingCalls = 64
+	// quietRounds is how often a measurement fails before that is logged.
+	quietRounds = 8
+)
+
+// preparer has the measurements that a node leads.
+type preparer struct {
+	mu        sync.Mutex
+	running   map[layout.Instant]*measuring
+	following *semaphore.Weighted
+	changed   chan struct{} // has a token if there is a new view
+	ended     sync.WaitGroup
+}
+
+// measuring is one measurement in progress.
+type measuring struct {
+	layout.Instant
+	stop    context.CancelFunc
+	exports []meta.ExportID // that wait for it; guarded by the preparer's mu
+	percent atomic.Int32
+	// window is zero unless it is the node's oldest measurement of its instant, which goes ahead of the others.
+	window atomic.Int32
+}
+
+// keepPreparing follows the views, and the nodes that come and go between them.
+func (s *Service) keepPreparing(ctx context.Context) {
+	for tick := time.Tick(sweepEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.preparer.changed:
+		case <-tick:
+		}
+		if v, err := s.source.View(); err == nil {
+			s.prepare(ctx, v)
+		}
+	}
+}
+
+// prepare starts the measurements that are this node's in a view, and stops all others.
+func (s *Service) prepare(ctx context.Context, v *meta.View) {
+	p := &s.preparer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	mine, oldest := map[layout.Instant]*measuring{}, map[layout.Instant]*measuring{}
+	for i := range v.Exports {
+		e := &v.Exports[i]
+		at := layout.InstantOf(e)
+		if !e.Preparing() || supply.Choose(s.source.LiveNodes(), string(at.Recipe)).ID != s.source.Self() {
+			continue
+		}
+		if mine[at] == nil {
+			if mine[at] = p.running[at]; mine[at] == nil {
+				mine[at] = &measuring{Instant: at}
+			}
+			mine[at].exports = nil
+		}
+		if mine[at].exports = append(mine[at].exports, e.ID); oldest[at.Whole()] == nil {
+			oldest[at.Whole()] = mine[at]
+		}
+	}
+	for _, m := range oldest {
+		m.window.Store(int32(max(1, measuringWindow/len(oldest))))
+	}
+	for at, m := range p.running {
+		if mine[at] == nil {
+			m.stop()
+		}
+	}
+	for _, m := range mine {
+		if m.stop == nil {
+			s.start(ctx, m)
+		}
+	}
+	p.running = mine
+}
+
+func (s *Service) start(ctx context.Context, m *measuring) {
+	ctx, m.stop = context.WithCancel(ctx)
+	s.preparer.ended.Go(func() {
+		_ = s.persist(ctx, m, func(int) error { return s.measure(ctx, m) }) // it fails only once it has been stopped
+	})
+}
+
+// persist calls attempt until it succeeds, or ctx ends.
+func (s *Service) persist(ctx context.Context, m *measuring, attempt func(round int) error) error {
+	for round := 0; ; round++ {
+		err := contain.Call(func() error { return attempt(round) })
+		if s.logPanic(err); err == nil || ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if s.metrics.Retries.Inc(); round == quietRounds {
+			s.log.Warn("an export is waiting to be prepared", "snapshot_ts", m.TS, "error", err)
+		}
+		_ = wait.For(ctx, min(20*time.Millisecond<<min(round, quietRounds), time.Second)) // the next attempt sees that ctx has ended
+	}
+}
+
+func (s *Service) measure(ctx context.Context, m *measuring) error {
+	recipe, sources, err := s.supplier.Sources(ctx, m.TS, m.Recipe, base.TableSpan(m.Table))
+	if err != nil {
+		return err
+	}
+	sections, done := layout.JoinSections(recipe.Keys), 0
+	ask := func(ctx context.Context, req piece.Request) (runs []piece.Run, err error) {
+		err = s.persist(ctx, m, func(round int) (err error) {
+			if req.Round = round; m.window.Load() == 0 {
+				if err := s.preparer.following.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer s.preparer.following.Release(1)
+			}
+			runs, err = s.supplier.Measure(ctx, req)
+			return err
+		})
+		return runs, err
+	}
+	err = pace.InOrder(ctx, sources, func() int { return int(m.window.Load()) }, ask, func(runs []piece.Run) error {
+		sections.Add(runs)
+		done++
+		m.percent.Store(int32(min(99, 100*done/len(sources))))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	result := &meta.Measurement{TS: m.TS, Recipe: m.Recipe, Sections: sections.Extents()}
+	return s.persist(ctx, m, func(int) error { return s.source.ReportMeasurement(ctx, result) })
+}
+
+// progress says how far each export has got whose measurement this node leads.
+func (p *preparer) progress() (list []meta.Activity) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.running {
+		for i, percent := 0, m.percent.Load(); percent > 0 && i < len(m.exports); i++ {
+			list = append(list, meta.Activity{Export: m.exports[i], Prepared: int(percent)})
+		}
+	}
+	return list
+}

@@ -1,0 +1,126 @@
+package supply
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// keptMeasurements bounds the answers that a node remembers. Most are a few hundred bytes. They
+// serve a node that takes over a measurement, lists of pieces, and later exports of the same slice.
+const keptMeasurements = 32 << 10
+
+var errSurplus = errors.New("there are more rows than their totals say")
+
+// measurementID is everything that an answer to a request to measure depends on.
+type measurementID struct {
+	ts     base.Timestamp
+	recipe base.RecipeID
+	from   base.Key
+}
+
+// derive answers a request for a recipe's rows in a part of one section. It appends them to b as stored rows, or else measures them.
+func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
+	id := measurementID{req.TS, req.Recipe, req.From}
+	if known, ok := s.measurements.Get(id); ok && req.Measure {
+		return known, nil
+	}
+	recipe, batches, err := s.batchesOf(ctx, req)
+	if err != nil {
+		return res, err
+	}
+	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
+	take := func(row schema.Row) error {
+		if b.Rows = append(binary.AppendUvarint(piece.SpareFrames.Grow(b.Rows, 0), uint64(len(row))), row...); int64(len(b.Rows)) > req.MaxRowBytes() {
+			return errSurplus
+		}
+		return nil
+	}
+	if req.Measure {
+		take = func(row schema.Row) error {
+			totals := table.Measure(row)
+			res.Measured = layout.AddRow(res.Measured, totals, func() base.Key { return base.RowKey(req.From.Table(), table.AppendKey(nil, row)) })
+			return measuring.Add(ctx, int(totals.In[base.NDJSON].Bytes))
+		}
+	}
+	res.End = req.Span.End
+	for _, batch := range batches {
+		if res.Msgsize() > meta.PageBytes {
+			res.End = batch.Span.Start
+			break
+		}
+		if err := s.sift(ctx, req, recipe, batch, take); err != nil {
+			return piece.Result{}, err
+		}
+	}
+	if res.RowSum = piece.IndexSum(0, b.Rows); req.Measure {
+		s.measurements.Add(id, res)
+	}
+	return res, measuring.Finish(ctx)
+}
+
+// sectionOf returns the section of the table that a request is about.
+func (s *Supplier) sectionOf(ctx context.Context, req piece.Request) (base.Extent, error) {
+	_, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
+	if err != nil {
+		return base.Extent{}, err
+	}
+	return sections.Extent(sections.Holding(req.From)), nil
+}
+
+// batchBytes is about how much of a table, as NDJSON, makes one sorted copy. Each slice opens each copy twice,
+// so longer ones cost less, but a slice with most of the rows reads a whole copy for each of its pieces.
+const batchBytes = 16 << 20
+
+// batch is consecutive pieces of a table, which are sorted together.
+type batch struct {
+	base.Extent
+	pieces []base.Extent
+}
+
+// batchesOf returns the batches that a request's rows are in. They leave out the pieces in which its
+// recipe selects no key. Otherwise they depend only on the section, so that different recipes share them.
+func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe, wanted []batch, _ error) {
+	defer pace.Waiting(ctx)()
+	recipe, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
+	if err != nil {
+		return nil, nil, err
+	}
+	pieces, err := s.layouts.Pieces(ctx, layout.Instant{TS: req.TS, Table: req.From.Table()}, sections.Extent(sections.Holding(req.From)))
+	if err != nil {
+		return nil, nil, err
+	}
+	var current batch
+	finish := func() {
+		if current.Span.Overlaps(req.Rest()) {
+			wanted = append(wanted, current)
+		}
+		current = batch{}
+	}
+	for i := range pieces.Len() {
+		p := pieces.Extent(i)
+		if p.Totals.Rows == 0 {
+			continue
+		}
+		has := recipe.mayHave(p)
+		if has {
+			if current.pieces = append(current.pieces, p); len(current.pieces) == 1 {
+				current.Span = p.Span
+			}
+			current.Span.End = p.Span.End
+			current.Totals.Add(p.Totals)
+		}
+		if end := pieces.End(base.NDJSON, i); !has || end/batchBytes != (end-p.Totals.In[base.NDJSON].Bytes)/batchBytes {
+			finish()
+		}
+	}
+	finish()
+	return recipe, wanted, nil
+}

@@ -1,0 +1,156 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+)
+
+// A measured export's rows come from the homes of the table's sections. This file asks those, and derive.go answers.
+
+// gatherWindow is how many sections are asked at once for one piece, or for one list of pieces.
+func gatherWindow() int { return 8 }
+
+// Measure returns the runs that a recipe's rows make in one section. The request is one of [Supplier.Sources].
+func (s *Supplier) Measure(ctx context.Context, req piece.Request) (runs []piece.Run, _ error) {
+	for req.Measure = true; req.From < req.Span.End; {
+		got, err := s.askSection(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		runs, req.From = append(runs, got.Measured...), got.End
+	}
+	return runs, nil
+}
+
+// measuredPieces lists the pieces of one section of a measured export.
+func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, section base.Extent) ([]base.Extent, error) {
+	if section.Totals.In[base.NDJSON].Bytes <= piece.MaxBytes {
+		return []base.Extent{section}, nil
+	}
+	ctx, end := s.outlast(ctx, piece.Request{TS: at.TS, Recipe: at.Recipe, Span: section.Span})
+	defer end()
+	defer pace.Waiting(ctx)()
+	_, sources, err := s.Sources(ctx, at.TS, at.Recipe, section.Span)
+	if err != nil {
+		return nil, err
+	}
+	pieces := layout.JoinPieces(section.Span)
+	err = pace.InOrder(ctx, sources, gatherWindow, s.Measure, func(runs []piece.Run) error {
+		pieces.Add(runs)
+		return nil
+	})
+	return pieces.Extents(), err
+}
+
+// renderGathered appends a whole piece of a measured export to b.
+func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
+	recipe, sources, err := s.Sources(ctx, req.TS, req.Recipe, req.Span)
+	if err != nil {
+		return piece.Result{}, 0, err
+	}
+	ask := func(ctx context.Context, part piece.Request) (derived, error) {
+		part.Span = overlap(part.Span, req.Span)
+		part.From, part.Want, part.Round = part.Span.Start, req.Want, req.Round
+		return s.askSection(ctx, part)
+	}
+	rows := piece.SpareFrames.Grow(nil, 0)
+	defer func() { piece.SpareFrames.Put(rows) }()
+	err = pace.InOrder(ctx, sources, gatherWindow, ask, func(got derived) error {
+		defer piece.SpareFrames.Put(got.rows)
+		if rows = append(rows, got.rows...); int64(len(rows)) > req.MaxRowBytes() {
+			return errSurplus
+		}
+		return nil
+	})
+	if err != nil {
+		return piece.Result{}, 0, err
+	}
+	res, err := s.renderer.RenderRows(ctx, recipe.Table(), req, req.Span.End, rows, b)
+	return res, s.source.Self(), err
+}
+
+// derived is the answer of a section's home.
+type derived struct {
+	piece.Result
+	rows []byte // from piece.SpareFrames
+}
+
+// askSection puts a request to the home of its section, or to other nodes if that fails.
+func (s *Supplier) askSection(ctx context.Context, req piece.Request) (got derived, failures error) {
+	section, err := s.sectionOf(ctx, req)
+	if err != nil {
+		return got, err
+	}
+	var asked []base.NodeID
+	for _, choose := range []func(base.Span) meta.Node{s.sectionHome, s.sectionHome, s.itself} {
+		node := choose(section.Span)
+		if slices.Contains(asked, node.ID) {
+			continue
+		}
+		if asked = append(asked, node.ID); node.ID == s.source.Self() {
+			got, err = s.deriveHere(ctx, req)
+		} else {
+			b := new(piece.Buffer)
+			got.Result, err = s.peers.call(ctx, node, derivePath, req, b)
+			got.rows = b.Rows
+		}
+		if err == nil || ctx.Err() != nil {
+			return got, errors.Join(err, context.Cause(ctx))
+		}
+		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node.ID, err))
+	}
+	return derived{}, failures
+}
+
+func (s *Supplier) itself(base.Span) meta.Node { return meta.Node{ID: s.source.Self()} }
+
+// sectionHome returns the node that keeps a section's sorted copies. That is the one with its observer if that works, so that no row crosses the network to be sorted.
+func (s *Supplier) sectionHome(section base.Span) meta.Node {
+	located, _ := s.source.Locate(section.Start)
+	for _, node := range s.source.LiveNodes() {
+		if node.ID == located.Descriptor.Observer && node.Role == meta.ExportNode && !s.peers.suspects(node) {
+			return node
+		}
+	}
+	return s.Home(piece.ID{Span: section})
+}
+
+// deriveHere answers a request on this node. It gives up, as a peer would, if the node's disk is stuck.
+func (s *Supplier) deriveHere(ctx context.Context, req piece.Request) (derived, error) {
+	ctx, cancel := context.WithCancel(pace.Apart(ctx))
+	defer cancel()
+	var got derived
+	done := make(chan error, 1)
+	contain.Go(func() (err error) {
+		ctx, unfollow := s.pacer.Follow(ctx)
+		defer unfollow()
+		b := new(piece.Buffer)
+		got.Result, err = s.derive(ctx, req, b)
+		got.rows = b.Rows
+		return err
+	}, func(err error) { done <- err })
+	for tick := time.Tick(firstPatience); ; {
+		select {
+		case err := <-done:
+			s.logPanic(err)
+			return got, err
+		case <-ctx.Done():
+			return derived{}, context.Cause(ctx)
+		case <-tick:
+			if s.pacer.Stuck(stuckAfter) && len(s.source.LiveNodes()) > 1 {
+				s.peers.slowAt.Store(s.source.Self(), time.Now())
+				return derived{}, errSilent
+			}
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/export/sorted"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// lightBytes is the most of a sorted copy that a small slice reads.
+const lightBytes = 256 << 10
+
+// lanes bound the work on sorted copies. Each kind has its own, so that a small slice waits neither for scans nor for large slices.
+type lanes struct{ sorting, heavy, light *semaphore.Weighted }
+
+func newLanes(slots int64) lanes {
+	return lanes{semaphore.NewWeighted(slots), semaphore.NewWeighted(slots), semaphore.NewWeighted(2 * slots)}
+}
+
+// place is a slot in at most one lane.
+type place struct{ lane *semaphore.Weighted }
+
+func (p *place) enter(ctx context.Context, lane *semaphore.Weighted) error {
+	p.leave()
+	defer pace.Waiting(ctx)()
+	err := lane.Acquire(ctx, 1)
+	if err == nil {
+		p.lane = lane
+	}
+	return err
+}
+
+func (p *place) leave() {
+	if p.lane != nil {
+		p.lane.Release(1)
+		p.lane = nil
+	}
+}
+
+var (
+	spareBuilders = sync.Pool{New: func() any { return new(sorted.Builder) }}
+	spareReaders  = sync.Pool{New: func() any { return new(sorted.Reader) }}
+)
+
+// sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
+func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, yield func(schema.Row) error) error {
+	var slot place
+	defer slot.leave()
+	b := new(piece.Buffer)
+	defer b.Recycle()
+	if err := s.loadBins(ctx, req, recipe, from, &slot, b); err != nil {
+		return err
+	}
+	reader := spareReaders.Get().(*sorted.Reader)
+	defer spareReaders.Put(reader)
+	sieve, sifting, asked := recipe.NewSieve(), s.pacer.NewMeter(pace.Sifting), req.Rest()
+	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
+	keep := func(row schema.Row) (bool, error) {
+		kept := sieve.Passes(row)
+		if kept && !all {
+			key = recipe.Source().AppendKey(key[:piece.TableKeyLen], row)
+			kept = string(asked.Start) <= string(key) && string(key) < string(asked.End)
+		}
+		return kept, sifting.Add(ctx, len(row))
+	}
+	if err := reader.Read(b.Frames, keep, func(row schema.Row) error { return yield(sieve.Project(row)) }); err != nil {
+		return err
+	}
+	return sifting.Finish(ctx)
+}
+
+// loadBins puts into b those bins of a batch's sorted copy that may have a request's rows, and perhaps others. It makes the copy if the cache lacks it.
+func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slot *place, b *piece.Buffer) error {
+	spans := recipe.sortKeys
+	if recipe.order == nil {
+		for _, keys := range recipe.within(overlap(req.Rest(), from.Span)) {
+			spans = append(spans, overlap(keys, req.Rest()))
+		}
+	}
+	pick := func(directory []byte) (patch.Layout, error) {
+		bins := sorted.Find(directory, spans)
+		if bins.Len() > lightBytes {
+			return bins, slot.enter(ctx, s.lanes.heavy)
+		}
+		return bins, slot.enter(ctx, s.lanes.light)
+	}
+	made := false
+	fill := func(ctx context.Context, whole piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+		err := slot.enter(ctx, s.lanes.sorting)
+		if b.Index = b.Index[:0]; err == nil {
+			err = s.sortBatch(ctx, whole.TS, recipe, from, b)
+		}
+		if made = err == nil; made {
+			s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(whole.TS, b.Frames.PlainLen())}, b, nil)
+		}
+		return nil, err
+	}
+	whole := piece.Request{TS: req.TS, Span: from.Span, SortedBy: fmt.Sprint(recipe.order)}
+	for !made {
+		if found, err := s.cache.Select(ctx, whole, b, pick); found || err != nil {
+			return err
+		}
+		slot.leave()
+		if _, err := s.cache.FillInTurn(ctx, s.lasting(fill), whole, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortBatch appends to b a batch's sorted copy, in a recipe's order.
+func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, b *piece.Buffer) error {
+	builder := spareBuilders.Get().(*sorted.Builder)
+	defer spareBuilders.Put(builder)
+	builder.Reset()
+	table, sorting := recipe.Source(), s.pacer.NewMeter(pace.Sorting)
+	key := []byte(base.RowKey(from.Span.Start.Table(), nil))
+	add := func(row schema.Row) error {
+		if recipe.order == nil {
+			key = table.AppendKey(key[:piece.TableKeyLen], row)
+		} else {
+			key = table.AppendSortKey(key[:0], recipe.order, row)
+		}
+		builder.Add(key, row)
+		return sorting.Add(ctx, len(row))
+	}
+	for _, p := range from.pieces {
+		req := piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[base.CSV]}, Format: base.CSV}
+		for had := builder.Len(); ; req.Round++ {
+			got, err := s.scanStored(ctx, table, req, add)
+			if err != nil {
+				return err
+			} else if got == req.Want {
+				break
+			}
+			builder.Truncate(had)
+			s.metrics.Mismatches.Inc()
+			s.log.Error("a scanned piece does not match its totals", "ts", ts, "start", fmt.Sprintf("%x", p.Span.Start), "got", got, "want", req.Want)
+			if req.Round+1 == scanRounds {
+				return fmt.Errorf("the rows from key %x do not match their totals", p.Span.Start)
+			}
+		}
+	}
+	b.Frames = piece.SpareFrames.Grow(b.Frames, 0)
+	packing := s.pacer.NewMeter(pace.Packing)
+	if err := builder.Finish(b, func(bytes int) error { return packing.Add(ctx, bytes) }); err != nil {
+		return err
+	}
+	return errors.Join(sorting.Finish(ctx), packing.Finish(ctx))
+}
+
+// scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
+func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
+	var line []byte
+	count := func(row schema.Row) error {
+		line = table.AppendLine(line[:0], req.Format, row)
+		req.Done.Add(piece.Tally{Rows: 1, Size: base.Size{Bytes: int64(len(line)), Checksum: schema.Checksum(line)}})
+		return yield(row)
+	}
+	for req.Unfinished() {
+		b := new(piece.Buffer)
+		part, _, err := s.renderAnywhere(ctx, req, b)
+		if err == nil {
+			err = render.EachStored(b.Rows, count)
+		}
+		if b.Recycle(); err != nil {
+			return piece.Tally{}, err
+		}
+		req.From = part.End
+	}
+	return req.Done, nil
+}
