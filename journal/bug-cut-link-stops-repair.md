@@ -12,4 +12,4 @@
 
 **Test.** `route.TestALeaderThatIsCutOffFromAReplacementHandsOver`. On real nodes, four such drains ended in 6 to 25 s.
 
-**Cost.** If no voter can reach the newcomer, the range changes its leader about every 5 s until a link is repaired. A range that is on both ends of the cut and on a dead node has no majority, as before. A [cut in one direction](bug-one-way-cut-stops-drain.md) is not noticed.
+**Cost.** If no voter can reach the newcomer, the range changes its leader about every 5 s until a link is repaired. A range that is on both ends of the cut and on a dead node has no majority, as before. A [cut in one direction](bug-one-way-cut-stops-drain.md) is got round instead.

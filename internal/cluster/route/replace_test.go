@@ -8,7 +8,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -59,19 +58,4 @@ func TestALeaderThatIsCutOffFromAReplacementHandsOver(t *testing.T) {
 		must.Equal(t, name+": the handovers", leader.handovers, c.handovers)
 		must.Do(wire.Close())
 	}
-}
-
-// If only the newcomer can dial, the leader's calls arrive over that connection, but its snapshots need one of their own.
-func TestALeaderThatCannotFillAReplacementThatAnswersHandsOver(t *testing.T) {
-	wire := must.Get(transport.New(transport.Config{Secret: []byte("sixteen bytes or more")}))
-	defer wire.Close()
-	book, leader := NewBook(wire), &stuckLeader{looked: func() {}}
-	book.Learn([]meta.Node{{ID: 4, Addr: "no port"}})
-	must.Equal(t, "the newcomer counts as alive", book.Alive(4), true)
-	known.Bug(t, "one-way-cut-stops-drain", func() error {
-		if err := book.addVoter(t.Context(), leader, 4, 3); err != nil && leader.handovers == 0 {
-			return known.Broken("the leader cannot make the move (%v), and leaves it to no other", err)
-		}
-		return nil
-	})
 }

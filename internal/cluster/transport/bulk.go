@@ -55,16 +55,21 @@ func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, e
 	if t.ctx.Err() != nil {
 		return nil, errClosed
 	}
-	limits := quick
 	if t.Occupant(addr) != 0 { // it is there, however long it takes to accept
-		limits = patient
+		return t.connectEitherWay(ctx, addr, func(ctx context.Context, raw net.Conn) (net.Conn, error) {
+			return t.greetBulk(ctx, raw, addr, patient.handshake)
+		})
 	}
-	raw, err := t.dial(ctx, addr, connBulk, limits.connect)
+	raw, err := t.dial(ctx, addr, connBulk, quick.connect)
 	if err != nil {
 		return nil, err
 	}
+	return t.greetBulk(ctx, raw, addr, quick.handshake)
+}
+
+func (t *Transport) greetBulk(ctx context.Context, raw net.Conn, addr string, limit time.Duration) (net.Conn, error) {
 	c := tls.Client(raw, t.tls)
-	err = t.shake(raw, limits.handshake, func() error {
+	err := t.shake(raw, limit, func() error {
 		stop := context.AfterFunc(ctx, func() { raw.Close() })
 		_, _, err := t.greet(c, connBulk, addr)
 		if !stop() {

@@ -102,9 +102,14 @@ func (t *Transport) sniff(raw net.Conn, timeout time.Duration) ([]byte, error) {
 func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 	var live *link
 	var bulk *bulkConn
+	var asker chan<- net.Conn
 	err := t.shake(raw, patientTimeout, func() error {
 		kind, err := readPreamble(io.MultiReader(bytes.NewReader(first), raw))
 		if err != nil {
+			return err
+		}
+		if kind == connBack {
+			asker, err = t.takeBack(raw)
 			return err
 		}
 		if kind == connBulk {
@@ -121,6 +126,8 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 	case err != nil:
 		// Anyone can cause this error, so it must not fill the log. A real peer logs the error at its own end.
 		t.log.Debug("dropped a peer connection", "remote", raw.RemoteAddr(), "cause", err)
+	case asker != nil:
+		t.handBack(raw, asker)
 	case bulk != nil:
 		t.bulkConns.give(bulk)
 	default:

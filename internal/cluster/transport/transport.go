@@ -124,6 +124,7 @@ type Transport struct {
 	bulkMux    *http.ServeMux
 	bulkClient *http.Client
 	bulkConns  *handoff
+	dialBacks  dialBacks
 
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
@@ -166,6 +167,7 @@ func New(cfg Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.Handle(relayMethod, t.relay)
+	t.Handle(dialBackMethod, t.dialBack)
 	t.startBulk()
 	t.workers.Go(t.monitor)
 	return t, nil

@@ -27,6 +27,7 @@ const (
 	connLive connKind = 'L'
 	connBulk connKind = 'B'
 	connOpen connKind = 'O' // live, for the [Open] methods
+	connBack connKind = 'R' // dialled at the other end's request, which then begins a bulk connection on it
 )
 
 var errOtherRelease = errors.New("the peer runs another release, and all nodes of a cluster must run the same")
@@ -44,7 +45,7 @@ func readPreamble(r io.Reader) (connKind, error) {
 		return 0, errors.New("not a Tidemark peer")
 	case version != wireVersion:
 		return 0, fmt.Errorf("%w: it speaks wire version %d, and this node %d", errOtherRelease, version, wireVersion)
-	case kind != connLive && kind != connBulk && kind != connOpen:
+	case kind != connLive && kind != connBulk && kind != connOpen && kind != connBack:
 		return 0, fmt.Errorf("unknown kind of connection %q", kind)
 	}
 	return kind, nil
