@@ -51,12 +51,14 @@ func TestABadBlockOnEachOfTwoNodesLosesNothing(t *testing.T) {
 	}
 	for i, n := range victims {
 		await(t, "the node to meet its bad block", func() bool {
+			r.vouch() // each time, since a node restarts when it meets its block
 			for _, id := range []int{50, 150} {
 				_, _ = r.try(time.Second, victims[1-i], http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "")
 			}
 			return strings.Contains(readText(t, n.Log), "keeping this node's data in place")
 		})
 	}
+	r.vouch()
 	r.insist(victims[0], http.MethodGet, "/v1/tables/t/row?id=3999", "").is(200).has("row.balance", "2")
 	noError(t, r.Nodes()[0].Start())
 	for _, n := range victims {
@@ -95,6 +97,7 @@ func (r *rig) damageAllBut(spared *localcluster.Node, memos []string) {
 		noError(r.t, os.WriteFile(filepath.Join(n.Dir, "data", "bad-block"), nil, 0o600))
 		noError(r.t, n.Start())
 	}
+	r.vouch()
 	r.insist(r.running()[0], http.MethodGet, "/v1/tables/t/row?id=3999", "").is(200)
 }
 

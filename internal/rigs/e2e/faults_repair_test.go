@@ -152,28 +152,38 @@ func TestARestartWaitsForNoDeadNodeThatHoldsNothing(t *testing.T) {
 	r := newRig(t, 5, "--dead-after", "3s")
 	restarted, other := r.Nodes()[0], r.Nodes()[1]
 	killNodes(r.Nodes()[4])
-	r.awaitEmptied(restarted, 1)
+	r.awaitEmptied()
 	killNodes(r.Nodes()[3])
-	r.awaitEmptied(restarted, 2)
+	r.awaitEmptied()
+	killNodes(r.Nodes()[:3]...)
+	for _, n := range r.Nodes()[:3] {
+		noError(t, n.Start())
+	}
+	r.holdsBalances(1)
+	r.awaitEmptied()
+
+	// One that does hold something is waited for, until an operator vouches for the others.
 	killNodes(r.Nodes()[2], restarted, other)
 	noError(t, restarted.Start())
 	noError(t, other.Start())
+	await(t, "the status to ask for a vouch", func() bool { return strings.Contains(r.bySecret("status"), "'tidemark nodes vouch'") })
+	if out := r.bySecret("nodes", "vouch"); strings.Contains(out, "still unavailable") {
+		t.Errorf("after a vouch:\n%s", out)
+	}
 	r.holdsBalances(1)
 }
 
-// awaitEmptied waits until the ranges are whole, and a node has saved that so many dead nodes hold nothing.
-func (r *rig) awaitEmptied(n *localcluster.Node, dead int) {
+// awaitEmptied waits until the ranges are whole, and the dead nodes hold nothing.
+func (r *rig) awaitEmptied() {
 	r.t.Helper()
 	await(r.t, "the dead nodes' replicas to be rebuilt", func() bool {
-		var identity struct{ Empty []int }
-		noError(r.t, json.Unmarshal([]byte(readText(r.t, filepath.Join(n.Dir, "data", "identity.json"))), &identity))
 		s := r.status()
 		for _, node := range s.Nodes {
 			if running := r.NodeAt(node.URL).PID() != 0; running != (node.State == "up") || !running && node.Replicas > 0 {
 				return false
 			}
 		}
-		return len(identity.Empty) == dead && s.UnderReplicated == 0
+		return s.UnderReplicated == 0
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -90,4 +91,10 @@ func TestStatusWorksWithTheSecretWhileTheMetaGroupIsDown(t *testing.T) {
 		}
 	}
 	r.via().withKey(client.SecretProof([]byte("another cluster's secret"))).get("/v1/status").fails(401, "unauthorized")
+}
+
+// vouch gives the operator's word, once, for every node that has been started.
+func (r *rig) vouch() {
+	r.t.Helper()
+	noError(r.t, faults.Vouch(r.t.Context(), r.Cluster))
 }

@@ -41,8 +41,7 @@ var exportKinds = []kind{
 	{name: "export-deafen", harm: cutOff(func(_, to bool) bool { return to })},
 	{name: "export-flap", harm: meanwhile(flap)},
 	{name: "export-empty-disk", harm: (*nemesis).emptyExporters},
-	{name: "export-old-copy", harm: eachVictim(oldDisk(Restore))},
-	{name: "export-old-disk-image", harm: eachVictim(oldDisk(Restore))},
+	{name: "export-old-disk-image", harm: eachVictim(oldDisk)},
 	{name: exportFullDisk, harm: meanwhile(func(ctx context.Context, node *localcluster.Node, _ *rand.Rand) error { return keepFull(ctx, node) })},
 	{name: "export-drain-and-add", harm: (*nemesis).drainExporters},
 	{name: "export-dead-for-good", harm: (*nemesis).loseExporters},
@@ -199,13 +198,11 @@ func (n *nemesis) emptyExporters(ctx context.Context, b *injection) (func() erro
 
 // oldDisk lets a node run on, and in the end starts it from a copy in which the ended export is still alive.
 // An export node has no vote to forget, so it may keep its id.
-func oldDisk(restore func(dir, backup string) error) nodeHarm {
-	return func(node *localcluster.Node) (func() error, error) {
-		return func() error {
-			node.Kill()
-			return errors.Join(restore(node.Dir, backupOf(node)), os.RemoveAll(backupOf(node)), node.Start())
-		}, errors.Join(node.Pause(), CopyFolder(backupOf(node), node.Dir), node.Resume())
-	}
+func oldDisk(node *localcluster.Node) (func() error, error) {
+	return func() error {
+		node.Kill()
+		return errors.Join(Restore(node.Dir, backupOf(node)), os.RemoveAll(backupOf(node)), node.Start())
+	}, errors.Join(node.Pause(), CopyFolder(backupOf(node), node.Dir), node.Resume())
 }
 
 // cutOff turns a rule into a partition. The rule is told which of a message's two ends are victims.

@@ -52,11 +52,13 @@ var storageKinds = []kind{
 	{name: "old-copy-stopped", strike: (*nemesis).oldCopyStopped},
 	{name: "old-copy-running", strike: (*nemesis).oldCopyRunning},
 	{name: "old-disk-image", strike: (*nemesis).oldDiskImage},
+	{name: "old-image-unwitnessed", strike: (*nemesis).oldImageUnwitnessed},
 	{name: "corrupt-store", strike: corrupt(StoreFiles)},
 	{name: "corrupt-log", strike: corrupt(LogFiles)},
 	{name: fullDisk, strike: (*nemesis).fillDisk},
 	{name: "add-and-drain", strike: (*nemesis).addAndDrain, removes: true},
 	{name: "dead-for-good", strike: (*nemesis).deadForGood, removes: true},
+	{name: "kill-all-one-for-good", strike: (*nemesis).killAllOneForGood, removes: true},
 	{name: "clock-ahead", strike: wrongClock(1), thorough: true},
 	{name: "clock-behind", strike: wrongClock(-1), thorough: true},
 }
@@ -202,25 +204,24 @@ func backupOf(node *localcluster.Node) string { return node.Dir + ".backup" }
 
 func (n *nemesis) oldCopyStopped(ctx context.Context, b *injection) error {
 	err := errors.Join(b.node.Stop(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Restart(ctx))
-	return errors.Join(err, n.goBack(ctx, b, Restore))
+	return errors.Join(err, n.goBack(ctx, b))
 }
 
 func (n *nemesis) oldCopyRunning(ctx context.Context, b *injection) error {
-	return errors.Join(CopyFolder(backupOf(b.node), b.node.Dir), n.goBack(ctx, b, Restore))
+	return errors.Join(CopyFolder(backupOf(b.node), b.node.Dir), n.goBack(ctx, b))
 }
 
 func (n *nemesis) oldDiskImage(ctx context.Context, b *injection) error {
 	err := errors.Join(b.node.Pause(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Resume())
-	return errors.Join(err, n.goBack(ctx, b, Restore))
+	return errors.Join(err, n.goBack(ctx, b))
 }
 
-// goBack lets a node acknowledge more writes, and then starts it from the backup.
-func (n *nemesis) goBack(ctx context.Context, b *injection, restore func(dir, backup string) error) error {
+// goBack lets a node acknowledge more writes, and then starts it from the backup. It catches up under its old id, unless the copy is torn.
+func (n *nemesis) goBack(ctx context.Context, b *injection) error {
 	sleep(ctx, time.Second)
 	b.hold(ctx)
 	b.node.Kill()
-	b.lost = true
-	return errors.Join(restore(b.node.Dir, backupOf(b.node)), os.RemoveAll(backupOf(b.node)), b.node.Start())
+	return errors.Join(Restore(b.node.Dir, backupOf(b.node)), os.RemoveAll(backupOf(b.node)), b.node.Start())
 }
 
 // corrupt damages files, and restarts the node so that it cannot answer from memory. Damage to a
