@@ -86,6 +86,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |
 | [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |
 | [replica-sets](replica-sets.md) | Placing replicas on a ring | |
+| [zones](zones.md) | Spreading replicas over zones, with few peers for each node | |
 | [catching-up](catching-up.md) | Catching up by snapshot | |
 | [returning-node](returning-node.md) | Bringing a node back without slowing the others | |
 | [probes](probes.md) | Keeping one stuck follower from overloading its leaders | |
@@ -110,6 +111,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
 | [confirmed-replicas](confirmed-replicas.md) | A quorum that no old disk can mislead, its model, and its price | |
+| [demoting-silent-voters](demoting-silent-voters.md) | Demotion and expulsion, the operator's words, and ranges that are down | |
 | [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
 
 ## Clients and tools

@@ -17,6 +17,11 @@ const (
 	restAfterDemotion = time.Second
 )
 
+// isSilent reports whether a member should lose its votes. An operator who sets a short DeadAfter expects restarts to be quicker too. The caller holds l.mu.
+func (l *Leader) isSilent(n meta.Node) bool {
+	return n.Lost || l.wholeSilence(n.ID) > min(silentAfter, max(l.DeadAfter/2, downAfter))
+}
+
 // expel has the meta group rule on the pairs that have lost a member. The next plans replace those members.
 func (l *Leader) expel(rulings []placement.Ruling) {
 	for some := range slices.Chunk(rulings, MapPage) {

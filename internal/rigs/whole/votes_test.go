@@ -20,31 +20,20 @@ const (
 	neverDead = time.Hour
 )
 
-// callBySecret is [Machine.Call] for an operator whose meta group may be down.
-func (m *Machine) callBySecret(method, path, body string, answer any) error {
-	return m.Call(method, path, body, answer, "Authorization", "Bearer "+client.SecretProof([]byte(Secret)))
-}
-
 // listRuns returns the body of a vouch for the processes that run now.
 func (c *Cluster) listRuns() string {
 	var runs json.RawMessage
-	c.Must(func(m *Machine) error { return m.callBySecret(http.MethodGet, "/v1/nodes/vouch", "", &runs) })
+	c.Must(func(m *Machine) error { return m.callWithSecret(http.MethodGet, "/v1/nodes/vouch", "", &runs) })
 	return string(runs)
 }
 
 func (c *Cluster) vouchFor(runs string) error {
-	return c.Any(func(m *Machine) error { return m.callBySecret(http.MethodPost, "/v1/nodes/vouch", runs, nil) })
-}
-
-func (c *Cluster) vouchForAll() {
-	if err := c.vouchFor(c.listRuns()); err != nil {
-		c.Fatalf("%w", err)
-	}
+	return c.Any(func(m *Machine) error { return m.callWithSecret(http.MethodPost, "/v1/nodes/vouch", runs, nil) })
 }
 
 func (c *Cluster) giveUpNode(id uint32) (given client.GivenUp) {
 	c.Must(func(m *Machine) error {
-		return m.callBySecret(http.MethodPost, fmt.Sprintf("/v1/nodes/%d/give-up", id), "", &given)
+		return m.callWithSecret(http.MethodPost, fmt.Sprintf("/v1/nodes/%d/give-up", id), "", &given)
 	})
 	return given
 }
@@ -55,7 +44,7 @@ func (c *Cluster) mustWait(want client.Outage) {
 		c.Fatalf("a transaction has committed, where the cluster should wait: %+v", want)
 	}
 	var status client.Status
-	c.Must(func(m *Machine) error { return m.callBySecret(http.MethodGet, "/v1/status", "", &status) })
+	c.Must(func(m *Machine) error { return m.callWithSecret(http.MethodGet, "/v1/status", "", &status) })
 	if len(status.Outages) == 0 || fmt.Sprint(status.Outages[0].WaitingFor, status.Outages[0].Vouch, status.Outages[0].GiveUp) != fmt.Sprint(want.WaitingFor, want.Vouch, want.GiveUp) {
 		c.Fatalf("the outages are %+v, and the first should be like %+v", status.Outages, want)
 	}
@@ -126,7 +115,7 @@ func TestAfterAPowerCutThatKillsANodeTheRestWaitForAVouch(t *testing.T) {
 			c.Fatalf("a give-up has been recorded by a meta group that has no quorum")
 		}
 		c.mustWait(waits) // the dead node may have the only copy of a write, if another's disk has gone back
-		c.vouchForAll()
+		c.Vouch()
 		c.MustServe(failoverTime)
 		c.replaceGivenUp(c.Storage[2], dead)
 	})
@@ -174,7 +163,7 @@ func TestAMetaGroupOfTwoGoesOnOnceItsDeadMemberIsGivenUp(t *testing.T) {
 		demoted.PowerOff()
 		time.Sleep(outageTime)
 		c.MustServe(failoverTime)
-		if err := survivor.callBySecret(http.MethodPost, fmt.Sprintf("/v1/nodes/%d/give-up", dead), "", nil); err == nil || !strings.Contains(err.Error(), "is running") {
+		if err := survivor.callWithSecret(http.MethodPost, fmt.Sprintf("/v1/nodes/%d/give-up", dead), "", nil); err == nil || !strings.Contains(err.Error(), "is running") {
 			c.Fatalf("giving up a node that runs got %v", err)
 		}
 		partner.PowerOff()
