@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -57,7 +58,7 @@ type Leader struct {
 	beganOnHost time.Duration                 // the same moment as began, on the host's clock
 	inherited   map[base.NodeID]time.Duration // the silences by then
 
-	losing sync.Mutex // held from finding that a member can be spared until it is marked as lost
+	losing *semaphore.Weighted // held from finding that a member can be spared until it is marked as lost
 	trials *trials
 
 	oracleMu sync.Mutex
@@ -111,7 +112,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	}
 	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
 	l.inherited = c.told.Load().inherit(cfg.Host.Clock())
-	l.pinner.wake = make(chan struct{}, 1)
+	l.pinner.wake, l.losing = make(chan struct{}, 1), semaphore.NewWeighted(1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}
 	}

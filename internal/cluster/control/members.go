@@ -89,8 +89,10 @@ func (l *Leader) isLongSilent(id base.NodeID) bool {
 // giveUp applies a command that marks some members as lost, unless one of them is needed.
 func (l *Leader) giveUp(ctx context.Context, c *meta.Command, members ...meta.Node) (meta.Result, error) {
 	since, hopeful := l.callRollToSpare(ctx, members[0].ID), l.mayAnswer(members)
-	l.losing.Lock()
-	defer l.losing.Unlock()
+	if err := l.losing.Acquire(ctx, 1); err != nil {
+		return meta.Result{}, err
+	}
+	defer l.losing.Release(1)
 	for _, m := range members {
 		if refusal := l.objectToLoss(m.ID, since); refusal != nil && hopeful[m.ID] {
 			return meta.Result{Err: refusal}, nil

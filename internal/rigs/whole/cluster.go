@@ -132,13 +132,13 @@ func (c *Cluster) Isolate(side ...*Machine) {
 	}
 }
 
-// Heal ends all cuts and delays.
+// Heal ends all cuts, delays and stale names.
 func (c *Cluster) Heal() {
 	c.Note("heal the network")
 	c.net.change(func() {
 		clear(c.net.cuts)
 		for _, h := range c.net.hosts {
-			h.delay = 0
+			h.delay, h.stale = 0, nil
 		}
 	})
 }

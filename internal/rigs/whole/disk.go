@@ -12,8 +12,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// diskBytes is small, so that the log's segments are too. A file in memory is copied whole at each sync.
-const diskBytes = 256 << 20
+const (
+	// diskBytes is small, so that the log's segments are too. A file in memory is copied whole at each sync.
+	diskBytes = 256 << 20
+	// freeBytes is well above the disk guard's reserve, but too little for the store to rest during a flush.
+	// A replica may hold its mutex while it waits for one, and virtual time would then never end the rest.
+	freeBytes = 120 << 20
+)
 
 // Image is the contents of a disk at one moment. It can be put back any number of times, on any machine.
 type Image struct{ files *vfs.MemFS }
@@ -30,7 +35,7 @@ type disk struct {
 
 func newDisk(from Image) *disk {
 	d := &disk{MemFS: from.files.CrashClone(vfs.CrashCloneCfg{})}
-	d.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes})
+	d.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: freeBytes})
 	return d
 }
 

@@ -2,8 +2,6 @@ package whole
 
 import (
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // failoverTime is how long the loss of one node may hold up a transaction, with the time that a client takes to give up on that node.
@@ -15,6 +13,7 @@ const scrubTime = time.Minute
 // Episodes are all that a random life may meet.
 var Episodes = []Episode{
 	{"storm", (*Life).storm},
+	{"one-fault", (*Life).oneFault},
 	{"power-cut", (*Life).powerCut},
 	{"rolling-restart", (*Life).rollingRestart},
 	{"restart-in-outage", (*Life).restartInOutage},
@@ -24,10 +23,14 @@ var Episodes = []Episode{
 	{"old-disk", (*Life).oldDisk},
 	{"old-disk-unwitnessed", (*Life).oldDiskUnwitnessed},
 	{"long-absence", (*Life).longAbsence},
+	{"old-disk-in-change", (*Life).oldDiskInChange},
+	{"old-founder", (*Life).oldFounder},
 	{"empty-disk", (*Life).emptyDisk},
 	{"bad-file", (*Life).badFile},
 	{"replacement", (*Life).replacement},
 	{"move", (*Life).move},
+	{"move-all", (*Life).moveAll},
+	{"twin", (*Life).twin},
 	{"drain", (*Life).drain},
 }
 
@@ -39,6 +42,22 @@ func (l *Life) successor(old *Machine) *Machine {
 }
 
 func (l *Life) storm() { l.Storm(4+l.Rand.IntN(12), l.Machines()) }
+
+// oneFault strikes one node, or one link. The cluster must serve for as long as that lasts.
+func (l *Life) oneFault() {
+	m := l.Shuffled(l.Machines())
+	deafen := func() {
+		for _, other := range m[1:] {
+			l.CutOneWay(other, m[0])
+		}
+	}
+	oneOf(l.Cluster, func() { l.Silence(m[0]) }, func() { l.Cut(m[0], m[1]) }, func() { l.CutOneWay(m[0], m[1]) },
+		func() { l.CutOneWay(m[0], m...) }, deafen, func() { m[0].SetDelay(l.between(0, 400*time.Millisecond)) })
+	for range 4 {
+		l.MustServe(failoverTime)
+		time.Sleep(l.between(0, 15*time.Second))
+	}
+}
 
 // powerCut stops every machine, perhaps again as they start. All return.
 func (l *Life) powerCut() {
@@ -153,121 +172,8 @@ func (l *Life) pairLosesMember() {
 	l.successor(lost).Start()
 }
 
-// anyImage returns an image of a machine, from now or from an earlier episode.
-func (l *Life) anyImage(m *Machine) Image {
-	if images := l.images[m]; l.oneIn(2) {
-		return images[l.Rand.IntN(len(images))]
-	}
-	return m.Image()
-}
-
-// oldDisk puts one disk back in the middle of a storm.
-func (l *Life) oldDisk() {
-	m := l.Pick(l.Machines())
-	l.Storm(l.Rand.IntN(3), l.Machines())
-	image := l.anyImage(m)
-	l.Storm(1+l.Rand.IntN(4), l.Machines())
-	m.PutBack(image)
-	m.Start()
-	l.Storm(l.Rand.IntN(6), l.Machines())
-}
-
-// oldDiskUnwitnessed puts a disk back while the nodes that share its latest writes are silent, and those that lack them are not.
-func (l *Life) oldDiskUnwitnessed() {
-	m := l.Shuffled(l.Storage)
-	minority := (len(m) - 1) / 2
-	old, laggards, witnesses := m[0], m[1:1+minority], m[1+minority:]
-	image := l.anyImage(old)
-	for _, laggard := range laggards {
-		l.Silence(laggard)
-	}
-	l.Clients.Write(failoverTime)
-	l.Linger(40 * time.Second)
-	old.PutBack(image)
-	l.Heal()
-	for _, witness := range witnesses {
-		l.Silence(witness)
-	}
-	for _, back := range l.Shuffled(m[:1+minority]) {
-		back.Resume()
-		back.Start()
-	}
-	l.Clients.Write(failoverTime)
-	l.Clients.Read()
-	l.Linger(time.Minute)
-}
-
-func (l *Life) emptyDisk() {
-	m := l.Pick(l.Machines())
-	m.Wipe()
-	l.Linger(20 * time.Second)
-	m.Start()
-	l.MustServe(failoverTime)
-	l.Storm(l.Rand.IntN(4), []*Machine{m})
-}
-
-// badFile spoils one file of a node, which the node must find out or never need.
-func (l *Life) badFile() {
-	m := l.Pick(l.Machines())
-	if l.oneIn(2) {
-		l.CutLogs(failoverTime)
-	}
-	l.End(m)
-	m.EditDisk(func(files vfs.FS) { l.Note("spoil a file", ": ", spoil(files, l.Rand)) })
-	m.Start()
-	l.Storm(l.Rand.IntN(3), []*Machine{m})
-	l.Mend()
-	time.Sleep(scrubTime)
-}
-
-// replacement gives a silent machine's name to an empty one. Then the old process returns, or its disk does.
-func (l *Life) replacement() {
-	old := l.Pick(l.Machines())
-	l.Silence(old)
-	l.Linger(20 * time.Second)
-	fresh := l.successor(old)
-	fresh.TakeName(old.Name())
-	l.Publish()
-	fresh.Start()
-	l.Linger(time.Minute)
-	l.Heal()
-	old.Resume()
-	old.Start()
-	time.Sleep(l.between(time.Second, 20*time.Second))
-	l.MustServe(2 * failoverTime)
-	l.Clients.Read()
-	l.Retire(old)
-}
-
-// move takes a disk to another machine, which has the same name or a new one.
-func (l *Life) move() {
-	old := l.Pick(l.Machines())
-	l.End(old)
-	fresh := l.successor(old)
-	fresh.PutBack(old.Image())
-	if fresh.Harmed = old.Harmed; l.oneIn(2) {
-		fresh.TakeName(old.Name())
-	}
-	l.Retire(old)
-	l.Linger(20 * time.Second)
-	fresh.Start()
-	l.Storm(l.Rand.IntN(3), l.Machines())
-}
-
-// drain adds a storage node and removes another, in a storm.
-func (l *Life) drain() {
-	old := l.Pick(l.Storage)
-	id := l.ID(old)
-	l.successor(old).Start()
-	l.AwaitWhole()
-	exits := l.Logged("drained and removed")
-	old.Harmed = true // it refuses to start once it is removed
-	l.Remove(id)
-	l.Linger(3 * time.Second)
-	l.Storm(l.Rand.IntN(5), l.Machines())
-	l.Mend()
-	if !Await(2*HealTime, func() bool { return l.Logged("drained and removed") > exits }) {
-		l.Fatalf("%v has not been drained: %+v", old, l.Status())
-	}
-	l.Retire(old)
+// outlastOrNot waits for a moment, or for about as long as the cluster takes to demote a silent voter, or for longer.
+func (l *Life) outlastOrNot() {
+	oneOf(l.Cluster, func() { l.Linger(10 * time.Second) }, func() { time.Sleep(l.between(10*time.Second, 20*time.Second)) },
+		func() { time.Sleep(l.between(20*time.Second, 50*time.Second)) })
 }

@@ -17,7 +17,9 @@ type Episode struct {
 // Life is a cluster that goes through random episodes.
 type Life struct {
 	*Cluster
-	images map[*Machine][]Image // from the starts of earlier episodes
+	founder *Machine             // nil unless the cluster has grown
+	early   []Image              // of the founder, from before it had two peers
+	images  map[*Machine][]Image // from the starts of earlier episodes
 }
 
 // RandomOptions returns the cluster with which a seed's life begins.
@@ -62,7 +64,8 @@ func (l *Life) grow() {
 		return
 	}
 	l.Note("episode: growth")
-	for len(l.Storage) < 3 {
+	for l.founder = l.Oracle(); len(l.Storage) < 3; {
+		l.early = append(l.early, l.founder.Image())
 		if l.oneIn(2) {
 			l.Storm(1+l.Rand.IntN(3), l.Machines())
 			l.Mend()

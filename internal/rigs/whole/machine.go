@@ -337,6 +337,13 @@ func (m *Machine) TakeName(name string) {
 	}, ": ", name)
 }
 
+// Resolve makes this machine alone take a name to lead to another, until [Cluster.Heal].
+func (m *Machine) Resolve(name string, to *Machine) {
+	m.do("keep a stale name", func() {
+		m.cluster.net.change(func() { m.host.stale = map[string]*host{name: to.host} })
+	}, ": ", name, " is ", to)
+}
+
 // Await waits until a condition holds, and reports whether it did within a limit.
 func Await(limit time.Duration, holds func() bool) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)

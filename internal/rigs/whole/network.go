@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -32,9 +33,10 @@ type network struct {
 type host struct {
 	ip      net.IP
 	on      bool
-	held    bool          // nothing reaches it or leaves it
-	delay   time.Duration // the most that is added to a packet's time
-	sockets *sockets      // of its last process
+	held    bool             // nothing reaches it or leaves it
+	delay   time.Duration    // the most that is added to a packet's time
+	stale   map[string]*host // what it takes some names to lead to, until the network heals
+	sockets *sockets         // of its last process
 }
 
 // sockets are one process's listener and connections.
@@ -126,7 +128,7 @@ func (s *sockets) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 func (s *sockets) connect(name string) (*conn, error) {
 	s.net.mu.Lock()
 	defer s.net.mu.Unlock()
-	to := s.net.names[name]
+	to := cmp.Or(s.host.stale[name], s.net.names[name])
 	switch {
 	case s.ended:
 		return nil, net.ErrClosed
