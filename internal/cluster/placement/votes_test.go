@@ -27,7 +27,7 @@ func sketch(t *testing.T, words string) *cluster {
 			continue
 		}
 		id, kind := base.ReplicaID(n.ID), word[1:]
-		r.Descriptor.Replicas = append(r.Descriptor.Replicas, base.Replica{ID: id, Learner: strings.Contains("ndc", kind), Demoted: strings.Contains("dc", kind)})
+		r.Descriptor.Replicas = append(r.Descriptor.Replicas, base.Replica{ID: id, Learner: strings.ContainsAny(kind, "ndc"), Demoted: strings.ContainsAny(kind, "dc")})
 		switch kind {
 		case "u":
 			c.live.Unconfirmed[n.ID] = map[base.RangeID]bool{r.Descriptor.ID: true, base.MetaRange: true}

@@ -31,7 +31,9 @@ func TestADrainEndsThoughNoNodeCanDialTheOnlyTaker(t *testing.T) {
 		leaver := c.Storage[3]
 		id := c.ID(leaver)
 		c.Remove(id)
-		if !Await(HealTime, func() bool { return !slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return n.ID == id }) }) {
+		if !Await(HealTime, func() bool {
+			return !slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return n.ID == id })
+		}) {
 			c.Fatalf("the drain has not ended: %+v", c.Status())
 		}
 		walled.Store("")

@@ -123,7 +123,9 @@ func TestAfterAPowerCutThatKillsANodeTheRestWaitForAVouch(t *testing.T) {
 
 // replaceGivenUp checks that a node which has been given up stays out, and adds another.
 func (c *Cluster) replaceGivenUp(old *Machine, id uint32) {
-	listed := func() bool { return slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return n.ID == id }) }
+	listed := func() bool {
+		return slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return n.ID == id })
+	}
 	if !Await(failoverTime, func() bool { return !listed() }) {
 		c.Fatalf("node %d is still a member", id)
 	}
