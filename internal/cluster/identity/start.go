@@ -183,6 +183,9 @@ func (r round) awaitUpgrade() *Verdict {
 	if silent := r.silent(); !r.storage.any(isServing) && len(silent) > 0 && 2*len(silent) >= len(r.awaited()) {
 		return wait("this folder is upgraded only once most storage nodes run this release, and none does as %s", describe(silent))
 	}
+	if !r.Listened && !r.storage.any(isServing) { // for members that joined after such an upgrade
+		return wait("listening for other nodes")
+	}
 	return nil
 }
 

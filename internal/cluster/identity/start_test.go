@@ -83,6 +83,7 @@ func TestTheRulesOfAStart(t *testing.T) {
 
 		"an upgrade of one of three":      {unmigrated(first), nil, Wait, "most storage nodes run this release"},
 		"an upgrade of two of three":      {unmigrated(first), []Report{second}, Run, ""},
+		"which listens first":             {with(unmigrated(first), func(s *Self) { s.Listened = false }), []Report{second}, Wait, "listening"},
 		"an upgrade of two of four":       {unmigrated(starting(1, rosterOf(1, 2, 3, 4))), []Report{second}, Wait, "most storage nodes"},
 		"a folder from before an upgrade": {unmigrated(first), []Report{with(serving(2, three), func(r *Report) { r.Run.Number = 5 })}, Wait, "from before an upgrade"},
 

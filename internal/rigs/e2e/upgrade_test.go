@@ -188,12 +188,13 @@ func testUpgradeOneNodeAtATimeIsRefusedAndLosesNothing(t *testing.T, u *upgrade)
 	u.install(u.old, three)
 	u.awaitOwnData()
 
-	// Whoever goes on regardless has no majority until the second node is back, and then one of the new release.
+	// Whoever goes on regardless has no majority until the second node is back, and then one of the new release, on an operator's word.
 	u.install(u.today, one)
 	u.awaitTransfers()
 	logged := len(readText(t, two.Log))
 	u.install(u.today, two)
-	noError(t, errors.Join(one.WaitReady(t.Context()), two.WaitReady(t.Context())))
+	u.vouchUntil(one, "/v1/tables")
+	noError(t, two.WaitReady(t.Context()))
 	u.awaitRefusal(three, two, logged)
 	u.awaitTransfers()
 
@@ -259,8 +260,10 @@ func TestUpgradeIsUndoneIfADeadNodeWasRemovedFirst(t *testing.T) {
 		}
 		u.install(u.today, living...)
 		u.awaitWhole()
-		u.install(u.today, dead)
-		u.awaitLogged(dead, "data stays in place")
+		if u.from.commit != firstWithDates.commit { // which remembers whom it has removed, so that the node would exit
+			u.install(u.today, dead)
+			u.awaitLogged(dead, "data stays in place")
+		}
 		killNodes(u.Nodes()...)
 		for _, n := range living {
 			noError(t, faults.Restore(n.Dir, copies[n]))
@@ -331,6 +334,7 @@ func TestUpgradeBesideANodeThatMissedARollbackKeepsWhatWasWrittenSince(t *testin
 		killNodes(u.Nodes()...)
 		noError(t, faults.EmptyFolder(missed.Dir))
 		u.install(u.today, u.Nodes()...)
+		u.vouchUntil(rolledBack[0], "/v1/tables")
 		for _, n := range u.Nodes() {
 			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
 		}
@@ -352,7 +356,9 @@ func TestAFolderFromBeforeTheUpgradeDoesNotStartBesideItsWitnesses(t *testing.T)
 		u.awaitLogged(restored, "from before an upgrade")
 		u.refusesFor(3*time.Second, restored)
 		for _, n := range u.Nodes()[1:] {
-			noError(t, n.Restart(t.Context()))
+			n.Kill()
+			startNodes(t, n)
+			u.vouchUntil(n, "/v1/tables")
 			u.insist(n, http.MethodGet, "/v1/tables/since", "").is(200)
 		}
 	})
