@@ -83,7 +83,7 @@ type Former struct {
 type Self struct {
 	Report
 
-	// Alone says that it is the meta group's only voter.
+	// Alone says that it is the only voter of the meta group, or of some other range.
 	Alone bool
 	// Unmigrated says that its folder has an earlier release's format.
 	Unmigrated bool

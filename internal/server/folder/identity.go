@@ -48,7 +48,7 @@ type Identity struct {
 	Runs map[base.NodeID]base.Run `json:"runs,omitempty"`
 	// Empty lists the members that were down and held no replica. A start does not wait for them.
 	Empty []base.NodeID `json:"empty,omitempty"`
-	// LoneVoter says that the node was the meta group's only voter, so that the cluster can run on no other.
+	// LoneVoter says that the node was some range's only voter, so that no quorum would notice if its disk went back.
 	LoneVoter bool `json:"lone_voter,omitempty"`
 
 	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.

@@ -37,7 +37,7 @@ func (n *Node) keepFolder(m *member) {
 			continue
 		}
 		swept := n.folder.Sweep(func(node base.NodeID) bool { return n.isSpent(m, view, node) })
-		if err := errors.Join(swept, n.noteNeeds()); err != nil {
+		if err := errors.Join(swept, n.noteNeeds(m)); err != nil {
 			n.Logger.Warn("could not keep the node's folder up to date", "error", err)
 		}
 	}
@@ -72,13 +72,22 @@ func (n *Node) noteReached() {
 }
 
 // noteNeeds saves which members a start can do without.
-func (n *Node) noteNeeds() error {
+func (n *Node) noteNeeds(m *member) error {
 	empty := slices.DeleteFunc(slices.Clone(n.book.Down()), n.ranges.Holds)
-	lone := n.votesAlone()
-	if id := n.folder.Identity(); slices.Equal(empty, id.Empty) && lone == id.LoneVoter {
+	if id := n.folder.Identity(); slices.Equal(empty, id.Empty) && m.host.VotesAlone() == id.LoneVoter {
 		return nil
 	}
-	return n.folder.Update(func(id *folder.Identity) { id.Empty, id.LoneVoter = empty, lone })
+	return n.folder.Update(func(id *folder.Identity) { id.Empty, id.LoneVoter = empty, m.host.VotesAlone() })
+}
+
+// noteAlone saves at once that the node is some range's only voter, so that every image from then on says so. If it cannot, [Node.noteNeeds] tries again.
+func (n *Node) noteAlone() {
+	if n.folder.Identity().LoneVoter {
+		return
+	}
+	if err := n.folder.Update(func(id *folder.Identity) { id.LoneVoter = true }); err != nil {
+		n.Logger.Warn("could not record that this node votes alone", "error", err)
+	}
 }
 
 // isSpent reports whether the data that was set aside for a node may go. It stays until all that it held has been rebuilt,

@@ -67,15 +67,14 @@ func (n *Node) facts() identity.Self {
 	return self
 }
 
-// votesAlone reports whether the node is the meta group's only voter, or was when it last ran.
+// votesAlone reports whether the node is some range's only voter, or was when it last ran.
 func (n *Node) votesAlone() bool {
 	id := n.folder.Identity()
 	m := n.member.Load()
 	if m == nil {
 		return id.LoneVoter || id.Roster().VotesAlone(id.Node)
 	}
-	group := m.host.Replica(base.MetaRange)
-	return group != nil && group.Descriptor().HasQuorum(func(node base.NodeID) bool { return node == id.Node })
+	return m.host.VotesAlone()
 }
 
 // serveReport tells a node what this one knows of itself, and of the asker.

@@ -82,6 +82,8 @@ type Config struct {
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// Changed is told when a leader here may have something new to report. It must not block.
 	Changed func()
+	// Alone, if set, is called once [Host.VotesAlone] has become true, and before that replica commits anything alone. It may block.
+	Alone func()
 	// Synced, if set, is told how long each write to the log took.
 	Synced func(time.Duration)
 	// Fail is called when the node must not go on. It must not return.

@@ -18,11 +18,11 @@ import (
 // settleTicks is how long a leader leaves a joint change to whoever began it.
 const settleTicks = 10
 
-// settleMembers ends a joint change that was broken off, and removes a partner whose node has been given up.
+// settleMembers ends a joint change that was broken off, and has a meta group that was a pair remove the member that was given up.
 func (g *group) settleMembers() {
 	d := g.Descriptor()
 	pair, partner := g.pair()
-	if !d.IsJoint() && (partner == nil || !slices.Contains(g.stepper.rulings.givenUp, pair.Expelled)) {
+	if !d.IsJoint() && (partner == nil || g.rangeID != base.MetaRange) {
 		g.ticksUnsettled = 0
 		return
 	}

@@ -161,6 +161,7 @@ func (r *Replica) start(heir base.NodeID) {
 	if r.stopped || r.Observes() || h.writer.exclusively(func() { heir = r.alignLog(heir) }) != nil {
 		return
 	}
+	r.noteIfAlone()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.id),
 		Storage:                   storage{r.log, r, r.applied},

@@ -212,6 +212,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 		}
 		r.machine.SetMembers(membersAfter(d.Replicas, decoded), d.Observer)
 		r.publish()
+		r.noteIfAlone()
 		change, outcome = decoded, nil
 	}
 	done := r.claim(proposal)

@@ -40,7 +40,8 @@ func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
 	})
 }
 
-// GiveUp takes an operator's word that another node will never run again. A confirmed replica that was paired with it goes on as a lone voter.
+// GiveUp takes an operator's word that another node will never run again. If the meta group was a pair with that node, and its replica
+// here is confirmed, that goes on as a lone voter. The meta group can then find new partners for the other ranges' survivors.
 func (h *Host) GiveUp(node base.NodeID) {
 	_ = h.inRaft(func() { // fails only when the host stops
 		if node != h.Node && !slices.Contains(h.raft.rulings.givenUp, node) {
@@ -76,8 +77,10 @@ func (s *stepper) noteRulings(change func(*rulings)) {
 
 // isOut reports whether a member will never count again.
 func (g *group) isOut(id base.ReplicaID) bool {
-	r := &g.stepper.rulings
-	return slices.Contains(r.expelled[g.rangeID], id) || slices.Contains(r.givenUp, id.Node())
+	if g.rangeID == base.MetaRange {
+		return slices.Contains(g.stepper.rulings.givenUp, id.Node())
+	}
+	return slices.Contains(g.stepper.rulings.expelled[g.rangeID], id)
 }
 
 // pair returns the pair of which this replica is the survivor, and its partner, or nil.
@@ -85,7 +88,7 @@ func (g *group) isOut(id base.ReplicaID) bool {
 func (g *group) pair() (quorum.Pair, *peer) {
 	r := &g.stepper.rulings
 	out := r.expelled[g.rangeID]
-	if len(out) == 0 && len(r.givenUp) == 0 {
+	if len(out) == 0 && (g.rangeID != base.MetaRange || len(r.givenUp) == 0) {
 		return quorum.Pair{}, nil
 	}
 	d, own := g.Descriptor(), slices.Index(out, g.id)

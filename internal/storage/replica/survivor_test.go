@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // withDemotedVoter has four nodes, of which 1 and 2 vote. Node 3 is down, and has been demoted.
@@ -123,18 +124,36 @@ func TestAnUnconfirmedSurvivorWaitsToBeVouchedFor(t *testing.T) {
 	withDemotedVoter(t, func(t *testing.T, r *rig) {
 		r.crash(1)
 		r.reboot(2)
-		r.host(2).GiveUp(1)
+		r.expel(1, 2)
 		r.servesNothing(2)
 		must.Equal(t, "what it waits for", r.waits(2), "range 2: unconfirmed [2], for [1], vouching true")
 		r.host(2).Vouch()
-		r.await("a write", func() bool { return propose(r.leader("k", 2), "k 2") == nil })
 		survivor := r.leader("k", 2)
+		r.check(errors.Join(survivor.RemoveMember(t.Context(), 1), propose(survivor, "k 2")))
 		must.Equal(t, "the voters", survivor.Descriptor().Voters(), 1)
 
 		r.start(3)
 		r.check(addVoter(survivor, 3))
 		must.Equal(t, "the voters, once the demoted one is back", survivor.Descriptor().Voters(), 2)
 		r.reads(survivor, "k", "12")
+	})
+}
+
+func TestGivingANodeUpLeavesOnlyTheMetaGroupWithALoneVoter(t *testing.T) {
+	withRig(t, 2, 2, func(t *testing.T, r *rig) {
+		d := r.leader("k", 1).Descriptor()
+		d.ID, d.Span = base.MetaRange, base.Span{}
+		for id := base.NodeID(2); id > 0; id-- {
+			r.host(id).Bootstrap(d, statemachine.Encode(nil, &d))
+		}
+		time.Sleep(time.Second)
+		r.crash(1)
+		r.servesNothing(2)
+		r.host(2).GiveUp(1)
+		group := r.host(2).Replica(base.MetaRange)
+		r.await("a write", func() bool { return propose(group, "keep it") == nil })
+		must.Equal(t, "the meta group's voters", group.Descriptor().Voters(), 1)
+		must.Equal(t, "what is still waiting", r.waits(2), "range 2: unconfirmed [], for [1], vouching false")
 	})
 }
 
