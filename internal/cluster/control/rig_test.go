@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -65,6 +67,7 @@ func newLeaderRig(t *testing.T) *leaderRig {
 	must.Do(links.Close())
 	r := &leaderRig{t: t, tables: new(willingRanges)}
 	r.Leader = &Leader{
+		losing: semaphore.NewWeighted(1),
 		Config: Config{Host: host, Cluster: r.tables, Book: route.NewBook(links), Logger: slog.New(slog.DiscardHandler), MaxExports: 100},
 		ctx:    t.Context(), replica: group, began: time.Now(), beganOnHost: host.Clock(), clock: clock{offset: 1, settled: true},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},

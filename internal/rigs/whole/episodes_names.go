@@ -52,6 +52,7 @@ func (l *Life) moveAll() {
 		fresh.Harmed, old.Harmed = old.Harmed, true
 		old.Tune = func(cfg *node.Config) { cfg.Join = join }
 		l.Retire(old)
+		l.net.change(func() { delete(l.net.names, old.host.ip.String()) }) // a client may be halfway through the old URLs
 	}
 	for _, m := range l.Shuffled(l.Machines()) {
 		m.Start()
