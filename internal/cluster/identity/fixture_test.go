@@ -49,7 +49,7 @@ func moved(r Report) Report {
 }
 
 func selfOf(r Report) Self {
-	return Self{Report: r, Alone: r.Roster.VotesAlone(r.Node), Listened: true, Fresh: 77}
+	return Self{Report: r, Alone: r.Roster.VotesAlone(r.Node), Rules: r.Roster.VotesAlone(r.Node), Listened: true, Fresh: 77}
 }
 
 func answersOf(reports ...Report) Answers {

@@ -85,6 +85,8 @@ type Self struct {
 
 	// Alone says that it is the only voter of the meta group, or of some other range.
 	Alone bool
+	// Rules says that it runs as the meta group's only voter. It has then admitted every member itself.
+	Rules bool
 	// Unmigrated says that its folder has an earlier release's format.
 	Unmigrated bool
 	// Marks has the highest Seq that it has heard of, for each other node.

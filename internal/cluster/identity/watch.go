@@ -59,7 +59,7 @@ func (r round) catchUp() *Verdict {
 	for _, p := range r.kin {
 		// One that is unknown, does not serve, and saw this node go further may be left over from a rollback.
 		trusted := r.Roster.Has(p.Token) || p.Serving || !r.hasForgotten(p.Seen)
-		if trusted && !r.Alone && p.Roster.Has(r.Token) && roster.agreesWith(p.Roster) && len(forgetful.where(r.refuses)) == 0 {
+		if trusted && !r.Rules && p.Roster.Has(r.Token) && roster.agreesWith(p.Roster) && len(forgetful.where(r.refuses)) == 0 {
 			roster = roster.extended(p.Roster)
 		}
 	}

@@ -97,6 +97,12 @@ func TestANodeLearnsOfNewMembersOnlyFromItsOwnHistory(t *testing.T) {
 	}
 }
 
+// The power failed as the cluster grew: the meta group needs the new members, and the founder had yet to save them.
+func TestAFounderThatStillVotesAloneInSomeRangeLearnsOfTheOthers(t *testing.T) {
+	self := with(selfOf(starting(1, one)), func(s *Self) { s.Running, s.Rules = true, false })
+	must.Equal(t, "its members", Watch(self, base.Run{}, answersOf(starting(2, three))).Roster.Members, three.Members)
+}
+
 func TestARunThatIsOverStartsAgain(t *testing.T) {
 	self, run := selfOf(with(starting(2, three), func(r *Report) { r.Running = true })), base.Run{Number: 100, Process: 2}
 	for known, want := range map[base.Run]Action{run: Run, {Number: 99, Process: 3}: Run, {Number: 100, Process: 3}: Restart, {Number: 101}: Restart} {

@@ -61,6 +61,10 @@ func (n *Node) facts() identity.Self {
 	}
 	vouched, givenUp := n.word.given()
 	self.Vouched, self.GivenUp = vouched || n.TrustDisks, givenUp
+	if m := n.member.Load(); m != nil {
+		group := m.host.Replica(base.MetaRange)
+		self.Rules = group != nil && group.Descriptor().HasQuorum(func(node base.NodeID) bool { return node == self.Node })
+	}
 	for _, m := range self.Roster.Members {
 		self.Marks[m.ID] = n.log.Load().Witnessed(m.ID)
 	}
