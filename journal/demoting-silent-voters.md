@@ -11,13 +11,16 @@ The learner keeps its data and its place, catches up from the log when it return
 | When to demote | At 2 s, when a node counts as down; at 15 s; at `--dead-after` | 15 s. A demotion and a promotion are four entries and eight syncs of the commit index for each range, which a plain restart must not cost. `--dead-after` is too late, since a restart 30 s after a failure must need no operator. |
 | Who decides | Each range's leader; the meta leader | The meta leader. A leader cannot tell a dead node from one cut link, and would demote and promote in turn. The cost is that nothing is demoted while the meta group is down. |
 | Beside a copy that is under way | Wait for it; go ahead | Go ahead, since a copy can take minutes. A demotion that fails rests for a second, and repair may start meanwhile. |
-| When to promote | As soon as the node is up; once its leader reports it caught up | The second. The first would have thousands of moves polling their leaders while the node catches up. At most 128 votes change at once. |
+| When to promote | As soon as the node is up; once its leader reports it caught up | The second. The first would have thousands of moves polling their leaders while the node catches up. At most 64 votes change at once at each leader. |
 | A pair loses a member | Wait for an operator; go on alone; swap in a partner first | The meta group expels the silent member after 15 s, and the survivor swaps in a learner or a new replica. It serves again only once that has its copy, so no write is on one disk. |
 | No node can take the expelled one's place | Expel anyway; wait | Wait, unless the node is lost. An expulsion cannot be taken back, and the member's return would be the quicker cure. |
 
 With a `--dead-after` of under 30 s, the 15 s become half of that. At a fixed 15 s, a node could count as dead and still vote, and a test that restarts the meta leader 8 s into a `--dead-after` of 10 s found its repair stopped.
 
 This brings back the groups of two voters that [an earlier fix](bug-repair-drops-returning-voter.md) removed. That bug was a pair that lost a disk while the third node came back with its own. Such a pair now goes on from its survivor.
+
+**Measured** in one run, on three nodes that shared four cores, with 4,000 ranges under 1,000 reads and 200 transactions a second. The demotions took about 4 s, and ended 20 s after the kill. The median write rose from 4 to 28 ms meanwhile,
+and to 59 ms while the node caught up and was promoted, which took 6 s. No call failed. The limit was then 128 for the whole cluster. By arithmetic that would take 37 s for a zone of 37,000 ranges, so it is now for each leader.
 
 **A wrong guess.** The first plan had the meta group name one survivor for each generation of a range. A model of the rule showed that an old image of the survivor and its returning partner would then make two of two, and fork the range.
 So the ruling names the replica that is out, and stays in the catalog until that replica has been deleted or its node has left.
@@ -41,3 +44,14 @@ The meta leader now applies the quorum rule to each range, from the heartbeats' 
 A node refuses a call at once only if the range is listed and it cannot itself reach one of the voters that are down. So an election is still waited out, and late heartbeats refuse nothing.
 
 A breaker in each node would have needed no list, but its first caller, and any caller who asks one at a time, would still have waited 5 s. A repeated transaction over several tables still gets one attempt, because a healthy table may hold its outcome.
+
+**Measured** once each, on eight nodes that shared four cores with the client. Two were killed, which took 6 of 24 ranges down, under 1,000 reads and 200 transactions a second. Each call was retried for 10 s.
+
+| | Before the kill | After it, third release | After it, now |
+|---|--:|--:|--:|
+| The nodes' CPU, in cores | 1.8 to 1.9 | 3.2 | 1.7 |
+| The client's | 0.16 | 0.50 | 0.73 |
+| Reads of healthy ranges: p50 and p99, ms | 2, 5.5 | 27, 139 | 0.6, 4.1 |
+| Writes to healthy ranges: p50 and p99, ms | 3.8, 10 | 48, 221 | 2.6, 9.7 |
+
+The client works harder than before, since it asks three nodes a second for each call that is refused.

@@ -248,7 +248,7 @@ func TestANodeCanStopUnlessARangeNeedsIt(t *testing.T) {
 	t.Parallel()
 	r := newMembersRig(t)
 	for id := range base.NodeID(5) {
-		r.answers(id+1, meta.Load{})
+		r.answers(id+1, meta.Load{DiskBytes: 1 << 40, DiskFree: 1 << 40})
 	}
 	without := func(ids ...base.NodeID) []meta.Outage {
 		return must.Get(r.dispatch(r.ctx, &Request{Without: ids})).Usage.Outages
@@ -257,5 +257,7 @@ func TestANodeCanStopUnlessARangeNeedsIt(t *testing.T) {
 	must.Equal(t, "the outages without 3 and 4", without(3, 4), []meta.Outage{{Table: "t", Ranges: 1, WaitingFor: []base.NodeID{3, 4}}})
 	r.nodes[3].unconfirmed = setOf([]base.RangeID{r.situation().ranges[1].Descriptor.ID})
 	must.Equal(t, "the outages without 4, once 3 has restarted", without(4), []meta.Outage{{Table: "t", Ranges: 1, WaitingFor: []base.NodeID{4}, Vouch: true}})
+	r.nodes[3].unconfirmed, r.reportOf(r.situation().ranges[1].Descriptor.ID).behind = nil, []base.NodeID{3}
+	must.Equal(t, "the outages without 4, while 3 is far behind", without(4), []meta.Outage{{Table: "t", Ranges: 1, WaitingFor: []base.NodeID{4}}})
 	r.refuses(Request{Without: []base.NodeID{9}}, "there is no node 9")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
 )
 
 // abandon records an operator's word that a member will never run again, unless it is running.
@@ -41,5 +42,20 @@ func (l *Leader) outagesWithout(ctx context.Context, stopped []base.NodeID) (*me
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	live := l.livenessSince(s, since, stopped...)
+	l.discountLaggards(s, live)
 	return &meta.Usage{Outages: summarize(l.unavailable(s.ranges, live), live, s.tables)}, nil
+}
+
+// discountLaggards takes the voters out of a count that could not commit a write just now: they have much to catch up on, or no room. The caller holds l.mu.
+func (l *Leader) discountLaggards(s situation, live placement.Liveness) {
+	for _, r := range s.ranges {
+		report := l.reportOf(r.Descriptor.ID)
+		for _, member := range r.Descriptor.Replicas {
+			node := member.ID.Node()
+			lags := report.caughtUp < len(r.Descriptor.Settled()) && slices.Contains(report.behind, node)
+			if live.Up[node] && (lags || PressureOf(l.nodes[node].load) == NoWrites) {
+				live.Expelled[base.Expulsion{Range: r.Descriptor.ID, Replica: member.ID}] = true
+			}
+		}
+	}
 }

@@ -18,7 +18,7 @@ type planner struct {
 	newLoad     map[base.NodeID]int64 // of the ranges that it has lately been handed, or is being handed
 	load        int64                 // of all ranges
 	behind      map[base.NodeID]bool  // on some range
-	voteChanges int                   // under way
+	voteChanges map[base.NodeID]int   // under way, by leader
 	live        Liveness
 	zones       zones
 	sets        sets
@@ -32,7 +32,7 @@ type planner struct {
 
 func newPlanner(list Sets, live Liveness, nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		live: live, zones: newZones(nodes), takerByZone: map[zone]base.NodeID{},
+		live: live, voteChanges: map[base.NodeID]int{}, zones: newZones(nodes), takerByZone: map[zone]base.NodeID{},
 		sets: newSets(list), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
 		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
 		newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
@@ -54,7 +54,7 @@ func newPlanner(list Sets, live Liveness, nodes []Node, ranges []Range) *planner
 			p.behind[node] = true
 		}
 		if r.Demoting {
-			p.voteChanges++
+			p.voteChanges[r.Leader]++
 		}
 		if r.Moving != nil {
 			p.count(r, *r.Moving)
@@ -100,7 +100,7 @@ func (p *planner) adjust(r Range, node base.NodeID, by int) {
 func (p *planner) count(r Range, m Move) {
 	for _, s := range m.Steps() {
 		if member, present := r.Descriptor.On(s.Add); s.Demote != 0 || member.Demoted {
-			p.voteChanges++
+			p.voteChanges[r.Leader]++
 		} else if s.Add != 0 && (!present || member.Learner) {
 			if p.arrivals[s.Add]++; !present {
 				p.adjust(r, s.Add, +1)

@@ -57,7 +57,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 	}
 	switch newcomer := p.nodes[m.newcomer]; {
 	case short && m.returning != 0 && (m.expelled || slices.Contains(r.Ready, m.returning)):
-		return Move{Add: m.returning, Remove: replaced}, m.expelled || p.voteChanges < voteChanges
+		return Move{Add: m.returning, Remove: replaced}, m.expelled || p.voteChanges[r.Leader] < voteChanges
 	case short && newcomer.Up && !newcomer.Leaving && (!newcomer.Full || p.emptiest(r, m.newcomer) == 0):
 		return Move{Add: m.newcomer, Remove: replaced}, true
 	case m.newcomer != 0:

@@ -10,15 +10,15 @@ import (
 // is demoted to a learner, which leaves a pair that can confirm each other. It gets its vote back once it has caught up.
 // If a pair loses a member, that one is expelled, and the other goes on from its own log, which has every write.
 
-// voteChanges bounds the demotions and promotions under way. Each makes a range's replicas sync twice, and live writes share those disks.
-const voteChanges = 128
+// voteChanges bounds the demotions and promotions under way at one leader. Each makes a range's replicas sync twice, and live writes share those disks.
+const voteChanges = 64
 
 // demote returns the move that takes the vote from a silent node, if the range then keeps a quorum of two or more.
 // It need not wait for another move, which may take minutes.
 func (p *planner) demote(r Range) (Move, bool) {
 	d := r.Descriptor
 	i := slices.IndexFunc(d.Replicas, func(m base.Replica) bool { return !m.Learner && p.nodes[m.ID.Node()].Silent })
-	if i < 0 || r.Demoting || r.DemotionFailed || p.voteChanges >= voteChanges || d.Voters() <= 2 || d.IsJoint() || !p.live.Serves(d) {
+	if i < 0 || r.Demoting || r.DemotionFailed || p.voteChanges[r.Leader] >= voteChanges || d.Voters() <= 2 || d.IsJoint() || !p.live.Serves(d) {
 		return Move{}, false
 	}
 	return Move{Demote: d.Replicas[i].ID.Node()}, true

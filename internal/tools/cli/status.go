@@ -33,13 +33,15 @@ func newStatusCommand() *cobra.Command {
 		if status.MetaUnderReplicated {
 			ranges = fmt.Sprintf("%d, of which %d under-replicated; the meta group is under-replicated", status.Ranges, status.UnderReplicated-1)
 		}
-		err = printColumns(cmd.OutOrStdout(), slices.Concat([][]string{{"Ranges", ranges}}, outageLines(status), [][]string{
-			{"Pinned instants", strconv.Itoa(status.Snapshots)},
-			{"Old versions", size(status.HistoryBytes)},
-			{"Export cache", size(status.CacheBytes)},
-			{},
-		}))
-		if err != nil {
+		lines := append([][]string{{"Ranges", ranges}}, outageLines(status)...)
+		if !slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Table == "" }) { // only the meta group knows these
+			lines = append(lines, [][]string{
+				{"Pinned instants", strconv.Itoa(status.Snapshots)},
+				{"Old versions", size(status.HistoryBytes)},
+				{"Export cache", size(status.CacheBytes)},
+			}...)
+		}
+		if err := printColumns(cmd.OutOrStdout(), append(lines, nil)); err != nil {
 			return err
 		}
 		return printNodes(cmd, flags, status.Nodes)
