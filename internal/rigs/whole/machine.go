@@ -106,7 +106,9 @@ func (m *Machine) Start() {
 	}
 }
 
-func (m *Machine) start() {
+func (m *Machine) start() { m.startWith("") }
+
+func (m *Machine) startWith(will string) {
 	if m.process != nil {
 		return
 	}
@@ -137,9 +139,9 @@ func (m *Machine) start() {
 		Dir: Dir, Listener: p.sockets, Addr: addrOf(m.name), URL: "http://" + addrOf(m.name), Join: c.join(), Role: new(m.Role), Zone: m.Zone, Secret: []byte(Secret),
 		Logger:     slog.New(processLog{book: c.log, who: m.label, level: c.LogLevel, ended: &p.ended}),
 		SplitBytes: 1 << 20, MaxExports: 256, DeadAfter: c.DeadAfter, Memory: must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 16<<20)),
-		Die: func(restart bool) {
+		Will: will, Die: func(restart bool, will string) {
 			if restart {
-				m.exit(p, "the node starts itself again", func() { m.end(false); m.start() })
+				m.exit(p, "the node starts itself again", func() { m.end(false); m.startWith(will) })
 			} else {
 				m.exited(p, errors.New("a fatal fault"))
 			}

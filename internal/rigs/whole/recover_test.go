@@ -33,8 +33,17 @@ func (c *Cluster) lastingTables() (names []string) {
 	return names
 }
 
-// recoverAll recovers every table, as the command does. It calls begun after each plan has begun, and returns what was lost.
-func (c *Cluster) recoverAll(begun func()) (lost []client.LostRange) {
+// recoverAll is recoverTables for a story that must have lost a range.
+func (c *Cluster) recoverAll(begun func()) []client.LostRange {
+	lost := c.recoverTables(begun)
+	if len(lost) == 0 {
+		c.Fatalf("no range was lost")
+	}
+	return lost
+}
+
+// recoverTables recovers every table, as the command does. It calls begun after each plan has begun, and returns what was lost.
+func (c *Cluster) recoverTables(begun func()) (lost []client.LostRange) {
 	defer c.Clients.Recovering()()
 	for _, table := range c.lastingTables() {
 		path := "/v1/tables/" + table + "/recovery"
@@ -57,9 +66,6 @@ func (c *Cluster) recoverAll(begun func()) (lost []client.LostRange) {
 			}
 			return nil
 		})
-	}
-	if len(lost) == 0 {
-		c.Fatalf("no range was lost")
 	}
 	return lost
 }
@@ -121,13 +127,15 @@ func TestARangeWithNoVoterLeftIsRecoveredFromItsObserver(t *testing.T) {
 	eachSeed(t, Options{Storage: 6, Export: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		time.Sleep(15 * time.Second)
-		for i, m := range c.holders() {
-			if i == 2 {
-				time.Sleep(outageTime) // for the meta group to replace the first two
+		for together := range slices.Chunk(c.holders(), 2) {
+			for _, m := range together {
+				m.PowerOff()
 			}
-			id := c.ID(m)
-			c.Retire(m)
-			c.giveUpNode(id)
+			for _, m := range together {
+				c.giveUpNode(c.ID(m))
+				c.Retire(m)
+			}
+			time.Sleep(outageTime) // for the meta group to replace them
 		}
 		c.Clients.Rest(false)
 		observer := c.ID(c.Export[0])

@@ -62,27 +62,29 @@ func (n *Node) fail(err error) {
 	if n.damaged.Load() && store.IsCorrupt(err) {
 		n.abandonWork(err)
 	}
-	n.failing.Lock()
-	defer n.failing.Unlock() // only a simulated machine gets so far, where Die ends the goroutine
-	n.Logger.Error("the node cannot go on", "error", err)
-	switch {
-	case store.IsCorrupt(err):
-		n.restartIf(n.folder.MarkBadBlock() == nil)
-	case !n.curedByRebuilding(err):
-		n.Die(false)
-	default:
-		n.restartIf(n.folder.MarkDamaged() == nil)
-	}
+	n.failing.Do(func() {
+		n.Logger.Error("the node cannot go on", "error", err)
+		if store.IsCorrupt(err) {
+			n.restarts = n.folder.MarkBadBlock() == nil
+		} else {
+			n.restarts = n.curedByRebuilding(err) && n.folder.MarkDamaged() == nil
+		}
+	})
+	n.restartIf(n.restarts)
 }
 
 // restartIf ends the process, and starts it again if that is wanted and it has not been told to stop.
 func (n *Node) restartIf(wanted bool) {
+	will := ""
 	select {
 	case <-n.quitting:
-		n.Die(false)
+		wanted = false
 	default:
-		n.Die(wanted)
 	}
+	if wanted {
+		will = n.makeWill()
+	}
+	n.Die(wanted, will)
 }
 
 // abandonWork holds up the one goroutine that has met a bad block, for as long as the process lasts.
@@ -91,7 +93,7 @@ func (n *Node) abandonWork(err error) {
 	n.Logger.Error("some work waits until this node is rebuilt", "error", err)
 	<-n.quitting
 	time.Sleep(handOverTime + 3*drainTime) // by when the process has ended, unless this is the goroutine that would end it
-	n.Die(false)
+	n.Die(false, "")
 }
 
 // mindBadBlock returns an error if the cluster has given the store up. Otherwise the node must run on it, and goes on asking.

@@ -17,7 +17,7 @@ func TestDamageRestartsNoNodeThatWasToldToStop(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var restarts []bool
 		n := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir())), quitting: ctx.Done()}
-		n.Logger, n.Die = slog.New(slog.DiscardHandler), func(restart bool) { restarts = append(restarts, restart) }
+		n.Logger, n.Die = slog.New(slog.DiscardHandler), func(restart bool, _ string) { restarts = append(restarts, restart) }
 		must.Do(n.folder.Load())
 		must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = []meta.Node{{ID: 1}, {ID: 2}} }))
 		if stopping {

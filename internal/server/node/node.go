@@ -38,6 +38,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -74,7 +75,9 @@ type Config struct {
 	ExportDiskBytes int64
 
 	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from, and does not return.
-	Die func(restart bool)
+	// The next process gets the will as its Will. That must never be written to a disk.
+	Die  func(restart bool, will string)
+	Will string
 }
 
 // Node is one process. It is the [api.Cluster] and the [export.Source].
@@ -95,22 +98,24 @@ type Node struct {
 	governor  *governor.Governor
 	seat      atomic.Pointer[governor.Seat]
 
-	callers callers
-	word    word
-	movers  movers
-	refusal refusal
-	reached atomic.Bool                     // a peer has called it at its address
-	misled  atomic.Uint64                   // the last process whose address led to another when this node called it back
-	run     uint64                          // the number of this process's run
-	emptied bool                            // it is a member, and has deleted its store on purpose
-	members atomic.Pointer[identity.Roster] // once it acts as one
-	unsaved chan struct{}                   // has a token if the roster or the runs have changed
+	callers  callers
+	word     word
+	movers   movers
+	refusal  refusal
+	reached  atomic.Bool                     // a peer has called it at its address
+	misled   atomic.Uint64                   // the last process whose address led to another when this node called it back
+	run      uint64                          // the number of this process's run
+	heritage replica.Heritage                // from the process that this one has replaced
+	emptied  bool                            // it is a member, and has deleted its store on purpose
+	members  atomic.Pointer[identity.Roster] // once it acts as one
+	unsaved  chan struct{}                   // has a token if the roster or the runs have changed
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
 	foundings chan founding
 	joined    chan struct{}
-	failing   sync.Mutex  // held while a fatal fault is handled
+	failing   sync.Once   // handles the first fatal fault
+	restarts  bool        // what came of that
 	damaged   atomic.Bool // it runs on a store with a bad block, until the cluster can spare that
 	quit      context.CancelFunc
 	quitting  <-chan struct{}

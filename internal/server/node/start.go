@@ -35,6 +35,7 @@ func (n *Node) start(ctx context.Context) error {
 		n.refusal.lift()
 		return err
 	}
+	n.heritage = n.inherit(floor)
 	n.run, err = n.beginRun(floor)
 	return err
 }

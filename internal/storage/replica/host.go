@@ -76,6 +76,8 @@ type Config struct {
 	Damaged bool
 	// TrustDisks is [Host.Vouch] from the start.
 	TrustDisks bool
+	// Heritage is that of the host that this one replaces, if nothing can have happened to the disk in between.
+	Heritage Heritage
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.
 	Peers []base.NodeID
 	// Open restores a state machine.

@@ -29,7 +29,7 @@ type stepper struct {
 
 func (s *stepper) init(h *Host) {
 	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: newOutbox(h), early: map[base.RangeID]message{}}
-	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks}
+	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.Heritage.Vouched, meta: h.Heritage.Meta, spans: h.Heritage.Spans}
 }
 
 func (s *stepper) run() {

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/gob"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+)
+
+const (
+	// willTime bounds the wait for the Raft goroutine, which may be the one that has failed.
+	willTime = time.Second
+	// mostWillBytes is under what Linux allows one variable of the environment.
+	mostWillBytes = 100 << 10
+)
+
+// will is what a process leaves to the one that replaces it.
+type will struct {
+	Token    string
+	Seq      uint64 // that the log had reached
+	Heritage replica.Heritage
+}
+
+// makeWill returns the text for the next process's [Config.Will], which may be empty.
+func (n *Node) makeWill() string {
+	m, made := n.member.Load(), make(chan will, 1)
+	if m == nil {
+		return ""
+	}
+	withoutWaitingPast(willTime, func() {
+		made <- will{Heritage: m.host.Bequeath(), Token: n.folder.Identity().Token, Seq: m.host.Log.Seq()}
+	})
+	var encoded bytes.Buffer
+	if len(made) == 0 || gob.NewEncoder(&encoded).Encode(<-made) != nil || base64.StdEncoding.EncodedLen(encoded.Len()) > mostWillBytes {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString(encoded.Bytes())
+}
+
+// inherit returns what the last process had learnt, if this one has the same store with all of its log, and no other has run as this node since.
+// floor is the most that the peers have seen of any run. A twin may be unknown to all of them only if none has answered.
+func (n *Node) inherit(floor uint64) replica.Heritage {
+	var w will
+	encoded, err := base64.StdEncoding.DecodeString(n.Will)
+	if err != nil || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&w) != nil {
+		return replica.Heritage{}
+	}
+	if seq := n.log.Load().Seq(); w.Token != n.folder.Identity().Token || seq < w.Seq || floor > seq || floor == 0 {
+		return replica.Heritage{}
+	}
+	return w.Heritage
+}
