@@ -114,7 +114,7 @@ func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply *packed,
 	if frames.PlainLen() > plan.MaxAnswerBytes(f.Bytes) {
 		return false
 	}
-	*answer, err = frameCodec().AppendText(*answer, frames, frames.PlainLen(), f.columns)
+	*answer, err = frameCodec.AppendText(*answer, frames, frames.PlainLen(), f.columns)
 	return err == nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
@@ -15,13 +14,13 @@ import (
 // which can go on from any node. Columns can go on only from a node that has the very same frames.
 const maxColumnRestarts = 3
 
-var frameCodec = sync.OnceValue(func() *piece.Codec {
+var frameCodec = func() *piece.Codec {
 	codec, err := piece.NewCodec()
 	if err != nil {
 		panic(err) // its options are constants
 	}
 	return codec
-})
+}()
 
 // tableOf returns nil if the export does not describe its table, or has a type that this release does not know.
 func tableOf(export Export) *schema.Table {
@@ -89,7 +88,7 @@ func (f *fetch) receiveColumns(answer http.Header, body io.Reader) error {
 		return err
 	}
 	// Frames that cannot be decoded leave f.data empty, and so count as a bad copy.
-	if text, err := frameCodec().AppendText(*f.data, *p.frames, f.length(), f.columns); err == nil {
+	if text, err := frameCodec.AppendText(*f.data, *p.frames, f.length(), f.columns); err == nil {
 		*f.data = text
 	}
 	return nil

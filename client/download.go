@@ -60,8 +60,12 @@ type DownloadOptions struct {
 //
 // Pieces come from the nodes that hold them, several at once, as compressed columns if the export has its Schema.
 // Dropped links and dead or slow nodes cost only time. However slow w is, the export does not go idle.
-// Download neither confirms progress nor deletes the export.
+// Download waits for an export that is preparing. It neither confirms progress nor deletes the export.
 func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts DownloadOptions) error {
+	export, err := c.AwaitExport(ctx, export, nil)
+	if err != nil {
+		return err
+	}
 	want, err := ParseChecksum(export.Checksum)
 	if err != nil {
 		return err

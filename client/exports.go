@@ -15,6 +15,7 @@ func exportPath(id string) string { return "/v1/exports/" + url.PathEscape(id) }
 func offsetQuery(offset int64) string { return "offset=" + strconv.FormatInt(offset, 10) }
 
 // CreateExport pins an instant of a table. While the cluster is busy, it waits and asks again, as the cluster's Retry-After says, and at least every 20 s.
+// It also waits while the export is preparing, as a slice is at first. If that fails, it returns the export with the error, so that it can be deleted.
 func (c *Client) CreateExport(ctx context.Context, req ExportRequest) (Export, error) {
 	return c.CreateExportWithKey(ctx, NewIdempotencyKey(), req)
 }
@@ -22,6 +23,15 @@ func (c *Client) CreateExport(ctx context.Context, req ExportRequest) (Export, e
 // CreateExportWithKey is [Client.CreateExport] with the caller's idempotency key.
 // A repeat returns the same export.
 func (c *Client) CreateExportWithKey(ctx context.Context, idempotencyKey string, req ExportRequest) (Export, error) {
+	export, err := c.StartExport(ctx, idempotencyKey, req)
+	if err != nil {
+		return export, err
+	}
+	return c.AwaitExport(ctx, export, nil)
+}
+
+// StartExport is [Client.CreateExportWithKey], but returns as soon as the instant is fixed. The export may then be preparing.
+func (c *Client) StartExport(ctx context.Context, idempotencyKey string, req ExportRequest) (Export, error) {
 	if err := checkIdempotencyKey(idempotencyKey); err != nil {
 		return Export{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -45,13 +44,14 @@ var (
 	errTooLong = errors.New("more bytes than were asked for")
 	acceptZstd = []string{"zstd"}
 
-	decoder = sync.OnceValue(func() *zstd.Decoder {
+	// decoder and [frameCodec] have channels, which would belong to one test on virtual time if they were made at their first use.
+	decoder = func() *zstd.Decoder {
 		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 		if err != nil {
 			panic(err) // the options are constants
 		}
 		return d
-	})
+	}()
 )
 
 // fetch gets one piece.
@@ -316,7 +316,7 @@ func (f *fetch) receive(answer http.Header, body io.Reader) (err error) {
 	*wire, err = fill(*wire, body)
 
 	// Given a cut stream, DecodeAll returns the whole blocks along with its error.
-	data, decodeErr := decoder().DecodeAll(*wire, *f.data)
+	data, decodeErr := decoder.DecodeAll(*wire, *f.data)
 	if len(data) > len(*f.data) {
 		*f.data, f.fruitless = data, 0
 	} else if len(*wire) > 0 {

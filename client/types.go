@@ -55,6 +55,11 @@ type ExportRequest struct {
 	IdleSeconds        *float64 `json:"idle_s,omitempty"`
 	StorageBudgetBytes *int64   `json:"storage_budget_bytes,omitempty"`
 	Snapshot           string   `json:"snapshot,omitempty"`
+
+	// Columns, unless it is nil, has the only columns to export. It must include the key's.
+	Columns []string `json:"columns,omitzero"`
+	// Where has conditions that each exported row meets.
+	Where []Condition `json:"where,omitempty"`
 }
 
 // Export describes one download of a table at one instant.
@@ -62,7 +67,7 @@ type Export struct {
 	ID           string    `json:"id"`
 	Table        string    `json:"table"`
 	Format       string    `json:"format"`
-	State        string    `json:"state"`            // active, released or expired
+	State        string    `json:"state"`            // preparing, active, released or expired
 	Reason       string    `json:"reason,omitempty"` // why it ended
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"` // the instant by the wall clock, for people
@@ -87,8 +92,12 @@ type Export struct {
 	// SHA256 is the hash of the export's bytes, if the client that finished it gave one. See [Client.FinishExport].
 	SHA256 string `json:"sha256,omitempty"`
 
-	// Schema describes the table. Lists and ended exports leave it out.
-	Schema *Table `json:"schema,omitempty"`
+	// Progress is set while the export is preparing, and runs from 0 to 1. Until then Rows, Bytes, Checksum and the URLs are not known.
+	Progress *float64 `json:"progress,omitempty"`
+
+	// Schema describes the exported columns, and Where is as the request gave it. Lists and ended exports leave them out.
+	Schema *Table      `json:"schema,omitempty"`
+	Where  []Condition `json:"where,omitempty"`
 }
 
 // Piece is a run of whole rows in an export, a few megabytes long at most.

@@ -279,7 +279,7 @@ paths:
   /v1/exports:
     post:
       operationId: createExport
-      summary: Export a table at one instant (admin, partner)
+      summary: Export a table, or a slice of it, at one instant (admin, partner)
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody:
         required: true
@@ -296,8 +296,13 @@ paths:
                 idle_s: {type: number, minimum: 1, default: 1800}
                 storage_budget_bytes: {type: integer, format: int64, minimum: 0}
                 snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
+                columns: {$ref: "#/components/schemas/SliceColumns"}
+                where: {$ref: "#/components/schemas/Where"}
       responses:
         "201": {$ref: "#/components/responses/Export"}
+        "202":
+          description: The export is preparing. Its instant is fixed. Ask for it again until it is active.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listExports
@@ -816,15 +821,34 @@ components:
         delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
         if_version: {$ref: "#/components/schemas/Timestamp"}
         allow_year_zero: {type: boolean, description: For a put that writes back a time in the year 0000.}
+    SliceColumns:
+      type: array
+      description: The only columns to export. They must include the key's, and come out in the table's order.
+      minItems: 1
+      items: {type: string}
+    Where:
+      type: array
+      description: Conditions that each exported row meets. A null meets only "is null".
+      maxItems: 64
+      items:
+        type: object
+        additionalProperties: false
+        required: [column, op]
+        properties:
+          column: {type: string}
+          op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, is null, is not null]}
+          value: {nullable: true, description: 'Written as in a row, though a decimal may be a number. A list for "in", and none for the tests for null.'}
     Export:
       type: object
+      description: One that is preparing, or that ended while it was, has no rows, bytes, checksum, url or urls. Every other has them.
       additionalProperties: false
-      required: [id, table, format, state, snapshot_ts, owner, expires_at, rows, bytes, checksum, held_bytes, url, urls]
+      required: [id, table, format, state, snapshot_ts, owner, expires_at, held_bytes]
       properties:
         id: {type: string}
         table: {type: string}
         format: {$ref: "#/components/schemas/Format"}
-        state: {type: string, enum: [active, released, expired]}
+        state: {type: string, enum: [preparing, active, released, expired]}
+        progress: {type: number, minimum: 0, maximum: 1, description: "The share that has been measured, while it is preparing."}
         reason: {$ref: "#/components/schemas/Reason"}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
@@ -845,6 +869,7 @@ components:
         bytes_per_s: {$ref: "#/components/schemas/Count"}
         limited_by: {type: string, enum: [link, cluster, disk], description: What holds its download back. Absent while there is none.}
         schema: {$ref: "#/components/schemas/Table"}
+        where: {$ref: "#/components/schemas/Where"}
     Snapshot:
       type: object
       additionalProperties: false

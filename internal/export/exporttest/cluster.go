@@ -213,6 +213,20 @@ func (c *Cluster) Export(f base.Format, owner meta.KeyID) meta.Export {
 	return e
 }
 
+// Slice adds an export of a slice of the table, which is preparing.
+func (c *Cluster) Slice(f base.Format, slice schema.Slice) meta.ExportID {
+	recipe := &meta.Recipe{ID: base.RecipeID(must.Get(c.Table.Select(slice)).AppendIdentity(nil)), Asked: slice}
+	e := meta.Export{Table: TableID, TableName: Ledger.Name, Format: f, TS: TS, ExpiresAt: time.Now().Add(time.Hour), Recipe: recipe}
+	c.Change(func(catalog *meta.Catalog) {
+		e.ID = meta.ExportID(fmt.Sprintf("e%d", catalog.Version))
+		catalog.Exports = append(catalog.Exports, e)
+	})
+	return e.ID
+}
+
+// Prepared reports whether an export has been measured.
+func (c *Cluster) Prepared(id meta.ExportID) bool { return c.view.Load().Export(id).Sized() }
+
 // ChangeExport changes an export in the catalog.
 func (c *Cluster) ChangeExport(id meta.ExportID, change func(*meta.Export)) {
 	c.Change(func(catalog *meta.Catalog) {
@@ -222,3 +236,15 @@ func (c *Cluster) ChangeExport(id meta.ExportID, change func(*meta.Export)) {
 
 // Ranges returns the table's ranges.
 func (c *Cluster) Ranges() []meta.Range { return c.ranges }
+
+// JoinMeasuredSections leaves each measurement with one section, as if that were one of a huge slice's. No node may have read them yet.
+func (c *Cluster) JoinMeasuredSections() {
+	for id, sections := range c.measured.Range {
+		all := sections.(meta.Sections)[0]
+		for _, s := range sections.(meta.Sections)[1:] {
+			all.Span.End = s.Span.End
+			all.Totals.Add(s.Totals)
+		}
+		c.measured.Store(id, meta.Sections{all})
+	}
+}

@@ -2,7 +2,6 @@ package columns
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
@@ -34,9 +33,8 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-var zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
-	return mustSucceed(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(MaxTextBytes)))
-})
+// zstdDecoder has a channel, which would belong to one test on virtual time if it were made at its first use.
+var zstdDecoder = mustSucceed(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(MaxTextBytes)))
 
 // bytes reads a run of n bytes. The result may point into the block.
 func (r *reader) bytes(n int) []byte {
@@ -49,7 +47,7 @@ func (r *reader) bytes(n int) []byte {
 	}
 	data := r.newBytes(n)
 	if way == zstdBytes {
-		got, err := zstdDecoder().DecodeAll(r.take(r.count(len(r.rest))), data[:0:n+slack])
+		got, err := zstdDecoder.DecodeAll(r.take(r.count(len(r.rest))), data[:0:n+slack])
 		require(err == nil && len(got) == n)
 		return got
 	}

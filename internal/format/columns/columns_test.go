@@ -168,7 +168,7 @@ func benchmarkPiece(b *testing.B, s sample) {
 		}
 		run("encode-text", frames, func() { compress() })
 		run("encode-columns", block, func() { s.block(&e) })
-		run("decode-text", frames, func() { must.Get(zstdDecoder().DecodeAll(frames, out)) })
+		run("decode-text", frames, func() { must.Get(zstdDecoder.DecodeAll(frames, out)) })
 		run("decode-columns", block, func() { must.Get(d.AppendText(out, block, len(text))) })
 		run("check", text, func() { digest.WithChecksum(format, text) })
 	}

@@ -24,7 +24,7 @@ type Selection struct {
 func (t *Table) Select(narrowings ...Slice) (*Selection, error) {
 	s, tests := &Selection{source: t, table: t}, map[int]test{}
 	for _, slice := range narrowings {
-		if err := slice.checkSize(); err != nil {
+		if err := slice.CheckSize(); err != nil {
 			return nil, err
 		}
 		for _, c := range slice.Where {
@@ -56,7 +56,8 @@ func (t *Table) Select(narrowings ...Slice) (*Selection, error) {
 // IsZero reports whether the slice names no column and no condition, and so is the whole table.
 func (s Slice) IsZero() bool { return len(s.Columns) == 0 && len(s.Where) == 0 }
 
-func (s Slice) checkSize() error {
+// CheckSize refuses a slice that is over a limit.
+func (s Slice) CheckSize() error {
 	bytes := 0
 	for _, c := range s.Where {
 		bytes += len(c.Value)

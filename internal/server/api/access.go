@@ -185,7 +185,7 @@ func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
 	switch {
 	case err != nil:
 		return e, err
-	case known == nil && e.Ended == "":
+	case e.Ended == "" && (known == nil || known.Sized() != e.Sized()):
 		return e, s.refresh(c)
 	}
 	return e, c.adopt(s.Cluster.View())

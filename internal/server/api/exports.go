@@ -41,14 +41,23 @@ func (s *server) createExport(c *call) error {
 		return err
 	}
 	// The repeat is identified by the spec and not by the body, so that it may encode the same request differently.
-	spec.Repeat = c.change.repeat(c.key, fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget))
+	spec.Repeat = c.change.repeat(c.key, appendSlice(fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice))
 	spec.Owner = c.key.ID
 	e, err := s.Cluster.CreateExport(c.ctx(), spec)
 	if err != nil {
 		return s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Format.String(), "snapshot", spec.Snapshot)
 	}
-	s.audit(c, "export created", "export", e.ID, "table", e.TableName, "format", e.Format.String(),
-		"snapshot_ts", e.TS.String(), "snapshot", e.Snapshot, "rows", e.Rows, "bytes", e.Size.Bytes)
+	details := []any{"export", e.ID, "table", e.TableName, "format", e.Format.String(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}
+	if e.Recipe != nil {
+		details = append(details, "slice", true)
+	}
+	if e.Sized() {
+		details = append(details, "rows", e.Rows, "bytes", e.Size.Bytes)
+	}
+	if s.audit(c, "export created", details...); e.Preparing() {
+		c.w.Header().Set("Retry-After", "1")
+		return s.replyExport(c, http.StatusAccepted, &e)
+	}
 	return s.replyExport(c, http.StatusCreated, &e)
 }
 
@@ -58,6 +67,9 @@ func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, 
 		return spec, base.Errorf(base.BadRequest, `an export needs a "table"`)
 	}
 	if spec.Format, err = base.ParseFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
+		return spec, err
+	}
+	if spec.Slice, err = sliceOf(req.Columns, req.Where); err != nil {
 		return spec, err
 	}
 	if spec.Lease, err = leaseFor(key, "lease_s", req.LeaseSeconds, defaultLease); err != nil {
@@ -114,9 +126,15 @@ func (s *server) replyExport(c *call, status int, e *meta.Export) error {
 	if e.Ended != "" {
 		return c.reply(status, s.describeExport(c.view, e, nil))
 	}
-	described := s.describeExport(c.view, e, s.usageIfAny(c))
-	if t := c.view.TableByID(e.Table); t != nil {
-		described.Schema = new(t.Schema.Definition())
+	var usage *meta.Usage
+	if e.Preparing() {
+		usage = s.polled.get(func() *meta.Usage { return s.usageIfAny(c) })
+	} else {
+		usage = s.usageIfAny(c)
+	}
+	described := s.describeExport(c.view, e, usage)
+	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
+		described.Where = e.Recipe.Asked.Where
 	}
 	return c.reply(status, described)
 }
@@ -133,36 +151,43 @@ func (s *server) usageIfAny(c *call) *meta.Usage {
 }
 
 func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage) client.Export {
-	urls := s.downloadURLs(v, e)
 	d := client.Export{
 		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
 		State: stateOf(e), Reason: string(e.Ended),
 		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
-		Rows: e.Rows, Bytes: e.Size.Bytes, Checksum: checksumText(e.Size), SHA256: e.SHA256,
-		URL: urls[0], URLs: urls,
-		StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
+		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
+	}
+	if e.Sized() {
+		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(v, e)
+		d.URL = d.URLs[0]
 	}
 	if e.Ended != "" {
 		return d
 	}
+	prepared := 0
 	left := time.Until(e.ExpiresAt)
 	if usage != nil {
 		left = e.LeaseLeft(max(usage.Now, e.Created), usage.Walls)
 		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
 			u := usage.Exports[i]
 			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, e.SentBytes(u), u.Rate
-			d.LimitedBy = string(u.LimitedBy)
+			d.LimitedBy, prepared = string(u.LimitedBy), u.Prepared
 		}
+	}
+	if e.Preparing() {
+		d.Progress = new(float64(prepared) / 100)
 	}
 	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
 	return d
 }
 
 func stateOf(e *meta.Export) string {
-	switch e.Ended {
-	case "":
+	switch {
+	case e.Preparing():
+		return "preparing"
+	case e.Ended == "":
 		return "active"
-	case base.EndReleased:
+	case e.Ended == base.EndReleased:
 		return "released"
 	}
 	return "expired"
@@ -251,8 +276,8 @@ func (s *server) confirmProgress(c *call) error {
 	if err != nil {
 		return err
 	}
-	if e.Ended != "" {
-		return base.Expired(e.Ended)
+	if e.Ended != "" || e.Preparing() {
+		return e.Refusal()
 	}
 	if err := input.CheckOffset(*req.Offset, e.Size.Bytes); err != nil {
 		return err

@@ -23,6 +23,6 @@ const (
 const (
 	maxDownloadsPerKey = maxDownloads / 2
 	maxCallsPerPartner = maxCalls / 8
-	// maxPartnerBodyBytes is ample for a partner's calls, and keeps them out of the room for large transactions.
-	maxPartnerBodyBytes = 8 << 10
+	// maxPartnerBodyBytes has room for a slice with the longest conditions, and keeps them out of the room for large transactions.
+	maxPartnerBodyBytes = 64 << 10
 )

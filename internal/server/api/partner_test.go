@@ -49,7 +49,7 @@ func TestOnePartnerCannotFillANode(t *testing.T) {
 	n := startNode(t, smallTable)
 	greedy := n.withNewKey(`{"name":"greedy","role":"partner","tables":["ledger"]}`)
 	other := n.withNewKey(`{"name":"other","role":"partner","tables":["ledger"]}`)
-	greedy.do("POST", "/v1/exports", `{"table":"ledger"}`+strings.Repeat(" ", maxPartnerBodyBytes)).wantError(413, base.TooLarge, "8.0 KiB")
+	greedy.do("POST", "/v1/exports", `{"table":"ledger"}`+strings.Repeat(" ", maxPartnerBodyBytes)).wantError(413, base.TooLarge, "64 KiB")
 
 	e := greedy.export("csv")
 	owner := must.Get(n.cluster.View()).Export(meta.ExportID(e.ID)).Owner

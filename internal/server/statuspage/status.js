@@ -10,7 +10,7 @@
  *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
- *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string}} Export
+ *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string, progress?: number}} Export
  * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number, afterGap: boolean}} Sample
  * @typedef {"live" | "baseline" | "limit" | "traffic"} Series
  * @typedef {{sent: number, rates: number[]}} Progress
@@ -227,7 +227,7 @@ function newExportRow(e) {
 /** @param {HTMLElement} row @param {Export} e */
 function fillExportRow(row, e) {
   const known = progress.get(e.id);
-  const [className, cells] = known ? activeCells(e, known) : endedCells(e);
+  const [className, cells] = e.state === "preparing" ? preparingCells(e) : known ? activeCells(e, known) : endedCells(e);
   row.className = className;
   while (row.children.length > 1) row.children[0].remove();
   row.prepend(nameCell(e.owner, e.id), nameCell(e.table, e.format), ...cells);
@@ -237,7 +237,14 @@ function fillExportRow(row, e) {
 /** The cluster does not keep how much of an ended export was sent. @param {Export} e @returns {[string, HTMLElement[]]} */
 function endedCells(e) {
   const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
-  return ["ended", [Object.assign(cell(`ended; its file had ${bytes(e.bytes)}`), { colSpan: 5 }), cell(state)]];
+  return ["ended", [Object.assign(cell(e.bytes === undefined ? "ended while it was preparing" : `ended; its file had ${bytes(e.bytes)}`), { colSpan: 5 }), cell(state)]];
+}
+
+/** @param {Export} e @returns {[string, HTMLElement[]]} */
+function preparingCells(e) {
+  const bar = Object.assign(document.createElement("progress"), { value: e.progress ?? 0 });
+  const waiting = [cell(bar, `${Math.round(100 * (e.progress ?? 0))}% measured`), numberCell("–"), numberCell("–")];
+  return ["", [...waiting, numberCell(duration(e.lease_left_s)), numberCell(bytes(e.held_bytes)), cell(badge("faint", "preparing"))]];
 }
 
 /** @param {Export} e @param {Progress} known @returns {[string, HTMLElement[]]} */
@@ -272,10 +279,15 @@ async function listExports() {
   }
 }
 
+/** @param {Export} e */
+function hasEnded(e) {
+  return e.state !== "active" && e.state !== "preparing";
+}
+
 /** @param {Export[] | null} exports */
 function showExports(exports) {
-  const active = exports?.filter((e) => e.state === "active") ?? [];
-  const ended = exports?.filter((e) => e.state !== "active").slice(-endedShown).reverse() ?? [];
+  const active = exports?.filter((e) => !hasEnded(e)) ?? [];
+  const ended = exports?.filter(hasEnded).slice(-endedShown).reverse() ?? [];
   progress = new Map(active.map((e) => [e.id, advance(e, progress.get(e.id))]));
   const [shown, body] = [[...active, ...ended], byId("exports")];
   const kept = new Map(shown.map((e) => [e.id, rows.get(e.id) ?? newExportRow(e)]));

@@ -26,6 +26,9 @@ func newExportsCommand() *cobra.Command {
 		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT", "LIMITED BY"}
 		return printList(cmd, flags, "exports", exports, header, func(e client.Export) []string {
 			row := []string{e.ID, e.Table, e.Format, e.Owner, exportState(e), size(e.Bytes)}
+			if e.Checksum == "" {
+				row[len(row)-1] = "-"
+			}
 			if e.State != "active" {
 				return append(row, "-", "-", "-", "-", "-")
 			}
@@ -34,23 +37,32 @@ func newExportsCommand() *cobra.Command {
 	})
 
 	var wanted exportFlags
+	var noWait bool
 	create := &cobra.Command{
-		Use:     "create TABLE",
-		Short:   "Create an export, to download with another tool",
-		Example: `  tidemark exports create ledger --format csv --lease 2h --json | jq -r .url`,
-		Args:    exactArgs("TABLE"),
+		Use:   "create TABLE",
+		Short: "Create an export, to download with another tool",
+		Example: `  tidemark exports create ledger --format csv --lease 2h --json | jq -r .url
+  tidemark exports create entries --columns id,amount --where 'bank=7'`,
+		Args: exactArgs("TABLE"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			req, err := wanted.request(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			export, err := c.CreateExport(cmd.Context(), req)
+			if req.Where, err = wanted.conditions(cmd.Context(), c, req.Table); err != nil {
+				return err
+			}
+			export, err := c.StartExport(cmd.Context(), client.NewIdempotencyKey(), req)
+			if err == nil && !noWait {
+				export, err = awaitExport(cmd, c, export)
+			}
 			if err != nil {
 				return err
 			}
 			return printExport(cmd, flags, export)
 		}),
 	}
+	create.Flags().BoolVar(&noWait, "no-wait", false, "print a slice's export while it is still preparing, and has no size or URL")
 	wanted.addExportFlags(create, "ndjson", "csv")
 
 	cmd.AddCommand(create, &cobra.Command{
@@ -73,7 +85,21 @@ func newExportsCommand() *cobra.Command {
 	return cmd
 }
 
+// awaitExport shows an export's progress while it is preparing.
+func awaitExport(cmd *cobra.Command, c *client.Client, export client.Export) (client.Export, error) {
+	bar := newProgressBar(cmd.ErrOrStderr())
+	defer bar.close()
+	export, err := c.AwaitExport(cmd.Context(), export, bar.preparing)
+	if err != nil {
+		return export, fmt.Errorf("while export %s was preparing: %w", export.ID, err)
+	}
+	return export, nil
+}
+
 func exportState(e client.Export) string {
+	if e.Progress != nil {
+		return fmt.Sprintf("%s (%.0f%%)", e.State, 100**e.Progress)
+	}
 	if e.Reason != "" && e.Reason != e.State {
 		return fmt.Sprintf("%s (%s)", e.State, e.Reason)
 	}
@@ -84,7 +110,7 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 	if flags.json {
 		return printJSON(cmd.OutOrStdout(), e)
 	}
-	return printColumns(cmd.OutOrStdout(), [][]string{
+	lines := [][]string{
 		{"ID", e.ID},
 		{"Table", e.Table},
 		{"Format", e.Format},
@@ -92,10 +118,12 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Snapshot", e.SnapshotTS.String()},
 		{"Taken", wallTime(e.SnapshotTime)},
 		{"Expires", wallTime(e.ExpiresAt)},
-		{"Rows", count(e.Rows)},
-		{"Bytes", count(e.Bytes)},
-		{"Checksum", e.Checksum},
-		{"Held", size(e.HeldBytes)},
-		{"URL", e.URL},
-	})
+	}
+	for _, c := range e.Where {
+		lines = append(lines, []string{"Where", describeCondition(c)})
+	}
+	if e.Checksum != "" {
+		lines = append(lines, [][]string{{"Rows", count(e.Rows)}, {"Bytes", count(e.Bytes)}, {"Checksum", e.Checksum}, {"Held", size(e.HeldBytes)}, {"URL", e.URL}}...)
+	}
+	return printColumns(cmd.OutOrStdout(), lines)
 }

@@ -60,6 +60,7 @@ func optionalSeconds(cmd *cobra.Command, flag string, value time.Duration) (*flo
 
 // exportFlags describe an export.
 type exportFlags struct {
+	sliceFlags
 	formats     []string
 	format      string
 	snapshot    string
@@ -69,6 +70,7 @@ type exportFlags struct {
 
 func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	f.formats = formats
+	f.addSliceFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))
 	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's latest, instead of the present")
@@ -78,8 +80,12 @@ func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))
 }
 
+// request returns all of a request but its conditions.
 func (f *exportFlags) request(cmd *cobra.Command, table string) (req client.ExportRequest, err error) {
-	req = client.ExportRequest{Table: table, Format: cmp.Or(f.format, "ndjson"), Snapshot: f.snapshot}
+	req = client.ExportRequest{Table: table, Format: cmp.Or(f.format, "ndjson"), Snapshot: f.snapshot, Columns: f.columns}
+	if err := f.check(cmd); err != nil {
+		return req, err
+	}
 	if !slices.Contains(f.formats, req.Format) {
 		return req, usageErrorf("unknown format %q: use one of %s", req.Format, strings.Join(f.formats, ", "))
 	}

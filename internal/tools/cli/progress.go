@@ -26,11 +26,12 @@ type progressBar struct {
 	terminal bool
 	fd       int
 
-	mu      sync.Mutex
-	redraw  *time.Timer // nil when nothing is drawn any more
-	total   int64
-	samples []progressSample // within rateWindow, and the one before
-	problem error            // why the last attempt failed, if nothing has arrived since
+	mu       sync.Mutex
+	redraw   *time.Timer // nil when nothing is drawn any more
+	total    int64
+	prepared *float64         // the share that has been measured, while the export is preparing
+	samples  []progressSample // within rateWindow, and the one before
+	problem  error            // why the last attempt failed, if nothing has arrived since
 }
 
 type progressSample struct {
@@ -69,7 +70,13 @@ func (b *progressBar) set(done, total int64) {
 		b.samples = b.samples[1:]
 	}
 	b.samples = append(b.samples, progressSample{now, done})
-	b.total, b.problem = total, nil
+	b.total, b.problem, b.prepared = total, nil, nil
+}
+
+func (b *progressBar) preparing(done float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.prepared, b.samples, b.problem = &done, nil, nil
 }
 
 func (b *progressBar) waiting(err error, _ time.Duration) {
@@ -116,6 +123,9 @@ func (b *progressBar) line(now time.Time) string {
 	if len(b.samples) == 0 {
 		if b.problem != nil {
 			return fmt.Sprintf("waiting: %q", b.problem)
+		}
+		if b.prepared != nil {
+			return fmt.Sprintf("preparing: %d%%", int(100**b.prepared+0.5))
 		}
 		return "starting"
 	}

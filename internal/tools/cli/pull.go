@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
@@ -51,6 +53,7 @@ run (the next run starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull ledger -o ledger.csv --base ledger.csv
+  tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
   tidemark pull ledger -o ledger.parquet --json
   tidemark pull ledger --format csv --exec 'gzip > ledger.csv.gz'
   tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
@@ -90,12 +93,13 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	if ending := strings.ToLower(filepath.Ext(p.output)); slices.Contains(foreignEndings, ending) {
 		bar.println(fmt.Sprintf("Note: %s will not be a %s file. Pull writes .ndjson and .csv, either with .zst, and .parquet.", p.output, ending))
 	}
-	job.Notify, job.Progress = bar.println, bar.set
+	job.Notify, job.Progress, job.Preparing = bar.println, bar.set, bar.preparing
 	p.onRetry = bar.waiting
 	if job.Client, err = p.connect(); err != nil {
 		return err
 	}
 	defer job.Client.Close()
+	job.Where = func(ctx context.Context) ([]client.Condition, error) { return p.conditions(ctx, job.Client, args[0]) }
 
 	start := time.Now()
 	var result pull.Result

@@ -38,7 +38,7 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s := &nodeSettings{flags: pflag.NewFlagSet("node", pflag.ContinueOnError), splitBytes: 256 << 20}
 	s.flags.Var(&s.splitBytes, "split-bytes", "split a range above this many bytes of rows")
 	s.flags.Lookup("split-bytes").DefValue = "256MiB"
-	s.flags.IntVar(&s.maxExports, "max-exports", 256, "most active exports in the cluster")
+	s.flags.IntVar(&s.maxExports, "max-exports", 2048, "most active exports in the cluster")
 	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
 	// With this, a cluster that has lost power comes back by itself although a node stays dead. It is off because a disk that is put back from an image
 	// can then lose acknowledged writes. Turn it on where images are never restored. journal/demoting-silent-voters.md has the cases.

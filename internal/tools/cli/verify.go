@@ -96,6 +96,9 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
+		if export.Checksum == "" {
+			return fmt.Errorf("export %s is %s and has not been measured, so no file is a copy of it", export.ID, export.State)
+		}
 		want.bytes, want.checksum, want.sha256.Export = &export.Bytes, export.Checksum, export.SHA256
 		want.instant = export.SnapshotTS.String()
 		if export.State == "active" {

@@ -31,6 +31,9 @@ type Command struct {
 func (j Job) ToCommand(ctx context.Context, c Command) (Result, error) {
 	export, err := j.createForStream(ctx)
 	if err != nil {
+		if export.ID != "" {
+			j.release(ctx, &export, "")
+		}
 		return Result{}, err
 	}
 	ours, theirs, err := socketWithAByteUnread()

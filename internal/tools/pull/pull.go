@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +56,10 @@ type Job struct {
 	Notify func(message string)
 	// Progress is told how many of the export's bytes have arrived.
 	Progress func(done, total int64)
+	// Preparing, if set, is told what share of a slice has been measured, before any of its bytes can arrive.
+	Preparing func(done float64)
+	// Where, if set, gives the request its conditions. It may ask the cluster, and its failure is handled like any other of the pull's.
+	Where func(context.Context) ([]client.Condition, error)
 
 	wire     *atomic.Int64                             // counts for one run
 	openFile func(path string, flag int) (file, error) // nil but in tests
@@ -82,8 +85,19 @@ func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
 	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load()}
 }
 
+// request returns the request with its conditions.
+func (j Job) request(ctx context.Context) (_ client.ExportRequest, err error) {
+	if j.Where != nil {
+		j.Request.Where, err = j.Where(ctx)
+	}
+	return j.Request, err
+}
+
 // ToFile pulls into the file at path, which is not a symbolic link. It goes on from wherever an earlier run stopped.
 func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
+	if j.Request, err = j.request(ctx); err != nil {
+		return Result{}, err
+	}
 	j.wire = new(atomic.Int64)
 	r := &run{Job: j}
 	if r.paths, err = pathsFor(path); err != nil {
@@ -140,8 +154,8 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 	case r.state.Container == firstParquet:
 		return Result{}, unusable("the unfinished Parquet download is from an earlier release")
 	case !r.state.serves(r.Request, r.Container):
-		return Result{}, unusable("the unfinished download is of another table, format or snapshot")
-	case r.state.Export == nil && !reflect.DeepEqual(r.state.Request, r.Request):
+		return Result{}, unusable("the unfinished download is of another table, slice, format or snapshot")
+	case r.state.Export == nil && !sameJSON(r.state.Request, r.Request):
 		return Result{}, unusable("the last run asked for an export with other limits, and got no answer")
 	}
 	result, err := r.continueExport(ctx)
@@ -171,6 +185,12 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 	}
 
 	// Even if every byte of an ended export is here, its instant must not pass for the answer to this run.
+	if saved.Preparing() {
+		if err := r.adopt(ctx, current); err != nil {
+			return Result{}, err
+		}
+		return r.complete(ctx)
+	}
 	if current.State != "active" {
 		return Result{}, base.Expired(base.EndReason(current.Reason))
 	}
@@ -215,9 +235,23 @@ func (r *run) reset(empty state) error {
 }
 
 func (r *run) create(ctx context.Context) error {
-	export, err := r.Client.CreateExportWithKey(ctx, r.state.IdempotencyKey, r.state.Request)
+	export, err := r.Client.StartExport(ctx, r.state.IdempotencyKey, r.state.Request)
 	if err != nil {
 		return err
+	}
+	return r.adopt(ctx, export)
+}
+
+// adopt makes an export the run's own, and waits until that is active. The state names it meanwhile, so that a later run can go on with it or delete it.
+func (r *run) adopt(ctx context.Context, export client.Export) (err error) {
+	if export.Preparing() {
+		r.state.Export = new(export)
+		if err := r.save(); err != nil {
+			return err
+		}
+		if export, err = r.Client.AwaitExport(ctx, export, r.Preparing); err != nil {
+			return err
+		}
 	}
 	if export.State != "active" { // a repeat finds the export as it is now
 		return base.Expired(base.EndReason(export.Reason))

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,7 +38,14 @@ type mark struct {
 // serves reports whether the saved run asked for the same bytes as this one. Limits such as the lease may differ.
 func (s *state) serves(req client.ExportRequest, container Container) bool {
 	return s.Request.Table == req.Table && s.Request.Format == req.Format &&
-		s.Request.Snapshot == req.Snapshot && s.Container == container
+		s.Request.Snapshot == req.Snapshot && s.Container == container && sameJSON(s.Request.Columns, req.Columns) && sameJSON(s.Request.Where, req.Where)
+}
+
+// sameJSON compares values as the state would hold them.
+func sameJSON(a, b any) bool {
+	x, errX := json.Marshal(a)
+	y, errY := json.Marshal(b)
+	return errX == nil && errY == nil && bytes.Equal(x, y)
 }
 
 func loadState(path string) (state, error) {

@@ -34,10 +34,19 @@ func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
 	return s.deliver(ctx, w, export, err)
 }
 
+// createForStream returns an active export. With an error it may return one that must be released.
 func (j Job) createForStream(ctx context.Context) (client.Export, error) {
+	req, err := j.request(ctx)
+	if err != nil {
+		return client.Export{}, err
+	}
 	patient, cancel := wait.Outlasting(ctx, answerGrace)
 	defer cancel()
-	return j.Client.CreateExport(patient, j.Request)
+	export, err := j.Client.StartExport(patient, client.NewIdempotencyKey(), req)
+	if err != nil {
+		return export, err
+	}
+	return j.Client.AwaitExport(ctx, export, j.Preparing)
 }
 
 // stream is one export on its way to a reader.

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+type (
+	// Condition compares a column with a value. The operators are =, !=, <, <=, >, >=, in, is null and is not null.
+	Condition = schema.Condition
+	// Operator is how a [Condition] compares.
+	Operator = schema.Operator
+)
+
+// An export that is preparing is asked about again after a tenth of the time that has been waited so far, within these bounds.
+const leastPollPause, mostPollPause = 50 * time.Millisecond, 2 * time.Second
+
+// Preparing reports whether the export's instant is fixed, but its size is not known yet.
+func (e Export) Preparing() bool { return e.State == "preparing" }
+
+// AwaitExport returns an export once it is no longer preparing. If it ends first, the error is [SnapshotExpired].
+// onProgress, unless it is nil, is told the share that is done, from 0 to 1. With an error comes the export as it was last seen.
+func (c *Client) AwaitExport(ctx context.Context, export Export, onProgress func(done float64)) (Export, error) {
+	for began := time.Now(); export.Preparing(); {
+		if onProgress != nil && export.Progress != nil {
+			onProgress(*export.Progress)
+		}
+		if wait.For(ctx, min(max(time.Since(began)/10, leastPollPause), mostPollPause)) != nil {
+			return export, ended(ctx)
+		}
+		now, err := c.Export(ctx, export.ID)
+		if err != nil {
+			return export, err
+		}
+		if export = now; !export.Preparing() && export.State != "active" {
+			return export, base.Expired(base.EndReason(export.Reason))
+		}
+	}
+	return export, nil
+}
+
+// MarshalJSON leaves out the size and the URLs of an export that has yet to be measured, so that it cannot pass for an empty one.
+func (e Export) MarshalJSON() ([]byte, error) {
+	type fields Export
+	type absent *struct{}
+	var value any = fields(e)
+	if e.Checksum == "" {
+		value = struct {
+			fields
+			Rows     absent `json:"rows,omitempty"`
+			Bytes    absent `json:"bytes,omitempty"`
+			Checksum absent `json:"checksum,omitempty"`
+			URL      absent `json:"url,omitempty"`
+			URLs     absent `json:"urls,omitempty"`
+		}{fields: fields(e)}
+	}
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return bytes.TrimSpace(text.Bytes()), err
+}

@@ -1,0 +1,84 @@
+package meta
+
+import (
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func sliceWhere(column string, op schema.Operator, value string) schema.Slice {
+	return schema.Slice{Where: []schema.Condition{{Column: column, Op: op, Value: []byte(value)}}}
+}
+
+func sliceClaim(id ExportID, snapshot string, slice schema.Slice) Claim {
+	c := export(id, snapshot)
+	c.Export.Slice, c.MaxExports = slice, 10
+	return c
+}
+
+// measurement has two sections of 50 bytes of NDJSON. The second begins within the table's third.
+func measurement(e Export) Command {
+	totals, middle := base.Totals{Rows: 5, In: [2]base.Size{{Bytes: 50, Checksum: 1}, {Bytes: 15}}}, base.RowKey(1, []byte("cc"))
+	return Command{Measurement: &Measurement{TS: e.TS, Recipe: e.Recipe.ID, Sections: Sections{
+		{Span: base.Span{Start: base.RowKey(1, nil), End: middle}, Totals: totals}, {Span: base.Span{Start: middle, End: base.RowKey(2, nil)}, Totals: totals},
+	}}}
+}
+
+func (r *rig) exportNamed(id ExportID) *Export {
+	e, _ := r.Export(id)
+	return &e
+}
+
+func TestExportsOfOneSliceShareAMeasurementWhileAnyIsActive(t *testing.T) {
+	r := newRig(t)
+	same, other := sliceWhere("id", "!=", "1"), sliceWhere("id", "!=", "2")
+	ts := r.pin(snapshot("s"), sliceClaim("a", "", same), sliceClaim("b", "", same), sliceClaim("other", "", other))
+	a := *r.exportNamed("a")
+	must.Equal(t, "preparing", a.Preparing(), true)
+	r.expect(base.Unavailable, Command{Confirm: &Confirm{ID: "a"}})
+
+	r.expect("", measurement(a))
+	late := measurement(a)
+	late.Measurement.Sections = nil
+	r.expect("", late)
+	r.restart()
+	r.expect("", Command{Claim: new(sliceClaim("c", "s", same))})
+	for _, id := range []ExportID{"a", "b", "c"} {
+		must.Equal(t, "size", r.exportNamed(id).Size, base.Size{Bytes: 100, Checksum: 2})
+		must.Equal(t, "sections", len(r.MeasuredSections(ts, a.Recipe.ID)), 2)
+		r.expect("", end(id))
+	}
+	must.Equal(t, "another slice is preparing", r.exportNamed("other").Preparing(), true)
+	must.Equal(t, "the conditions of an ended export", len(r.exportNamed("a").Recipe.Asked.Where), 0)
+	r.expect("", measurement(a))
+	must.Equal(t, "sections at the end", len(r.MeasuredSections(ts, a.Recipe.ID)), 0)
+}
+
+func TestASlicesProgressReleasesTheTablesSections(t *testing.T) {
+	r := newRig(t)
+	ts := r.pin(sliceClaim("a", "", sliceWhere("id", "!=", "1")))
+	r.expect("", measurement(*r.exportNamed("a")))
+	for _, step := range []struct {
+		offset int64
+		held   string
+	}{{50, "####"}, {51, "..##"}, {100, "...."}} {
+		r.expect("", Command{Confirm: &Confirm{ID: "a", Offset: step.offset}})
+		r.wantHeld(ts, step.held)
+	}
+}
+
+func TestASliceHoldsNothingBeforeItsFirstKey(t *testing.T) {
+	r := newRig(t)
+	r.wantHeld(r.pin(sliceClaim("a", "", sliceWhere("id", ">", "0"))), "...#") // such keys begin with the byte 80
+}
+
+func TestASliceOfEverythingIsAWholeExport(t *testing.T) {
+	r := newRig(t)
+	r.pin(sliceClaim("a", "", schema.Slice{Columns: []string{"id"}}))
+	must.Equal(t, "recipe", r.exportNamed("a").Recipe == nil, true)
+	must.Equal(t, "bytes", r.exportNamed("a").Size.Bytes, int64(300))
+	_, refusal := r.Vet(sliceClaim("b", "", schema.Slice{Columns: []string{"id", "nope"}}))
+	must.Equal(t, "refusal", refusal.Err.Message, `unknown column "nope" in table "t"`)
+}

@@ -1,0 +1,79 @@
+package sorted
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// build returns the sorted copy of rows that are their own sort keys, and then a space and their numbers.
+func build(t *testing.T, keys []string) *piece.Buffer {
+	var b Builder
+	for i, key := range keys {
+		b.Add([]byte(key), fmt.Appendf(nil, "%s %d", key, i))
+	}
+	out := new(piece.Buffer)
+	must.Equal(t, "error", b.Finish(out, func(int) error { return nil }), nil)
+	return out
+}
+
+// lookUp returns the rows in a span, and how many were read for them.
+func lookUp(t *testing.T, from *piece.Buffer, span base.Span) (rows []string, read int) {
+	var frames piece.Frames
+	for _, s := range Find(from.Index, []base.Span{span}) {
+		frames = append(frames, from.Frames[s.Start:s.End]...)
+	}
+	err := new(Reader).Read(frames, func(row schema.Row) (bool, error) {
+		read++
+		return span.Contains(base.Key(strings.Fields(string(row))[0])), nil
+	}, func(row schema.Row) error {
+		rows = append(rows, string(row))
+		return nil
+	})
+	must.Equal(t, "error", err, nil)
+	return rows, read
+}
+
+func TestASpanGivesItsRowsInKeyOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	key := func() string {
+		return strings.Repeat("k", []int{1, maxKeyBytes - 2, maxKeyBytes}[random.IntN(3)]) + fmt.Sprint(random.IntN(1<<random.IntN(12)))
+	}
+	keys := make([]string, 5000)
+	for i := range keys {
+		keys[i] = key()
+	}
+	from := build(t, keys)
+	for i := range 200 {
+		a, b := key(), key()
+		if i%2 == 0 {
+			b = a + "\x00"
+		}
+		span := base.Span{Start: base.Key(min(a, b)), End: base.Key(max(a, b))}
+		var want []string
+		for i, key := range keys {
+			if span.Contains(base.Key(key)) {
+				want = append(want, fmt.Sprint(key, " ", i))
+			}
+		}
+		got, _ := lookUp(t, from, span)
+		must.Equal(t, fmt.Sprint("rows in ", span), got, want)
+	}
+}
+
+func TestARareValueIsReadWithoutItsCommonNeighbours(t *testing.T) {
+	keys := make([]string, 100_000)
+	for i := range keys {
+		keys[i] = []string{"a", "c"}[i%2]
+	}
+	keys[77] = "b"
+	rows, read := lookUp(t, build(t, keys), base.Span{Start: "b", End: "b\x00"})
+	must.Equal(t, "rows", rows, []string{"b 77"})
+	must.Equal(t, "rows read", read, 1)
+}
