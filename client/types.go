@@ -140,12 +140,22 @@ type Key struct {
 	Name       string   `json:"name"`
 	Role       string   `json:"role"`
 	Tables     []string `json:"tables,omitempty"`
+	Grants     []Grant  `json:"grants,omitempty"`
 	MaxExports int      `json:"max_exports,omitempty"`
 	Key        string   `json:"key,omitempty"`
 	ETag       string   `json:"etag,omitempty"` // only in lists; no other key will have it
 
 	// MaxLeaseSeconds is the longest lease or idle limit that a partner may ask for. The default is 8 hours.
 	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`
+}
+
+// Grant confines a partner to some columns and rows of a table. Its exports are narrowed to those without its asking.
+type Grant struct {
+	Table string `json:"table"`
+	// Columns, unless it is nil, must include the key's. To the partner, the table has no others.
+	Columns []string `json:"columns,omitzero"`
+	// Where may name any column. The partner is not shown it.
+	Where []Condition `json:"where,omitempty"`
 }
 
 // Status describes the cluster.

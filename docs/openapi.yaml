@@ -919,6 +919,17 @@ components:
         name: {type: string}
         role: {type: string, enum: [admin, monitor, writer, partner]}
         tables: {type: array, items: {type: string}}
+        grants:
+          type: array
+          description: The tables of which a partner gets only a slice. Each must exist, and may not be in tables too.
+          items:
+            type: object
+            additionalProperties: false
+            required: [table]
+            properties:
+              table: {type: string}
+              columns: {$ref: "#/components/schemas/SliceColumns"}
+              where: {$ref: "#/components/schemas/Where"}
         max_exports: {type: integer, minimum: 0, description: Active at once; 64 for a partner if left out.}
         max_lease_s: {type: number, minimum: 1, description: "The longest lease_s or idle_s that a partner may ask for; 28800 if left out. Other roles have none."}
         key: {type: string, readOnly: true}

@@ -106,6 +106,7 @@ type Key struct {
 	Tables     []string // the tables that a partner may export, or that a writer may use
 	MaxExports int      // active at once; zero means no limit of its own
 
+	Grants   []Grant       `msg:",omitempty"` // the other tables that a partner may export, in part
 	MaxLease time.Duration `msg:",omitempty"` // see [Key.LongestLease]
 	// Seed is set in the key that init made, whose secret follows from it and the cluster's secret.
 	Seed string `msg:",omitempty"`

@@ -4687,6 +4687,71 @@ func (z Gap) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Table"
+	o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Table)
+	// string "Slice"
+	o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
+	o, err = z.Slice.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slice")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Table":
+			z.Table, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Slice":
+			bts, err = z.Slice.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slice")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Grant) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Table) + 6 + z.Slice.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GuessedHistory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -5171,16 +5236,20 @@ func (z *History) Msgsize() (s int) {
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
-	if z.MaxLease == 0 {
+	if z.Grants == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Seed == "" {
+	if z.MaxLease == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Seed == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5209,11 +5278,29 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
 		o = msgp.AppendInt(o, z.MaxExports)
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Grants"
+			o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+			for za0003 := range z.Grants {
+				// map header, size 2
+				// string "Table"
+				o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+				o = msgp.AppendString(o, z.Grants[za0003].Table)
+				// string "Slice"
+				o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
+				o, err = z.Grants[za0003].Slice.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0003, "Slice")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "MaxLease"
 			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x4c, 0x65, 0x61, 0x73, 0x65)
 			o = msgp.AppendDuration(o, z.MaxLease)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Seed"
 			o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x64)
 			o = msgp.AppendString(o, z.Seed)
@@ -5297,6 +5384,54 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxExports")
 				return
 			}
+		case "Grants":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants")
+				return
+			}
+			if cap(z.Grants) >= int(zb0005) {
+				z.Grants = (z.Grants)[:zb0005]
+			} else {
+				z.Grants = make([]Grant, zb0005)
+			}
+			for za0003 := range z.Grants {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0003)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Table":
+						z.Grants[za0003].Table, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0003, "Table")
+							return
+						}
+					case "Slice":
+						bts, err = z.Grants[za0003].Slice.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0003, "Slice")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0003)
+							return
+						}
+					}
+				}
+			}
 		case "MaxLease":
 			z.MaxLease, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -5327,7 +5462,11 @@ func (z *Key) Msgsize() (s int) {
 	for za0002 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0002])
 	}
-	s += 11 + msgp.IntSize + 9 + msgp.DurationSize + 5 + msgp.StringPrefixSize + len(z.Seed)
+	s += 11 + msgp.IntSize + 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Grants {
+		s += 1 + 6 + msgp.StringPrefixSize + len(z.Grants[za0003].Table) + 6 + z.Grants[za0003].Slice.Msgsize()
+	}
+	s += 9 + msgp.DurationSize + 5 + msgp.StringPrefixSize + len(z.Seed)
 	return
 }
 

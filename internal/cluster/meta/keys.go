@@ -34,6 +34,9 @@ func (m *Machine) createKey(key Key) Result {
 		}
 		return failure(base.AlreadyExists, "there is already a key named %q", key.Name)
 	}
+	if refusal := m.vetGrants(&key); refusal != nil {
+		return *refusal
+	}
 	m.LastKey++
 	key.ID = m.LastKey
 	m.Catalog.Keys = append(m.Catalog.Keys, key)

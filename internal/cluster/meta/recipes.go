@@ -58,6 +58,9 @@ func (e *Export) Preparing() bool { return e.Ended == "" && !e.Sized() }
 // recipeFor returns the recipe of an export of a table, and its selection. Both are nil if the export is whole.
 func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID) (*Recipe, *schema.Selection, error) {
 	r := &Recipe{Asked: spec.Slice}
+	if owner := m.key(spec.Owner); owner != nil {
+		r.Granted = owner.Granted(spec.Table)
+	}
 	if r.Asked.IsZero() && r.Granted.IsZero() {
 		return nil, nil, nil
 	}

@@ -34,7 +34,7 @@ func (m *Machine) hidden(name string, from *Key) bool {
 	if from == nil || from.Role != Partner {
 		return false
 	}
-	return !slices.ContainsFunc(m.tablesUnder(name), func(t string) bool { return slices.Contains(from.Tables, t) })
+	return !slices.ContainsFunc(m.tablesUnder(name), from.MayUse)
 }
 
 // tablesUnder returns the tables of what an export would take a name to mean, or nil if they are not on record.

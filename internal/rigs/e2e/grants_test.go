@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/client"
@@ -23,4 +27,85 @@ func TestAGrantEndsWithItsTable(t *testing.T) {
 		partner.post("/v1/exports", `{"table":"`+name+`"}`).fails(403, "forbidden")
 	}
 	partner.get("/v1/tables").is(200).has("tables", "[]")
+}
+
+func TestAPartnerGetsOnlyItsGrant(t *testing.T) {
+	t.Parallel()
+	f, file := newEntriesFixture(t, 3000), filepath.Join(t.TempDir(), "mine.csv")
+	key, _ := f.run(t, 0, withBank7("keys", "create", "acme", "--role", "partner", "--tables", "entries")...)
+	key = strings.TrimSpace(key)
+	admin := newCaller(t, f.cluster)
+	partner := admin.withKey(key)
+	if keys, _ := f.run(t, 0, "keys"); !strings.Contains(keys, "entries (memo,id,amount; bank = 7)") {
+		t.Errorf("the list of keys is %q", keys)
+	}
+	pullAs := func(code int, args ...string) string {
+		cmd := command(t, f.cluster, append([]string{"pull", "entries", "-o", file}, args...)...)
+		cmd.Env = append(cmd.Env, "TIDEMARK_KEY="+key)
+		out, err := cmd.CombinedOutput()
+		if cmd.ProcessState.ExitCode() != code {
+			t.Fatalf("pull %v: %v: %s", args, err, out)
+		}
+		return string(out)
+	}
+
+	// An admin's whole export is in the caches, at this instant and at an earlier one.
+	_, err := f.client.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "night", Tables: []string{"entries"}})
+	noError(t, err)
+	f.pull(t, "-o", file, "--snapshot", "night")
+	pullAs(0, "--snapshot", "night", "--base", file)
+	wantFile(t, file, f.ofBank7("csv"))
+	f.put(t, entry{ID: 1, Bank: 6, Amount: "1.00"}, entry{ID: 2, Bank: 7, Amount: "2.00", Memo: "new"})
+	pullAs(0)
+	wantFile(t, file, f.ofBank7("csv"))
+	pullAs(0, "--where", "id<1000")
+	f.entries = f.entries[:1000]
+	wantFile(t, file, f.ofBank7("csv"))
+
+	// A hidden column gets the same answers as one that does not exist.
+	for _, request := range []string{`"columns":["id","%s"]`, `"where":[{"column":"%s","op":"=","value":7}]`, `"where":[{"column":"%s","op":"is null","value":1}]`} {
+		ask := func(column string) string {
+			body := partner.post("/v1/exports", `{"table":"entries",`+fmt.Sprintf(request, column)+`}`).fails(400, "bad_request").body
+			return strings.ReplaceAll(body, column, "X")
+		}
+		if bank, secret, none := ask("bank"), ask("secret"), ask("nope"); bank != none || secret != none {
+			t.Errorf("hidden columns get %s and %s, and a missing one %s", bank, secret, none)
+		}
+	}
+	if said := pullAs(1, "--where", "bank=6"); !strings.Contains(said, `unknown column "bank"`) {
+		t.Errorf("pull said %q", said)
+	}
+	made := partner.post("/v1/exports", `{"table":"entries"}`).is(202)
+	path := "/v1/exports/" + made.text("id")
+	await(t, "the export to be active", func() bool { return partner.get(path).text("state") == "active" })
+	answers := []answer{made, partner.get(pathOf(partner.get(path)))}
+	for _, path := range []string{path, path + "/pieces", path + "/token?offset=5000", "/v1/exports", "/v1/tables", "/v1/tables/entries", "/v1/snapshots"} {
+		answers = append(answers, partner.get(path).is(200))
+	}
+	for _, a := range answers {
+		if slices.ContainsFunc([]string{"bank", "secret", "hush"}, func(hidden string) bool { return strings.Contains(a.body, hidden) }) {
+			t.Errorf("%s shows what is hidden: %.500s", a.asked, a.body)
+		}
+	}
+
+	for grants, want := range map[string]string{
+		`"role":"partner","grants":[{"table":"entries","columns":["memo"]}]`:    `lack \"id\"`,
+		`"role":"partner","grants":[{"table":"entries","columns":[]}]`:          `is empty`,
+		`"role":"partner","grants":[{"table":"entries"}],"tables":["entries"]`:  `granted twice`,
+		`"role":"partner","grants":[{"table":"later"}]`:                         `table_not_found`,
+		`"role":"writer","grants":[{"table":"entries"}]`:                        `only a partner's key`,
+		`"role":"partner","grants":[{"table":"entries","filter":[{"op":"="}]}]`: `filter`,
+	} {
+		if a := admin.post("/v1/keys", `{"name":"bad",`+grants+`}`); a.status/100 != 4 || !strings.Contains(a.body, want) {
+			t.Errorf("%s: got %d %s", grants, a.status, a.body)
+		}
+	}
+
+	partner.delete(path).is(204)
+	noError(t, f.client.DeleteSnapshot(t.Context(), "night"))
+	def, err := f.client.Table(t.Context(), "entries")
+	noError(t, err)
+	noError(t, f.client.DeleteTable(t.Context(), "entries"))
+	noError(t, f.client.CreateTable(t.Context(), def))
+	partner.post("/v1/exports", `{"table":"entries"}`).fails(403, "forbidden")
 }

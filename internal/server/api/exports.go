@@ -108,7 +108,7 @@ func (s *server) listExports(c *call) error {
 	var list []client.Export
 	for i := range c.view.Exports {
 		if e := &c.view.Exports[i]; maySee(c.key, e) {
-			list = append(list, s.describeExport(c.view, e, usage))
+			list = append(list, s.describeExport(c, e, usage))
 		}
 	}
 	return replyList(s, c, "exports", list)
@@ -124,7 +124,7 @@ func (s *server) getExport(c *call) error {
 
 func (s *server) replyExport(c *call, status int, e *meta.Export) error {
 	if e.Ended != "" {
-		return c.reply(status, s.describeExport(c.view, e, nil))
+		return c.reply(status, s.describeExport(c, e, nil))
 	}
 	var usage *meta.Usage
 	if e.Preparing() {
@@ -132,7 +132,7 @@ func (s *server) replyExport(c *call, status int, e *meta.Export) error {
 	} else {
 		usage = s.usageIfAny(c)
 	}
-	described := s.describeExport(c.view, e, usage)
+	described := s.describeExport(c, e, usage)
 	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
 		described.Where = e.Recipe.Asked.Where
 	}
@@ -150,7 +150,7 @@ func (s *server) usageIfAny(c *call) *meta.Usage {
 	return &usage
 }
 
-func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage) client.Export {
+func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) client.Export {
 	d := client.Export{
 		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
 		State: stateOf(e), Reason: string(e.Ended),
@@ -158,7 +158,7 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
 	}
 	if e.Sized() {
-		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(v, e)
+		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)
 		d.URL = d.URLs[0]
 	}
 	if e.Ended != "" {
@@ -173,6 +173,9 @@ func (s *server) describeExport(v *meta.View, e *meta.Export, usage *meta.Usage)
 			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, e.SentBytes(u), u.Rate
 			d.LimitedBy, prepared = string(u.LimitedBy), u.Prepared
 		}
+	}
+	if c.byPartner() && e.Recipe != nil && !e.Recipe.Granted.IsZero() {
+		d.HeldBytes = 0 // it counts other partners' rows too
 	}
 	if e.Preparing() {
 		d.Progress = new(float64(prepared) / 100)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -36,8 +37,10 @@ func (s *server) createKey(c *call) error {
 		return base.Errorf(base.BadRequest, `"key" cannot be given: the server chooses the secret`)
 	case !slices.Contains(everyRole, key.Role):
 		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, writer or partner", key.Role)
-	case key.Role == meta.Partner && len(key.Tables) == 0:
-		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables"`)
+	case key.Role == meta.Partner && len(key.Tables)+len(req.Grants) == 0:
+		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables" or "grants"`)
+	case key.Role != meta.Partner && len(req.Grants) > 0:
+		return base.Errorf(base.BadRequest, `only a partner's key can have "grants"`)
 	case key.Role == meta.Admin && len(key.Tables) > 0:
 		return base.Errorf(base.BadRequest, `an admin's key cannot be limited to "tables"`)
 	case key.MaxExports < 0:
@@ -49,16 +52,41 @@ func (s *server) createKey(c *call) error {
 	if key.MaxLease, err = input.Seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
 		return err
 	}
+	if err := addGrants(&key, req.Grants); err != nil {
+		return err
+	}
 	if key.Role == meta.Partner && key.MaxExports == 0 {
 		key.MaxExports = defaultPartnerExports
 	}
-	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease)
+	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease, req.Grants)
 	secret := setSecret(&key, rand.Text())
-	end := s.beginChange(c, "key created", "name", key.Name, "role", key.Role, "tables", key.Tables)
+	details := []any{"name", key.Name, "role", key.Role, "tables", key.Tables}
+	if len(req.Grants) > 0 {
+		text, _ := encode(req.Grants) // they were decoded from JSON
+		details = append(details, "grants", strings.TrimSpace(string(text)))
+	}
+	end := s.beginChange(c, "key created", details...)
 	if err := end(true, s.Cluster.CreateKey(c.ctx(), origin, key)); err != nil {
 		return err
 	}
 	return c.reply(http.StatusCreated, describeKey(key, secret))
+}
+
+// addGrants gives a partner's key its grants. The meta group checks them against their tables.
+func addGrants(key *meta.Key, grants []client.Grant) error {
+	for _, g := range grants {
+		slice, err := sliceOf(g.Columns, g.Where)
+		switch {
+		case g.Table == "":
+			return base.Errorf(base.BadRequest, `a grant needs a "table"`)
+		case err != nil:
+			return base.Errorf(base.BadRequest, "the grant on %.100q: %v", g.Table, err)
+		case key.MayUse(g.Table):
+			return base.Errorf(base.BadRequest, `the table %.100q is granted twice: name it once, in either "tables" or "grants"`, g.Table)
+		}
+		key.Grants = append(key.Grants, meta.Grant{Table: g.Table, Slice: slice})
+	}
+	return nil
 }
 
 func (s *server) listKeys(c *call) error {
@@ -86,6 +114,13 @@ func (s *server) deleteKey(c *call) error {
 
 func describeKey(key meta.Key, secret string) client.Key {
 	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret}
+	for _, g := range key.Grants {
+		grant := client.Grant{Table: g.Table, Where: g.Slice.Where}
+		if len(g.Slice.Columns) > 0 {
+			grant.Columns = g.Slice.Columns
+		}
+		described.Grants = append(described.Grants, grant)
+	}
 	if longest := key.LongestLease(); longest > 0 {
 		described.MaxLeaseSeconds = new(longest.Seconds())
 	}

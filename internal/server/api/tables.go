@@ -38,7 +38,7 @@ func (s *server) listTables(c *call) error {
 	columns := 0
 	for _, t := range c.view.Tables {
 		if c.key.MayUse(t.Definition.Name) {
-			tables, columns = append(tables, client.TaggedTable{Table: t.Definition, ETag: string(t.ETag())}), columns+len(t.Definition.Columns)
+			tables, columns = append(tables, client.TaggedTable{Table: c.key.Sees(t.Definition), ETag: string(t.ETag())}), columns+len(t.Definition.Columns)
 		}
 	}
 	return s.replyLong(c, columns, func() any { return listOf("tables", tables) })
@@ -54,7 +54,7 @@ func (s *server) getTable(c *call) error {
 	}
 	tag := t.ETag
 	c.w.Header().Set("ETag", `"`+string(tag)+`"`)
-	return s.replyLong(c, t.Schema.Width(), func() any { return client.TaggedTable{Table: t.Schema.Definition(), ETag: string(tag)} })
+	return s.replyLong(c, t.Schema.Width(), func() any { return client.TaggedTable{Table: c.key.Sees(t.Schema.Definition()), ETag: string(tag)} })
 }
 
 func (s *server) deleteTable(c *call) error {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,9 @@ func newKeysCommand() *cobra.Command {
 		}
 		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS", "MAX LEASE"}, func(k client.Key) []string {
 			row := []string{k.Name, k.Role, "-", "-", "-"}
+			for _, g := range k.Grants {
+				k.Tables = append(k.Tables, describeGrant(g))
+			}
 			if len(k.Tables) > 0 {
 				row[2] = strings.Join(k.Tables, ",")
 			} else if k.Role == "partner" {
@@ -51,6 +55,7 @@ func newKeysCommand() *cobra.Command {
 func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 	var key client.Key
 	var maxLease time.Duration
+	var slice sliceFlags
 	cmd := &cobra.Command{
 		Use:   "create NAME --role ROLE",
 		Short: "Create a key and print it, this once",
@@ -59,8 +64,11 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
   admin    everything
   monitor  status and metrics
   writer   reads and transactions
-  partner  its own exports of the tables in --tables`,
+  partner  its own exports of the tables in --tables
+
+With --columns or --where, a partner gets only that slice of each of those tables.`,
 		Example: `  tidemark keys create acme --role partner --tables ledger --max-exports 2 --max-lease 12h
+  tidemark keys create bank7 --role partner --tables entries --columns id,amount --where 'bank=7'
   tidemark keys create prometheus --role monitor`,
 		Args: exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
@@ -72,6 +80,9 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 			}
 			var err error
 			if key.MaxLeaseSeconds, err = optionalSeconds(cmd, "max-lease", maxLease); err != nil {
+				return err
+			}
+			if err := confine(cmd, c, &key, &slice); err != nil {
 				return err
 			}
 			created, err := c.CreateKey(cmd.Context(), key)
@@ -91,7 +102,41 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export, or that a writer is confined to")
 	cmd.Flags().IntVar(&key.MaxExports, "max-exports", 0, "the most exports that the key may have at once (default 64 for a partner)")
 	cmd.Flags().DurationVar(&maxLease, "max-lease", 0, "the longest lease or idle limit that a partner may ask for (default 8h)")
+	slice.addSliceFlags(cmd)
 	roles := []string{"admin", "monitor", "writer", "partner"}
 	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
+}
+
+// confine turns a key's tables into grants, if the flags name a slice.
+func confine(cmd *cobra.Command, c *client.Client, key *client.Key, slice *sliceFlags) error {
+	if err := slice.check(cmd); err != nil || len(slice.columns)+len(slice.where) == 0 {
+		return err
+	}
+	if key.Role != "partner" || len(key.Tables) == 0 {
+		return usageErrorf("--columns and --where need --role partner and --tables")
+	}
+	for _, table := range slices.Compact(slices.Sorted(slices.Values(key.Tables))) {
+		where, err := slice.conditions(cmd.Context(), c, table)
+		if err != nil {
+			return err
+		}
+		key.Grants = append(key.Grants, client.Grant{Table: table, Columns: slice.columns, Where: where})
+	}
+	key.Tables = nil
+	return nil
+}
+
+func describeGrant(g client.Grant) string {
+	var parts []string
+	if len(g.Columns) > 0 {
+		parts = append(parts, strings.Join(g.Columns, ","))
+	}
+	for _, c := range g.Where {
+		parts = append(parts, describeCondition(c))
+	}
+	if len(parts) == 0 {
+		return g.Table
+	}
+	return fmt.Sprintf("%s (%s)", g.Table, strings.Join(parts, "; "))
 }
