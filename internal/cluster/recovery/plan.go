@@ -40,9 +40,9 @@ func (s Situation) unfinished(d base.Descriptor) *meta.Recovery {
 	return nil
 }
 
-// hasSoundMember reports whether a range has a replica from which it heals by itself.
-func (s Situation) hasSoundMember(d base.Descriptor) bool {
-	return slices.ContainsFunc(d.Replicas, func(r base.Replica) bool { return s.isUp(r.ID.Node()) && !s.Nodes[r.ID.Node()].Damaged })
+// hasSoundVoter reports whether a range has a voter from which it heals by itself. A learner may have no copy yet.
+func (s Situation) hasSoundVoter(d base.Descriptor) bool {
+	return slices.ContainsFunc(d.Replicas, func(r base.Replica) bool { return !r.Learner && s.isUp(r.ID.Node()) && !s.Nodes[r.ID.Node()].Damaged })
 }
 
 // Suspects returns the ranges that may be lost. Only their copies can tell.
@@ -51,7 +51,7 @@ func (s Situation) Suspects() []base.Descriptor {
 		if r := s.unfinished(d); r != nil {
 			return !slices.ContainsFunc(r.Needs(), func(id base.NodeID) bool { return !s.isUp(id) })
 		}
-		return d.HasQuorum(s.isUp) && s.hasSoundMember(d)
+		return d.HasQuorum(s.isUp) && s.hasSoundVoter(d)
 	})
 }
 
@@ -87,7 +87,7 @@ func (s Situation) isLost(d base.Descriptor, copies []Copy) bool {
 	}
 	members := slices.DeleteFunc(overlapping(copies, d.Span), func(c Copy) bool { return c.Observer })
 	for _, c := range members { // the map may lag
-		if c.Descriptor.Generation > d.Generation && c.Descriptor.HasQuorum(s.isUp) && s.hasSoundMember(c.Descriptor) {
+		if c.Descriptor.Generation > d.Generation && c.Descriptor.HasQuorum(s.isUp) && s.hasSoundVoter(c.Descriptor) {
 			return false
 		}
 	}

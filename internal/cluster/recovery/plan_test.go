@@ -54,7 +54,8 @@ func TestPlans(t *testing.T) {
 	stuck := func(c Copy) Copy { c.Stuck = true; return c }
 	recovered := rangeOn("az", base.Era(2).FirstGeneration(), 1)
 	survivor, allDamaged := nodes([]base.NodeID{3, 4}), nodes(nil, 1, 2, 3)
-	one := []base.Descriptor{whole}
+	one, learning := []base.Descriptor{whole}, rangeOn("az", 2, 1, 2)
+	learning.Replicas[1].Learner = true
 	for name, tc := range map[string]struct {
 		Situation
 		copies []Copy
@@ -90,6 +91,13 @@ func TestPlans(t *testing.T) {
 			Situation{Ranges: one, Nodes: allDamaged},
 			[]Copy{copyOf(whole, 1, 1, 9, "bd"), copyOf(whole, 2, 1, 9, "ce"), copyOf(whole, 3, 1, 9, "ce"), copyOf(whole, 9, 1, 9)},
 			[]string{"{a z} era 2 from [1 2 9] on 1 {[] []}"},
+		},
+		"a sound learner has yet to get its copy": {
+			Situation{Ranges: []base.Descriptor{learning}, Nodes: nodes([]base.NodeID{2}, 1)}, []Copy{copyOf(learning, 1, 1, 8, "bc")},
+			[]string{"{a z} era 2 from [1] on 2 {[] [{b c}]}"},
+		},
+		"a sound learner has one": {
+			Situation{Ranges: []base.Descriptor{learning}, Nodes: nodes([]base.NodeID{2}, 1)}, []Copy{stuck(copyOf(learning, 1, 1, 8, "bc")), copyOf(learning, 2, 1, 9)}, nil,
 		},
 		"every member is stuck": {
 			Situation{Ranges: one, Nodes: allDamaged}, []Copy{stuck(copyOf(whole, 1, 1, 8, "bc")), stuck(copyOf(whole, 2, 1, 9, "de"))},

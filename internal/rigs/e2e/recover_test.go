@@ -142,3 +142,17 @@ func (r *rig) hasAllButUnreadable(memos []string) {
 	}
 	r.insist(n, http.MethodGet, "/v1/tables/t/row?id=50", "").is(404)
 }
+
+func TestTheOnlyVoterOfTwoHealsFromItsLearnerWithNoWriteAndNoOperator(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newPair(t)
+	memos, voter := r.putMemos(200), r.Nodes()[0]
+	noError(t, voter.Stop())
+	flipIn(t, voter, memos[50][:16])
+	noError(t, voter.Start())
+	r.holdsMemos(voter, memos)
+	r.awaitLogged(voter, "no bad block any more")
+	r.awaitWhole()
+	r.holdsMemos(voter, memos)
+}

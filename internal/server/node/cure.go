@@ -16,8 +16,8 @@ const firstCurePause, longestCurePause = time.Second, time.Minute
 var errStillNeeded = errors.New("a bad block hides records that are still needed. If they are rows, 'tidemark ranges recover' gives them up. " +
 	"If they are old versions, they go with their exports and snapshots")
 
-// cure runs on a node with a bad block. A cluster of one or two cannot spare it, so it drops
-// its bad blocks in place once they hide nothing that is needed, and then starts again as a sound node.
+// cure runs on a node with a bad block. A cluster of one or two cannot spare it, so it mends what it can from its
+// peer, drops its bad blocks in place once they hide nothing that is needed, and then starts again as a sound node.
 func (n *Node) cure(m *member) {
 	var bad []store.TableFile
 	searched, replicas := false, m.host.Replicas()
@@ -44,7 +44,7 @@ func (n *Node) cure(m *member) {
 				n.restartIf(true)
 			}
 		}
-		if pause, waited = min(2*pause, longestCurePause), 0; err != nil && n.life.Err() == nil {
+		if pause, waited, replicas = min(2*pause, longestCurePause), 0, m.host.Replicas(); err != nil && n.life.Err() == nil {
 			n.Logger.Error("the store cannot drop its bad blocks yet", "error", err)
 		}
 	}
@@ -52,9 +52,9 @@ func (n *Node) cure(m *member) {
 
 // mustCureItself reports whether the cluster is too small to rebuild this node, and has all the nodes that a restart would wait for.
 func (n *Node) mustCureItself() bool {
-	members := slices.DeleteFunc(meta.StorageNode.Among(n.folder.Identity().Members), func(m meta.Node) bool { return m.Lost })
-	return n.folder.Role() == meta.StorageNode && len(members) < meta.MaxReplicas &&
-		!slices.ContainsFunc(members, func(m meta.Node) bool { return m.ID != n.Self() && !n.book.Alive(m.ID) })
+	view, err := n.View()
+	absent := func(m meta.Node) bool { return m.ID != n.Self() && !m.Lost && !n.book.Alive(m.ID) }
+	return err == nil && n.folder.Role() == meta.StorageNode && view.Replicas < meta.MaxReplicas && !slices.ContainsFunc(meta.StorageNode.Among(view.Nodes), absent)
 }
 
 func (n *Node) findBadTables(db *store.Store) (bad []store.TableFile, _ error) {
@@ -70,7 +70,8 @@ func (n *Node) findBadTables(db *store.Store) (bad []store.TableFile, _ error) {
 
 func dropBadBlocks(m *member, table store.TableFile) error {
 	doubts, err := m.host.Store.Rewrite(table)
-	if len(doubts) > 0 && len(m.host.DeleteUnowned(doubts)) == 0 {
+	if len(doubts) > 0 {
+		m.host.MendWithin(m.host.DeleteUnowned(doubts))
 		doubts, err = m.host.Store.Rewrite(table)
 	}
 	if len(doubts) > 0 {

@@ -3,8 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -78,6 +80,27 @@ func (r *Replica) mend() {
 		}
 		if pause = min(2*pause, longestMendPause); pause == longestMendPause {
 			h.Logger.Error("cannot mend a replica yet", "range", r.rangeID, "error", err)
+		}
+	}
+}
+
+// MendWithin has the replicas that hold some intervals mend themselves now, although no command has needed the bad blocks there.
+// Each applies nothing meanwhile, and goes on as it was if no other member can supply what it lacks.
+func (h *Host) MendWithin(intervals []statemachine.Interval) {
+	for _, r := range h.Replicas() {
+		var stopAt uint64
+		r.Inspect(func(m statemachine.Machine) {
+			if holds := !slices.Equal(statemachine.Without(intervals, m.Intervals()), intervals); holds && r.stopAt == 0 && len(r.Descriptor().Replicas) > 1 {
+				r.save()
+				r.stopped, stopAt = true, r.applied.Index+1
+			}
+		})
+		if stopAt == 0 {
+			continue
+		}
+		r.rewind(0, stopAt)
+		if stalled := h.Replica(r.rangeID); stalled != nil && stalled.stopAt == stopAt && stalled.mendFromAnyMember() != nil {
+			stalled.rewind(0, 0)
 		}
 	}
 }

@@ -1,0 +1,133 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// memos is a table of rows so wide and random that a few fill a block, where they can be found by their text.
+type memos struct {
+	*Cluster
+	// may has the texts that each row may have: the last that was acknowledged, and those that have been sent since.
+	may [][]string
+}
+
+func newMemos(c *Cluster, rows int) *memos {
+	t := &memos{c, make([][]string, rows)}
+	c.Must(func(m *Machine) error {
+		return m.Change(http.MethodPost, "/v1/tables", `{"name":"memos","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"memo","type":"string"}]}`, nil)
+	})
+	for id := range rows {
+		c.Must(func(m *Machine) error { return t.put(m, id) })
+	}
+	return t
+}
+
+func (t *memos) put(m *Machine, id int) error {
+	var memo strings.Builder
+	for range 200 {
+		fmt.Fprintf(&memo, "%016x", t.Rand.Uint64())
+	}
+	t.may[id] = append(t.may[id], memo.String())
+	err := m.Change(http.MethodPost, "/v1/txn", fmt.Sprintf(`{"ops":[{"op":"put","table":"memos","row":{"id":%d,"memo":%q}}]}`, id, &memo), nil)
+	if err == nil {
+		t.may[id] = []string{memo.String()}
+	}
+	return err
+}
+
+// spoil flips a bit in some rows, wherever a machine's tables have them.
+func (t *memos) spoil(m *Machine, rows ...int) {
+	m.EditDisk(func(fs vfs.FS) {
+		dir := fs.PathJoin(Dir, "data", "store")
+		for _, name := range must.Get(fs.List(dir)) {
+			if !strings.HasSuffix(name, ".sst") {
+				continue
+			}
+			file := must.Get(fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified))
+			data := must.Get(io.ReadAll(io.NewSectionReader(file, 0, must.Get(file.Stat()).Size())))
+			for _, id := range rows {
+				if at := bytes.Index(data, []byte(t.may[id][0][100:116])); at >= 0 {
+					must.Get(file.WriteAt([]byte{data[at] ^ 1}, int64(at)))
+				}
+			}
+			must.Do(file.Sync(), file.Close())
+		}
+	})
+}
+
+func within(spans []client.KeySpan, id int) bool {
+	return slices.ContainsFunc(spans, func(s client.KeySpan) bool {
+		from, before := struct{ ID int }{0}, struct{ ID int }{id + 1}
+		_, _ = json.Unmarshal(s.From, &from), json.Unmarshal(s.Before, &before) // either is absent at an end of the table
+		return from.ID <= id && id < before.ID
+	})
+}
+
+// Every node keeps its log, so a recovery may lose nothing but what it calls unreadable.
+func TestBadBlocksOnEveryNodeCostOnlyTheRowsThatARecoveryNames(t *testing.T) {
+	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
+		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
+	}
+	for _, nodes := range []int{1, 2, 3} {
+		eachSeed(t, Options{Storage: nodes}, func(c *Cluster) {
+			const rows, worn = 120, 12
+			table := newMemos(c, rows)
+			for _, m := range c.Storage {
+				m.Stop()
+			}
+			for _, m := range c.Storage {
+				table.spoil(m, 50+c.Rand.IntN(worn), 50+c.Rand.IntN(worn), 50+c.Rand.IntN(worn))
+				m.Start()
+			}
+			for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(2 * time.Second) {
+				_ = table.put(c.Storage[c.Rand.IntN(nodes)], 45+c.Rand.IntN(2*worn)) // it fails once the range has stopped
+			}
+			var unreadable []client.KeySpan
+			var state client.Recovery
+			c.Must(func(m *Machine) error {
+				c.recoverTables(func() {})
+				if flaw := c.WholeWithin(10 * time.Second); flaw != nil {
+					return flaw
+				}
+				return m.Call(http.MethodGet, "/v1/tables/memos/recovery", "", &state)
+			})
+			for _, r := range state.Recovered {
+				unreadable = append(unreadable, r.Unreadable...)
+			}
+			missing := 0
+			for id, may := range table.may {
+				var got struct{ Row struct{ Memo string } }
+				c.Must(func(m *Machine) error {
+					err := m.Call(http.MethodGet, fmt.Sprint("/v1/tables/memos/row?id=", id), "", &got)
+					if err != nil && strings.Contains(err.Error(), "row_not_found") {
+						missing++
+						return nil
+					}
+					return err
+				})
+				if !slices.Contains(may, got.Row.Memo) && (!within(unreadable, id) || id < 45 || id > 55+worn) {
+					c.Fatalf("row %d is %.20q, and the recovery named only %s", id, got.Row.Memo, unreadable)
+				}
+			}
+			var count struct{ Rows int }
+			if c.Must(func(m *Machine) error { return m.Call(http.MethodPost, "/v1/tables/memos/count", "", &count) }); count.Rows != rows-missing {
+				c.Fatalf("the totals have %d rows, and %d can be read", count.Rows, rows-missing)
+			}
+			t.Logf("%d nodes: %d recoveries lost %d rows", nodes, len(state.Recovered), missing)
+		})
+	}
+}
