@@ -45,10 +45,6 @@ func (l *Leader) join(ctx context.Context, n *meta.Node) (meta.Result, error) {
 	if (known < 0 || members[known].Addr != n.Addr) && l.Occupant(ctx, n.Addr) != n.Token {
 		return meta.Result{Err: base.Errorf(base.InUse, "the cluster does not reach this node at %s, so check its --advertise: that may name another machine", n.Addr)}, nil
 	}
-	n.Joined = l.Host.Log.Seq()
-	for _, m := range members {
-		n.Joined = max(n.Joined, m.Joined)
-	}
 	command := &meta.Command{Join: n}
 	displaced := slices.DeleteFunc(members, func(m meta.Node) bool { return known >= 0 || m.Lost || m.Addr != n.Addr })
 	if len(displaced) == 0 {

@@ -59,15 +59,22 @@ func Start(self Self, answers Answers) Verdict {
 	return r.decide(r.followMove, r.yieldToTwin, r.awaitCall, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
 }
 
-// roster returns the node's own, with the later members that its kin know.
+// roster returns the node's own, with the later members that it may take from its kin.
 func (r round) roster() Roster {
 	roster := r.Roster
-	for _, p := range r.kin {
+	for _, p := range r.kin.where(r.mayLearnFrom) {
 		if roster.agreesWith(p.Roster) {
 			roster = roster.extended(p.Roster)
 		}
 	}
 	return roster
+}
+
+// mayLearnFrom reports whether a peer's members are this node's too. If the node has forgotten what the peer saw, the whole cluster may have
+// been put back, and the peer be left over. Only one of the node's own storage nodes can show otherwise, unless they have all left.
+func (r round) mayLearnFrom(p heard) bool {
+	fellowStays := slices.ContainsFunc(r.Roster.storage(), func(m meta.Node) bool { return m.ID != r.Node && p.Roster.Has(m.Token) })
+	return !r.hasForgotten(p.Seen) || p.isStorage() && r.Roster.Has(p.Token) || !r.Alone && p.Serving && !fellowStays
 }
 
 // awaited returns the storage nodes that may hold something, itself included. It leaves out those that an operator has given up,

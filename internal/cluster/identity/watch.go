@@ -44,26 +44,19 @@ func (r round) yieldAddress() *Verdict {
 // catchUp learns from peers what a node would need in order to admit them, and otherwise says why it cannot.
 func (r round) catchUp() *Verdict {
 	v, forgetful := &Verdict{}, r.forgetful()
-	remembers := func(p heard) bool { return r.Roster.Has(p.Token) && !forgetful.has(p.Node) }
-	if !r.isStorage() && r.storage.where(isServing).any(remembers) {
-		for _, p := range forgetful {
-			if p.Running && !p.Skipped.Alone.Hold(r.Marks[p.Node]) {
-				v.Pardoned = append(v.Pardoned, p.Report)
-			}
+	for _, p := range forgetful.where(isServing) {
+		remembers := func(o heard) bool {
+			return o.Serving && r.Roster.Has(o.Token) && p.Roster.Has(o.Token) && !forgetful.has(o.Node)
+		}
+		if !r.isStorage() && !p.Skipped.Alone.Hold(r.Marks[p.Node]) && r.storage.any(remembers) {
+			v.Pardoned = append(v.Pardoned, p.Report)
 		}
 	}
 	if r.Serving { // the catalog tells it the rest
 		return v
 	}
-	roster := r.Roster
-	for _, p := range r.kin {
-		// One that is unknown, does not serve, and saw this node go further may be left over from a rollback.
-		trusted := r.Roster.Has(p.Token) || p.Serving || !r.hasForgotten(p.Seen)
-		if trusted && !r.Rules && p.Roster.Has(r.Token) && roster.agreesWith(p.Roster) && len(forgetful.where(r.refuses)) == 0 {
-			roster = roster.extended(p.Roster)
-		}
-	}
-	if roster.highest() > r.Roster.highest() {
+	r.kin = r.kin.where(func(p heard) bool { return p.Roster.Has(r.Token) })
+	if roster := r.roster(); roster.highest() > r.Roster.highest() && !r.Rules && !forgetful.any(r.refuses) {
 		v.Roster = &roster
 	}
 	v.Why = r.explainAbsence()

@@ -80,12 +80,15 @@ func TestANodeLearnsOfNewMembersOnlyFromItsOwnHistory(t *testing.T) {
 		peer Report
 		want int
 	}{
-		"all that it knew have left":     {starting(2, three), serving(4, later), 6},
-		"and the others wait for it":     {starting(2, three), running(starting(4, later)), 6},
-		"an old image, told by a fellow": {wentBack(starting(2, three)), saw(500, running(starting(3, rosterOf(1, 2, 3, 4)))), 4},
-		"a leftover of a rollback":       {wentBack(starting(2, three)), saw(500, running(starting(4, later))), 0},
-		"a lone voter":                   {starting(1, one), serving(2, three), 0},
-		"a node of another history":      {starting(1, three), serving(4, rival.extended(rosterOf(4))), 0},
+		"all that it knew have left":                   {starting(2, three), serving(4, later), 6},
+		"and the others wait for it":                   {starting(2, three), running(starting(4, later)), 6},
+		"an old image, told by a fellow":               {wentBack(starting(2, three)), saw(500, running(starting(3, rosterOf(1, 2, 3, 4)))), 4},
+		"a leftover of a rollback":                     {wentBack(starting(2, three)), saw(500, running(starting(4, rosterOf(1, 2, 3, 4)))), 0},
+		"one that still serves":                        {wentBack(starting(2, three)), saw(500, serving(4, rosterOf(1, 2, 3, 4))), 0},
+		"an export node that knows one":                {wentBack(starting(2, rosterOf(1, 2, 3, exporter))), saw(500, serving(exporter, rosterOf(1, 2, 3, exporter, 10))), 0},
+		"an old image, and all that it knew have left": {wentBack(starting(2, three)), saw(500, serving(4, later)), 6},
+		"a lone voter":                                 {starting(1, one), serving(2, three), 0},
+		"a node of another history":                    {starting(1, three), serving(4, rival.extended(rosterOf(4))), 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got := 0
@@ -122,11 +125,12 @@ func TestAnExportNodeTakesBackOneDiskOnlyIfTheClusterHas(t *testing.T) {
 	all := rosterOf(1, 2, 3, exporter)
 	self := with(selfOf(serving(exporter, all)), func(s *Self) { s.Marks = map[base.NodeID]uint64{1: 500, 2: 50} })
 	restored := wentBack(serving(1, all))
+	unaware := wentBack(serving(1, rosterOf(1, exporter))) // of a node that joined after its image
 	splinter := with(restored, func(r *Report) { r.Skipped = base.Skipped{Alone: r.Skipped.InQuorum} })
 	for i, c := range []struct {
 		answers Answers
 		want    int
-	}{{answersOf(restored, serving(2, all)), 1}, {answersOf(restored), 0}, {answersOf(splinter, serving(2, all)), 0}} {
+	}{{answersOf(restored, serving(2, all)), 1}, {answersOf(restored), 0}, {answersOf(unaware, serving(2, all)), 0}, {answersOf(splinter, serving(2, all)), 0}} {
 		must.Equal(t, fmt.Sprint("the nodes pardoned in case ", i), len(Watch(self, base.Run{}, c.answers).Pardoned), c.want)
 	}
 }

@@ -244,3 +244,44 @@ func TestAClusterRecoversThoughEveryNewConnectionTakesSeconds(t *testing.T) {
 		c.Storage[0].Wipe() // and a rebuild needs many more connections
 	})
 }
+
+// All storage nodes are put back on purpose. One that joined after their images is left over, and an export node knows it.
+func TestALeftoverOfARollbackIsNeverAdmitted(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		t.Run(fmt.Sprint("it runs throughout: ", running), func(t *testing.T) {
+			Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+				c.Clients.Rest(true) // so that the rollback undoes nothing of theirs
+				time.Sleep(30 * time.Second)
+				founders, exporter := slices.Clone(c.Storage), c.Export[0]
+				var images []Image
+				for _, m := range founders {
+					images = append(images, m.Image())
+				}
+				leftover := c.Add(meta.StorageNode)
+				leftover.Start()
+				time.Sleep(30 * time.Second)
+				c.unlist(leftover)
+				exporter.Harmed = true
+				for i, m := range founders {
+					m.PutBack(images[i])
+				}
+				if !running {
+					leftover.Restart()
+					exporter.Restart()
+				}
+				for _, m := range founders {
+					if m.Start(); !running {
+						time.Sleep(4 * time.Second)
+					}
+				}
+				c.Clients.Rest(false)
+				c.AwaitWhole()
+				c.keepsServing(5*time.Second, c.Machines()...)
+				if leftover.Call(http.MethodGet, "/healthz", "", nil) == nil {
+					c.Fatalf("the leftover serves")
+				}
+				c.awaitLogged("starting afresh")
+			})
+		})
+	}
+}

@@ -33,6 +33,7 @@ const (
 type founding struct {
 	admin meta.Key
 	nodes int
+	saved chan error // gets the outcome, once that is durable
 }
 
 var errExists = base.Errorf(base.AlreadyExists, "the cluster has already been created")
@@ -75,7 +76,9 @@ func (n *Node) join(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case f := <-n.foundings:
-			return n.found(f)
+			err := n.found(f)
+			f.saved <- err
+			return err
 		case <-time.After(pause):
 		}
 	}
@@ -162,7 +165,7 @@ func countStorage(nodes []meta.NodeUsage) int {
 // serveInit takes an admin key followed by the number of replicas. It
 // answers with an empty body if this node has joined a cluster already.
 func (n *Node) serveInit(body []byte, reply func([]byte, error)) {
-	var f founding
+	f := founding{saved: make(chan error, 1)}
 	rest, err := f.admin.UnmarshalMsg(body)
 	if err != nil || len(rest) != 1 {
 		reply(nil, errors.Join(errors.New("malformed request"), err))
@@ -172,7 +175,7 @@ func (n *Node) serveInit(body []byte, reply func([]byte, error)) {
 	go func() {
 		select {
 		case n.foundings <- f:
-			reply([]byte{1}, nil)
+			reply([]byte{1}, <-f.saved)
 		case <-n.joined:
 			reply(nil, nil)
 		case <-n.life.Done():

@@ -47,6 +47,7 @@ func (n *Node) callAbsent() {
 func (n *Node) watch() {
 	var leads []string
 	var refused time.Time
+	var last complaint
 	for wait.For(n.life, watchEvery/10) == nil {
 		select {
 		case <-n.callers.called:
@@ -71,11 +72,17 @@ func (n *Node) watch() {
 		if leads = nil; v.Action == identity.Wait {
 			leads, refused = slices.Collect(maps.Keys(answers)), time.Now()
 		}
-		n.obey(v, answers)
+		n.obey(v, answers, &last)
 	}
 }
 
-func (n *Node) obey(v identity.Verdict, answers identity.Answers) {
+// complaint is what a node last logged about not serving.
+type complaint struct {
+	why string
+	at  time.Time
+}
+
+func (n *Node) obey(v identity.Verdict, answers identity.Answers, last *complaint) {
 	if v.Action == identity.Wait {
 		n.refusal.set(v.Why)
 	}
@@ -89,7 +96,8 @@ func (n *Node) obey(v identity.Verdict, answers identity.Answers) {
 	case v.Action == identity.Restart:
 		n.Logger.Warn("starting again", "reason", v.Why)
 		n.restartIf(true)
-	case v.Why != "":
+	case v.Why != "" && (v.Why != last.why || time.Since(last.at) > time.Minute):
+		last.why, last.at = v.Why, time.Now()
 		n.Logger.Error("this node does not serve", "reason", v.Why)
 	}
 	if v.Roster != nil && !n.briefing.isCurrent() {
