@@ -48,7 +48,8 @@ answers that stay in flight after their sender has forgotten them, and late appe
 | The same after a demotion | 2 | 6 | 1 | 3,947,581 |
 | A survivor that stays alone | 3 | 5 | 1 | 3,802,761 |
 
-None breaks an invariant. The larger searches take three minutes on one core. These are small bounds, and the model leaves out pre-votes, snapshots and Raft's flow control, which the tests of `storage/replica` cover.
+None breaks an invariant. The larger searches take three minutes on one core. These are small bounds, and the model leaves out pre-votes, snapshots and Raft's flow control, which `replica.TestStormsWithOldDisksLoseNothing` covers.
+That runs the real replicas through random crashes, cuts, lost messages, old images, splits and changes of members. It passed 1,200 seeds, and fails within 40 if unconfirmed answers count.
 A split is modelled only as far as the question whether the new replica may begin confirmed. A new range that an image lacks is otherwise a replica that has gone back to its first state, which every search includes.
 
 Each of these planted flaws gives a counterexample, in `TestEachPartOfTheRuleIsNeeded`. Those marked † were part of some draft.
@@ -87,6 +88,10 @@ etcd's Raft has no hook for quorums, and a fork would have to be kept up for goo
 - **A full disk.** A full follower used to decline entries while the other two were up. It now takes them when the leader says that an unconfirmed member makes it needed.
 - **No quorum.** A leader that hears only a plain majority steps down, so that requests fail quickly and the range shows as down.
 
+**A wrong guess: that a lone voter is a matter for clusters of one or two.** A lone voter confirms itself, so its node compares its log with its peers' before it starts. At first only the meta group's lone voter did.
+But while a cluster grows, the meta group has three voters long before every range does. An image from that time elected itself in the other ranges, and served old rows in a healthy cluster.
+The comparison is now made by a node that is any range's only voter, which it saves before that is so.
+
 ## Pairs and survivors
 
 Two of three voters cannot confirm each other, so a silent voter is demoted to a learner. That brings back the groups of two which [an earlier fix](bug-repair-drops-returning-voter.md) removed. The cure this time is that
@@ -99,7 +104,7 @@ the confirmed survivor of a pair has every committed entry.
 | The survivor becomes a lone voter | Acknowledged writes are then on one disk, where plain Raft would have refused them. |
 | **The partner's replica is expelled for good** | Chosen. It costs that node a snapshot of each such range. |
 
-The survivor elects itself, and commits changes of members, but takes no command and confirms no read until a new partner has replaced the old. An operator's `give-up` lets it go on as a lone voter.
+The survivor elects itself, and commits changes of members, but takes no command and confirms no read until a new partner has replaced the old. It becomes a lone voter only if there is no other node, or if it is the meta group's, which an operator's `give-up` lets go on.
 Until a restarted node has had its first catalog, and so the expulsions, its unconfirmed replicas count in no pair.
 
 ## What else trusts a replica's disk
@@ -124,7 +129,8 @@ Until a restarted node has had its first catalog, and so the expulsions, its unc
 | The same, but the other's disk has no room even for a vote | It has room, it is demoted, or an operator vouches. |
 | After a power cut, a range waits for its last node and not its second | That node is up. |
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
-| The same, and the survivor has restarted since it last heard its partner | An operator vouches. |
+| The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
+| The survivor restarts after its partner was expelled, and before it has a new one | An operator vouches, even if the partner returns. The survivor's disk cannot show that it never had a new one. |
 | One of a pair is lost in the middle of a joint change, and the newcomer's log is longer than the survivor's | The lost one returns. |
 | A pair of a table's range has restarted, and the meta group is down | The meta group is back, without which no node serves in any case. |
 
