@@ -261,3 +261,12 @@ func TestANodeCanStopUnlessARangeNeedsIt(t *testing.T) {
 	must.Equal(t, "the outages without 4, while 3 is far behind", without(4), []meta.Outage{{Table: "t", Ranges: 1, WaitingFor: []base.NodeID{4}}})
 	r.refuses(Request{Without: []base.NodeID{9}}, "there is no node 9")
 }
+
+func TestADeletedTableIsNamedWhileItsRangeWaits(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	r.apply(meta.Command{DeleteTable: "t", CloseFirst: true})
+	r.nodes[3], r.nodes[4] = &nodeReport{}, &nodeReport{}
+	r.answers(2, meta.Load{})
+	must.Equal(t, "the outages", r.usage().Outages, []meta.Outage{{Table: "t (deleted)", Ranges: 1, WaitingFor: []base.NodeID{3, 4}}})
+}

@@ -82,7 +82,7 @@ func (l *Leader) reviewOutages(s situation, live placement.Liveness) []base.Desc
 	return out
 }
 
-// summarize groups the ranges that cannot serve by their tables and by whether a vouch would help, with the meta group first. It leaves out those of tables that have no name any more.
+// summarize groups the ranges that cannot serve by their tables and by whether a vouch would help, with the meta group first. It leaves out those of tables that have been purged.
 func summarize(out []base.Descriptor, live placement.Liveness, tables []TableName) []meta.Outage {
 	names := map[base.TableID]string{}
 	for _, t := range tables {
@@ -118,6 +118,9 @@ func summarize(out []base.Descriptor, live placement.Liveness, tables []TableNam
 func tableNames(c *meta.Catalog) (names []TableName) {
 	for _, t := range c.Tables {
 		names = append(names, TableName{t.ID, t.Definition.Name})
+	}
+	for _, t := range c.Closing { // until it is purged, its ranges count as under-replicated, and may hold decisions
+		names = append(names, TableName{t.ID, t.Definition.Name + " (deleted)"})
 	}
 	for _, l := range c.Loads {
 		names = append(names, TableName{l.Table.ID, string(l.ID)})

@@ -210,14 +210,25 @@ func (l *Leader) placeTable(c *meta.CreateTable) *base.Error {
 	l.mu.Lock()
 	nodes, ranges, _ := l.forPlanner(s)
 	l.mu.Unlock()
-	holders := placement.First(nodes, ranges, s.replicas)
-	if l.replica.Descriptor().Voters() == 1 {
-		holders = []base.NodeID{l.Host.Node} // the cluster needs no other node yet, and neither must the table
+	holders, demoted := placement.First(nodes, ranges, s.replicas), []base.NodeID(nil)
+	for _, n := range nodes {
+		if n.Silent && slices.Contains(holders, n.ID) { // First leaves a majority that is up
+			demoted = append(demoted, n.ID)
+		}
+	}
+	if group := l.replica.Descriptor(); group.Voters() == 1 { // the cluster needs no other node for now, and neither must the table
+		demoted = nil
+		for _, member := range group.Replicas {
+			if member.Demoted && len(demoted) < s.replicas-1 {
+				demoted = append(demoted, member.ID.Node())
+			}
+		}
+		holders = append([]base.NodeID{l.Host.Node}, demoted...)
 	}
 	if holders == nil {
 		return base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)
 	}
-	c.Range, c.Nodes = NewRangeID(), holders
+	c.Range, c.Nodes, c.Demoted = NewRangeID(), holders, demoted
 	return nil
 }
 

@@ -49,8 +49,7 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	var open []base.Span
 	hopeful := p.mayAnswer(p.members())
 	for _, r := range ranges {
-		// A range whose majority is gone for good has lost its decisions along with its rows.
-		if hasQuorum(r.Descriptor, hopeful) && !finished[r.Descriptor.Span] {
+		if mayServeAgain(r.Descriptor, hopeful) && !finished[r.Descriptor.Span] {
 			open = append(open, r.Descriptor.Span)
 		}
 	}
@@ -58,6 +57,12 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	defer cancel()
 	_ = txn.Close(ctx, p.Cluster, open, func(s base.Span) { finished[s] = true }) // the next round asks the rest
 	return !slices.ContainsFunc(open, func(s base.Span) bool { return !finished[s] })
+}
+
+// mayServeAgain reports whether some nodes have all that a range has decided: they are a majority, or one of a pair.
+// Any other range has lost its decisions along with its rows.
+func mayServeAgain(d base.Descriptor, nodes map[base.NodeID]bool) bool {
+	return hasQuorum(d, nodes) || d.Voters() == 2 && votersOn(d, nodes) == 1
 }
 
 // mayAnswer says which members are up, or may return. Silence alone never rules a member out, however long it lasts.

@@ -26,3 +26,13 @@ func TestOnlyNodesThatAreGoneForGoodAreNotWaitedFor(t *testing.T) {
 		must.Equal(t, "a node that is "+name+" may answer", l.mayAnswer([]meta.Node{c.node})[c.node.ID], c.want)
 	}
 }
+
+func TestAPurgeWaitsForTheSurvivorOfAPair(t *testing.T) {
+	d, survivor := base.Descriptor{Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}}}, map[base.NodeID]bool{1: true}
+	if mayServeAgain(d, survivor) {
+		t.Error("it waits for one voter of three")
+	}
+	if d.Replicas[2].Learner = true; !mayServeAgain(d, survivor) {
+		t.Error("it does not wait for one voter of two, which has every decision")
+	}
+}

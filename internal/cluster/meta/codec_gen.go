@@ -2753,12 +2753,16 @@ func (z Confirm) Msgsize() (s int) {
 func (z *CreateTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
-	if z.Known == 0 {
+	if z.Demoted == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Known == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2790,6 +2794,18 @@ func (z *CreateTable) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Demoted"
+			o = append(o, 0xa7, 0x44, 0x65, 0x6d, 0x6f, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Demoted)))
+			for za0002 := range z.Demoted {
+				o, err = z.Demoted[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Demoted", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Known"
 			o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendUint64(o, uint64(z.Known))
@@ -2847,15 +2863,34 @@ func (z *CreateTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Demoted":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Demoted")
+				return
+			}
+			if cap(z.Demoted) >= int(zb0003) {
+				z.Demoted = (z.Demoted)[:zb0003]
+			} else {
+				z.Demoted = make([]base.NodeID, zb0003)
+			}
+			for za0002 := range z.Demoted {
+				bts, err = z.Demoted[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Demoted", za0002)
+					return
+				}
+			}
 		case "Known":
 			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Known")
 					return
 				}
-				z.Known = CatalogVersion(zb0003)
+				z.Known = CatalogVersion(zb0004)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -2874,6 +2909,10 @@ func (z *CreateTable) Msgsize() (s int) {
 	s = 1 + 11 + z.Definition.Msgsize() + 6 + z.Range.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Demoted {
+		s += z.Demoted[za0002].Msgsize()
 	}
 	s += 6 + msgp.Uint64Size
 	return

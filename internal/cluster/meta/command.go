@@ -130,6 +130,7 @@ type CreateTable struct {
 	Definition schema.Definition
 	Range      base.RangeID
 	Nodes      []base.NodeID
+	Demoted    []base.NodeID `msg:",omitempty"` // those of the nodes that begin without a vote
 	// Known is a version of the catalog that every node has, unless it has stopped serving.
 	Known CatalogVersion `msg:",omitempty"`
 }

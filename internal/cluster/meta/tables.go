@@ -52,7 +52,8 @@ func (m *Machine) newTable(c *CreateTable) Table {
 	m.Catalog.LastTable++
 	first := base.Descriptor{ID: c.Range, Span: base.TableSpan(m.Catalog.LastTable), Generation: base.FirstGeneration}
 	for _, node := range c.Nodes {
-		first.Replicas = append(first.Replicas, base.Replica{ID: base.NewReplicaID(first.Generation, node)})
+		demoted := slices.Contains(c.Demoted, node)
+		first.Replicas = append(first.Replicas, base.Replica{ID: base.NewReplicaID(first.Generation, node), Learner: demoted, Demoted: demoted})
 	}
 	m.MapVersion++
 	m.Ranges.Update(Range{Descriptor: first, Version: m.MapVersion})

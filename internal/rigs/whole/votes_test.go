@@ -101,6 +101,20 @@ func TestOnlyANodeThatStaysDownLosesItsVotes(t *testing.T) {
 	})
 }
 
+func TestATableThatIsCreatedInAnOutageGivesTheSilentNodeNoVote(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Storage[2].PowerOff()
+		time.Sleep(outageTime)
+		const definition = `{"name":"late","primary_key":["id"],"columns":[{"name":"id","type":"int64"}]}`
+		c.Must(func(m *Machine) error { return m.Change(http.MethodPost, "/v1/tables", definition, nil) })
+		c.Storage[1].PowerOff()
+		c.Storage[1].Start()
+		c.Must(func(m *Machine) error {
+			return m.Call(http.MethodPost, "/v1/txn", `{"ops":[{"op":"put","table":"late","row":{"id":1}}]}`, nil)
+		})
+	})
+}
+
 func TestAfterAPowerCutThatKillsANodeTheRestWaitForAVouch(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		dead, waits := c.ID(c.Storage[2]), client.Outage{Vouch: true}

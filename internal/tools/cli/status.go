@@ -51,7 +51,12 @@ func newStatusCommand() *cobra.Command {
 
 func outageLines(status client.Status) (lines [][]string) {
 	for _, o := range status.Outages {
-		lines = append(lines, []string{"Unavailable", describeOutage(o)})
+		text := describeOutage(o)
+		mayReturn := slices.ContainsFunc(status.Nodes, func(n client.Node) bool { return slices.Contains(o.WaitingFor, n.ID) })
+		if len(o.WaitingFor) > 1 && !mayReturn && !o.Vouch && o.Table != "" {
+			text += ", which are gone for good: see 'tidemark ranges recover'"
+		}
+		lines = append(lines, []string{"Unavailable", text})
 	}
 	return lines
 }
