@@ -112,6 +112,9 @@ The last column below says where an entry describes a mechanism that has since b
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
 | [confirmed-replicas](confirmed-replicas.md) | A quorum that no old disk can mislead, its model, and its price | |
 | [demoting-silent-voters](demoting-silent-voters.md) | Demotion and expulsion, the operator's words, and ranges that are down | |
+| [damaged-manifest](damaged-manifest.md) | Telling a damaged manifest from a torn one | |
+| [scrubbing](scrubbing.md) | Finding bad blocks before they gather | |
+| [recovering-ranges](recovering-ranges.md) | Putting a new range in a lost one's place, and making a small cluster sound again | |
 | [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
 
 ## Clients and tools

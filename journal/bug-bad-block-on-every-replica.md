@@ -1,6 +1,6 @@
 # Bad blocks on every node of a range stopped its exports, or ended it
 
-Fixed in part.
+Closed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for the rest.
 
 ## Exports
 
@@ -72,7 +72,7 @@ On real nodes with three flipped bits each, under writes and with snapshots held
 
 **Cost.** A damaged node keeps up to 32 MiB of keys. Its ranges count as under-replicated until it is rebuilt, which in a cluster of two takes a third node. Peers have one more question.
 
-## What is left
+## What mending leaves
 
 A replica stays stalled, with its data in place, if every peer that is ahead fails it in one of these ways. With six flipped bits on each of three nodes, and more kills meanwhile, that happened in 4 of 8 runs. With two on each node of a pair, it happened in 1 of 8.
 
@@ -80,11 +80,33 @@ A replica stays stalled, with its data in place, if every peer that is ahead fai
 - A record has changed in between, and its new version is in the peer's bad block.
 - The peer started at a later entry, or was itself mended since, and the log does not tell enough. That is so for outcomes, pieces, most shelves and parts that have split off, and for a record that an entry names but that cannot be looked up.
 
-`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the last two, and is expected to fail. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
+`replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` shows the last two. The replica has such a row's old version and the entries. But what an entry does depends on all of its rows,
 and those in the replica's own bad block now exist only as they were afterwards. A replay with guesses for them could be checked only against the segments' checksums, which do not cover versions or history. So it could leave a replica that differs, and was rejected.
 Telling a file's age from Pebble's sequence numbers was rejected too, since nothing durable ties those to entries, and a compaction can erase them.
 
-A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md), unless it had the only copy of a state that the log cannot bring back. `replica.TestAStateThatNoPeerHasDoesNotHoldUpTheOtherRanges` shows that, and is expected to fail.
-Two nodes that have both lost states do not answer each other, so they wait for a third. A cluster of two with a bad block on both serves no export until it has a third node.
+A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md), unless it had the only copy of a state that the log cannot bring back. `replica.TestAStateThatNoPeerHasHoldsUpNoOtherRangeAndLeavesItsRowsForARecovery` shows that.
+Two nodes that have both lost states do not answer each other, so they wait for a third.
 
-A last model-run test flipped two bits on each node of a pair under load, mostly in the first blocks of files. It left 14 of 16 runs stalled, against 15 of 16 before [the last fix](bug-bad-block-blinds-earlier-rows.md), and none gave a wrong row. So damage on every copy is still often fatal for a range.
+A last model-run test flipped two bits on each node of a pair under load, mostly in the first blocks of files. It left 14 of 16 runs stalled, against 15 of 16 before [the last fix](bug-bad-block-blinds-earlier-rows.md), and none gave a wrong row. So damage on every copy was still often fatal for a range.
+
+## The contract
+
+A range heals by itself while one replica is sound. Otherwise it stops where it cannot read, never answers wrongly, and shows in `status`. `ranges recover` then brings it back, and names what was lost.
+The two tests above were marked as expected to fail, since they wanted the replica mended. They now require that it stops, and that a recovery finds the rows or names them.
+`whole.TestBadBlocksOnEveryNodeCostOnlyTheRowsThatARecoveryNames` flips three bits among twelve rows on each node of one, two and three, under writes.
+
+## What no rule can save
+
+**A row that no copy can read.** Take two histories that differ only in the value of one write to a row, v in one and w in the other, where both have the same length and the same checksums in the segments' totals.
+Those have 64 bits for each format, so such a pair exists for any row of a few dozen bytes. In both, the logs are then cut past the write, and the blocks that hold the row become unreadable on every copy.
+All bytes that can still be read are now the same in the two histories, but for the unreadable blocks themselves, which a fault may overwrite with zeros in both. Any rule gives the same answer in both, so any value that it gives is wrong in one.
+Calling the row absent is wrong in both. So a rule can only refuse, or go on with the operator's consent and say which keys it could not read.
+
+**A write that only the lost members had.** A write is acknowledged once two of three voters have logged it. Take one history in which A and B log a write that C never hears of, and another in which it is never sent.
+Then lose A and B. C and its observer are the same in both, so no rule can restore the write, or even tell whether there was one. That is why a recovery says "may be lost" of a whole range, and needs an operator.
+
+**Entries after one that cannot be applied.** What an entry does depends on the rows that it names, through its conditions and additions. In the two histories of the first case, a later transaction can fail in one and succeed in the other,
+and so change other rows, on which further entries depend. So a copy that is stuck counts only up to that entry. No acknowledged write is lost by that unless the replica that applied and answered it is lost too, which is the second case.
+
+This does not prove that mending saves all that could be saved. Where a rule could do more, as in the two tests above, the price is now an operator's command and the rows that it names, and no longer the table.
+The meta group is not recovered: if no node can read its saved state, or the nodes that would supply it have all lost states of their own, the cluster needs a backup.

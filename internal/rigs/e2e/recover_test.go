@@ -45,7 +45,9 @@ func TestRangesThatHaveLostTwoNodesAreRecoveredFromTheThird(t *testing.T) {
 	wantSaid(t, out, "no range of t is lost")
 
 	r.awaitWhole()
-	on := must.Get(c.Ranges(t.Context(), "t"))[0].Replicas[:2]
+	ranges, err := c.Ranges(t.Context(), "t")
+	noError(t, err)
+	on := ranges[0].Replicas[:2]
 	lost := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return !slices.Contains(on, n.URL) })
 	r.raiseBalances()
 	killNodes(lost...)
@@ -128,10 +130,17 @@ func TestALoneNodeWithABadBlockIsRecoveredAndExportsAgain(t *testing.T) {
 func (r *rig) hasAllButUnreadable(memos []string) {
 	r.t.Helper()
 	n := r.running()[0]
-	report := must.Get(newClient(r.t, r.Cluster, client.Config{}).PlanRecovery(r.t.Context(), "t"))
+	var report client.Recovery
+	await(r.t, "the list of recoveries", func() bool { // it is refused while a node that is being rebuilt is down
+		var err error
+		report, err = newClient(r.t, r.Cluster, client.Config{}).PlanRecovery(r.t.Context(), "t")
+		return err == nil
+	})
 	var from, before int
-	must.Get(fmt.Sscanf(fmt.Sprintf("%s", report.Recovered[0].Unreadable), `[{{"id":%d} {"id":%d}}]`, &from, &before))
-	if len(report.Recovered) != 1 || from > 50 || before <= 50 || before-from > 5 {
+	if len(report.Recovered) == 1 {
+		_, _ = fmt.Sscanf(fmt.Sprintf("%s", report.Recovered[0].Unreadable), `[{{"id":%d} {"id":%d}}]`, &from, &before) // a failure leaves zeros
+	}
+	if from > 50 || before <= 50 || before-from > 5 {
 		r.t.Fatalf("the report is %+v", report)
 	}
 	exported := r.insist(n, http.MethodGet, r.export(""), "").is(200).body

@@ -100,9 +100,11 @@ func (n *Node) abandonWork(err error) {
 func (n *Node) mindBadBlock(ctx context.Context) error {
 	first, cancel := context.WithTimeout(ctx, firstRetireTime)
 	defer cancel()
-	if _, err := n.askToRetire(first); err == nil {
+	_, refusal := n.askToRetire(first)
+	if refusal == nil {
 		return errBadBlock
 	}
+	n.logKeeping(errBadBlock, refusal)
 	n.damaged.Store(true)
 	go func() {
 		if _, err := n.retire(ctx, errBadBlock); err == nil {
@@ -142,11 +144,15 @@ func (n *Node) retire(ctx context.Context, cause error) (meta.Result, error) {
 		if err == nil || ctx.Err() != nil {
 			return result, err
 		}
-		n.Logger.Error("keeping this node's data in place until the cluster can spare it", "fault", cause, "error", err)
+		n.logKeeping(cause, err)
 		if err := wait.For(ctx, refusalPause); err != nil {
 			return result, err
 		}
 	}
+}
+
+func (n *Node) logKeeping(fault, refusal error) {
+	n.Logger.Error("keeping this node's data in place until the cluster can spare it", "fault", fault, "error", refusal)
 }
 
 func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {

@@ -42,7 +42,7 @@ func (n *Node) foundBadRest(err error) {
 	ctx, cancel := context.WithTimeout(n.life, firstRetireTime)
 	defer cancel()
 	if _, refusal := n.askToRetire(ctx); refusal != nil {
-		n.Logger.Error("keeping this node's data in place until the cluster can spare it", "fault", err, "error", refusal)
+		n.logKeeping(err, refusal)
 		return
 	}
 	n.fail(errGivenUp)

@@ -1,0 +1,68 @@
+# Putting a new range in a lost one's place
+
+**The problem.** When two of a range's three disks were lost, the third copy still existed, and no command used it. The table could not be exported, so its intact ranges could be read only by someone who knew every key.
+The remedy was to load the last backup. A range with [bad blocks on every replica](bug-bad-block-on-every-replica.md) had the same one.
+
+## A new range, and not a smaller group
+
+| Option | Why not |
+|---|---|
+| Rewrite the survivor's members, so that it votes alone | It keeps the range's id and log positions, which the old majority may go on using if it returns. It needs other mechanisms for an observer, for no copy at all, for a missed split, and for bad blocks. |
+| Export what can be read, and load it again | It costs the whole table's time, and loses versions, locks and the outcomes of repeats. |
+| **Copy the rows into a new range with a new id** | It copies a range even where the survivor is whole, and it drops the history. But it is one mechanism for every case. |
+
+The new range's generation leaps to a later *era*, so the map's old rule, that the higher generation wins, keeps the old members out for good. The catalog keeps each recovery, since they may return at any time.
+A replica is retired if its *first* key lies in a recovered range of a later generation. The left half of a split keeps the group, so that key names the group even in a copy that has missed splits.
+
+## The model
+
+`recovery.TestNoOrderOfEventsLosesTheBestCopyOrLeavesTwoGroups` visits 73,261 states: two old members that may return, a survivor, a spare node, restarts, and up to two recoveries. It has one key, and so no splits. Each of five rules is needed:
+
+| Without this rule | The model finds |
+|---|---|
+| Each request carries its range's era | A node that has the new map is answered by an old group that has not heard. |
+| The end waits until every node that serves has the catalog | A node with the old map is answered by the old group. |
+| The founder replaces its own old copy in one atomic step | A crash between erasing and installing loses the only copy. An ordinary snapshot erases first, so imports learnt to carry deletions. |
+| Old copies are deleted only after the end | The source is gone before the founder has read it. |
+| A source is read only once it has stopped | It acknowledges writes that the new range lacks. |
+
+My first plan made retirement durable with a tombstone, to fence a survivor that restarts. That misses a member that has never heard, and the era in each request covers both.
+
+## What counts as lost, and as best
+
+Silence alone does not say that a node is gone, and `--yes` in a script must not turn a restart into a loss. So a plan refuses while a node that may have a copy is down, unless it has been given up or removed, or has been silent for `--dead-after`.
+A recovery gives no node up, so one that returns still has its other tables' replicas. The operator agrees to a hash of the plan, which no late copy of the request can match again.
+
+Copies are ranked by era, then by which has split off from which, and then as Raft would elect them. Each counts with its whole log applied, since a follower hears of a commit only with the next message.
+That can also apply an entry that was never committed. Dropping the tail would instead lose the last acknowledged write nearly every time. The log is applied in memory, so a plan changes nothing, and an uncommitted split creates no replica.
+
+Pebble's scan stops at a bad block, and a block of a small file can span a whole range. So a damaged store is read a file at a time, and merged by sequence numbers. A bad block then costs only its own records, though an older version beneath it may show.
+Where the best copy is in doubt, each row's latest version is taken from the copies down to the first that is not. A replica whose state is unreadable still gives its rows, as the last choice.
+
+## Transactions and instants
+
+The new range keeps the best copy's locks, decisions and outcomes, and its attempts are settled as any whose coordinator has gone. It commits none that it anchors, since it may have aborted them in the lost entries.
+
+**A wrong turn.** I first let a recovered range abstain on attempts that span tables, so that a forgotten vote could not abort them elsewhere. That tears an attempt of two ranges although no entry was lost, if the one that voted is recovered later.
+A plain vote is wrong only if three ranges take part, one has committed, and another is down throughout.
+
+Every instant of the table ends, except for exports that have passed the lost keys. A whole survivor could have kept its history. But whether it is whole is known only after the copy, so exports would need a second way to end.
+
+## Mending stays
+
+The code that mends a replica from several damaged peers could go only if a recovery saved as much. It does not: mending needs no operator, keeps exports and snapshots, and also serves the meta group.
+
+## Small clusters
+
+A node with a bad block can neither compact nor scan, and a cluster of one or two cannot rebuild it. So it now mends what it can from its peer, and writes each bad file anew once later deletions cover the block.
+The new file has the old one's name and length, and takes its place at a restart, since Pebble caches blocks by their offsets. Copying the whole store would have needed twice the disk, and a long stop.
+
+## What the tests found
+
+The stories in `rigs/whole` lose two members in turn under the fault suite's clients, so the survivor has every acknowledged write and the usual checks apply in full. They also cut the power during a recovery, bring the old majority back, and leave only an observer.
+
+- A damaged source was given up as soon as the map no longer named it, before it had been read. A node that a recovery needs is now held.
+- A sound learner that still waited for its snapshot made a range look able to heal.
+- A node restarts when it meets a bad block, and that is mostly while it sends snapshots for a lost peer's successor. It came back [unconfirmed](confirmed-replicas.md), so its ranges waited for an operator.
+  It now hands its confirmations to the next process in memory, where no image can bring them back. They count only with the same store and all of its log, and if some peer answers and none knows a later run.
+  A clone that has taken over, unknown to every peer that answers, would defeat that.
