@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -23,9 +22,6 @@ func TestANodeThatEndsLeavesNoGoroutine(t *testing.T) {
 }
 
 func TestAnOldDiskAndALaggardLoseNoWrite(t *testing.T) {
-	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
-		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
-	}
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		old, laggard, witness := c.Storage[0], c.Storage[1], c.Storage[2]
 		image := old.Image()
