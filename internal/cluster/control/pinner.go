@@ -48,9 +48,7 @@ type pinRequest struct {
 // claim grants an export or a named snapshot, pinning a new instant if it needs one.
 func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	c.MaxExports = l.MaxExports
-	if now, agreed := l.wallClock(); agreed { // the lease may come to end by it, and the asking node's own clock may be wrong
-		c.WallTime = now
-	}
+	l.dateClaim(&c)
 	countOnly := c.Export != nil && c.Export.CountOnly
 	if countOnly {
 		c.MaxExports = math.MaxInt32

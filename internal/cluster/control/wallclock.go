@@ -9,12 +9,30 @@ import (
 )
 
 // wallClock returns the time of day on which the nodes agree, or false if too few have been heard lately.
-// No transaction depends on it: it sets off schedules, and says when an instant was and when a lease expires.
+// No transaction depends on it: it sets off schedules, and says when an instant was.
 func (l *Leader) wallClock() (time.Time, bool) {
 	members := l.members()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return agreedTime(l.wallClocks(members), len(meta.StorageNode.Among(members)))
+}
+
+// dateClaim sets the time of day from which a lease counts, since the asking node's own clock may be wrong. That is the median of
+// the members' clocks. A member that has gone down in this term still has a say, so that it can outvote a wrong clock of two.
+func (l *Leader) dateClaim(c *meta.Claim) {
+	members := l.members()
+	ids := make([]base.NodeID, len(members))
+	for i, n := range members {
+		ids[i] = n.ID
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	readings := l.clocksOf(ids).Readings
+	if now, agreed := agreedTime(readings, len(meta.StorageNode.Among(members))); agreed {
+		if c.WallTime, c.Leeway = now, readings[len(readings)/2].Sub(now); c.Leeway <= meta.Agreement {
+			c.Leeway = 0
+		}
+	}
 }
 
 // wallClocks returns the present time of day by each member that is up. The caller holds l.mu.
@@ -54,7 +72,7 @@ func (l *Leader) voterClocks() meta.WallClocks {
 	return l.clocksOf(l.voters())
 }
 
-// clocksOf returns the present time of day by each of some voters that has been heard in this term. The caller holds l.mu.
+// clocksOf returns the present time of day by each of some nodes that has been heard in this term. The caller holds l.mu.
 func (l *Leader) clocksOf(voters []base.NodeID) meta.WallClocks {
 	walls := meta.WallClocks{Voters: len(voters)}
 	for _, id := range voters {

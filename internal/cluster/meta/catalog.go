@@ -141,6 +141,7 @@ type Snapshot struct {
 	Schedule string    `msg:",omitempty"` // the schedule that took it, while that exists
 
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
+	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
 }
 
@@ -189,6 +190,7 @@ type Export struct {
 	SHA256    string         `msg:",omitempty"` // of the whole file, if the client that deleted the export gave it
 
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
+	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
 	Lapsed     bool          `msg:"-"`          // only in a node's copy; see [View.At]
 }

@@ -977,12 +977,16 @@ func (z CatalogVersion) Msgsize() (s int) {
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
-	if z.TakenAt == (time.Time{}) {
+	if z.Leeway == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.TakenAt == (time.Time{}) {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1018,6 +1022,11 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendTime(o, z.WallTime)
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Leeway"
+			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
+			o = msgp.AppendDuration(o, z.Leeway)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "TakenAt"
 			o = append(o, 0xa7, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.TakenAt)
@@ -1090,6 +1099,12 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WallTime")
 				return
 			}
+		case "Leeway":
+			z.Leeway, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leeway")
+				return
+			}
 		case "TakenAt":
 			z.TakenAt, bts, err = msgp.ReadTimeBytes(bts)
 			if err != nil {
@@ -1122,7 +1137,7 @@ func (z *Claim) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += 11 + msgp.IntSize + 9 + msgp.TimeSize + 8 + msgp.TimeSize
+	s += 11 + msgp.IntSize + 9 + msgp.TimeSize + 7 + msgp.DurationSize + 8 + msgp.TimeSize
 	return
 }
 
@@ -3504,8 +3519,8 @@ func (z *Expel) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -3527,9 +3542,13 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Doubt == 0 {
+	if z.Leeway == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3688,6 +3707,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.CrossedGap)
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Leeway"
+			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
+			o = msgp.AppendDuration(o, z.Leeway)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -3923,6 +3947,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CrossedGap")
 				return
 			}
+		case "Leeway":
+			z.Leeway, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leeway")
+				return
+			}
 		case "Doubt":
 			z.Doubt, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -3955,7 +3985,7 @@ func (z *Export) Msgsize() (s int) {
 	} else {
 		s += z.Measured.Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 11 + msgp.BoolSize + 6 + msgp.DurationSize
+	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -8311,8 +8341,8 @@ func (z *Sent) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -8326,9 +8356,13 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Doubt == 0 {
+	if z.Leeway == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8381,6 +8415,11 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.CrossedGap)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Leeway"
+			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
+			o = msgp.AppendDuration(o, z.Leeway)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -8468,6 +8507,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CrossedGap")
 				return
 			}
+		case "Leeway":
+			z.Leeway, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leeway")
+				return
+			}
 		case "Doubt":
 			z.Doubt, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -8492,7 +8537,7 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 11 + msgp.BoolSize + 6 + msgp.DurationSize
+	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
 	return
 }
 

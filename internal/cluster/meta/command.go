@@ -91,9 +91,10 @@ type Sections []base.Extent
 type Claim struct {
 	Export     *ExportSpec
 	Snapshot   *SnapshotSpec
-	MaxExports int       // in the whole cluster
-	WallTime   time.Time // now, by the wall clocks
-	TakenAt    time.Time `msg:",omitempty"` // when its new instant was cut, for display
+	MaxExports int           // in the whole cluster
+	WallTime   time.Time     // now, by the wall clocks
+	Leeway     time.Duration `msg:",omitempty"` // how much later it is by the other half of them, if they are evenly split
+	TakenAt    time.Time     `msg:",omitempty"` // when its new instant was cut, for display
 }
 
 // SnapshotSpec asks for a named snapshot.

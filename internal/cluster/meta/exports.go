@@ -134,7 +134,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
 		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
-		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease),
+		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease), Leeway: c.Leeway,
 		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
 	}
 	if spec.CountOnly {
@@ -145,13 +145,13 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
 	}
 	if named != nil && named.Deadline < e.Deadline {
-		e.Deadline, e.ExpiresAt = named.Deadline, named.ExpiresAt
+		e.Deadline, e.ExpiresAt, e.Leeway = named.Deadline, named.ExpiresAt, named.Leeway
 	}
 	if named != nil {
 		e.Doubt = max(0, e.Deadline.Sub(named.Deadline.Add(-named.Doubt)))
 	}
-	if e.CrossedGap = named != nil && named.CrossedGap; e.CrossedGap && named.ExpiresAt.Before(e.ExpiresAt) {
-		e.ExpiresAt = named.ExpiresAt
+	if e.CrossedGap = named != nil && named.CrossedGap; e.CrossedGap && named.ExpiresAt.Add(named.Leeway).Before(e.ExpiresAt.Add(e.Leeway)) {
+		e.ExpiresAt, e.Leeway = named.ExpiresAt, named.Leeway
 	}
 	m.size(&e, spec)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)

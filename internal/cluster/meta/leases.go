@@ -10,6 +10,7 @@ import (
 // A lease ends when the cluster's time reaches its Deadline. That time counts only what nodes have counted, so it may leave an outage out.
 // A lease that has crossed such a [Gap] therefore also goes by the wall clocks of the meta group's voters. It is served only
 // while most of those are before its ExpiresAt, ends once most are past it, and otherwise is neither served nor ended.
+// If the clocks were evenly split when it was granted, it has two expiries, a Leeway apart. It is served by either, and ends by the later.
 
 // Gap says what a new leader knows of the time since the last one.
 type Gap uint8
@@ -56,8 +57,8 @@ func (m *Machine) expireByWall(passed time.Time) {
 	if passed.IsZero() {
 		return
 	}
-	m.endSnapshots(base.EndLease, func(s Snapshot) bool { return s.CrossedGap && !passed.Before(s.ExpiresAt) })
-	m.endExports(base.EndLease, func(e Export) bool { return e.CrossedGap && !passed.Before(e.ExpiresAt) })
+	m.endSnapshots(base.EndLease, func(s Snapshot) bool { return s.CrossedGap && !passed.Before(s.ExpiresAt.Add(s.Leeway)) })
+	m.endExports(base.EndLease, func(e Export) bool { return e.CrossedGap && !passed.Before(e.ExpiresAt.Add(e.Leeway)) })
 }
 
 // WallClocks are the times of day of the meta group's voters, at one moment.
@@ -87,13 +88,14 @@ func (w WallClocks) allow(expiry time.Time, left time.Duration) bool {
 
 // LapsesBy reports whether an export is still active although its lease may have run out.
 func (e *Export) LapsesBy(now base.Time, walls WallClocks) bool {
-	return e.Ended == "" && (e.Deadline.Add(lapseSlack) <= now || e.CrossedGap && !walls.allow(e.ExpiresAt, e.Deadline.Sub(now)))
+	left := e.Deadline.Sub(now)
+	return e.Ended == "" && (left <= -lapseSlack || e.CrossedGap && !walls.allow(e.ExpiresAt, left) && !walls.allow(e.ExpiresAt.Add(e.Leeway), left))
 }
 
 // LeaseLeft returns how long an export has before it ends.
 func (e *Export) LeaseLeft(now base.Time, walls WallClocks) time.Duration {
 	if e.CrossedGap {
-		return min(e.Deadline.Sub(now), e.ExpiresAt.Sub(walls.Passed()))
+		return min(e.Deadline.Sub(now), e.ExpiresAt.Add(e.Leeway).Sub(walls.Passed()))
 	}
 	return e.Deadline.Sub(now)
 }

@@ -122,7 +122,7 @@ func (m *Machine) vetSnapshotName(spec *SnapshotSpec) *Result {
 func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.TableID) Result {
 	s := Snapshot{
 		Name: c.Snapshot.Name, TS: ts, Tables: tables, TakenAt: c.TakenAt,
-		Deadline: m.Now.Add(c.Snapshot.Lease), ExpiresAt: c.WallTime.Add(c.Snapshot.Lease),
+		Deadline: m.Now.Add(c.Snapshot.Lease), ExpiresAt: c.WallTime.Add(c.Snapshot.Lease), Leeway: c.Leeway,
 	}
 	if firing := c.Snapshot.Firing; firing != nil {
 		s.Schedule = firing.Schedule

@@ -73,6 +73,28 @@ func TestOneWrongClockNeitherEndsNorRevivesALease(t *testing.T) {
 	})
 }
 
+// While one node of three is down, a wrong clock is one of only two. A new meta leader has never heard the third.
+func TestALeaseThatWasGrantedUnderOneWrongClockOfTwoOutlastsAnOutage(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		for _, skew := range []time.Duration{-6 * time.Hour, 6 * time.Hour} {
+			away := c.Oracle()
+			wrong := Without(c.Storage, away)[0]
+			wrong.SetSkew(skew)
+			away.PowerOff()
+			c.MustServe(failoverTime)
+			short, long := c.lease(20*time.Second), c.lease(time.Hour)
+			cutPower(25*time.Second, c.Storage...)
+			c.wantLease(long, served)
+			c.wantLease(short, map[bool]string{true: ended, false: unsure}[skew < 0])
+			c.release(long)
+			c.release(short)
+			wrong.SetSkew(0)
+			c.AwaitWhole()
+		}
+	})
+}
+
 func TestALeaseIsNeitherServedNorEndedWhileMostClocksAreWrongInDifferentWays(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		c.addCounter("counter")
