@@ -118,6 +118,19 @@ Until a restarted node has had its first catalog, and so the expulsions, its unc
 | Replicas that the image still has, though they were removed | Their old members cannot make a quorum, and the node deletes them once it has the map. A later replica on that node has a higher id. |
 | Ids of proposals, transactions and ranges | They are random in each run. Those of replicas, tables and nodes, and the oracle's ceiling, come from a replicated log. |
 
+## What it costs
+
+Three nodes on four cores of a busy machine, with 5,000 idle ranges, in one run of each build. A write is one transaction over 100 ranges. The times are in seconds from the start of the last process, which had been killed.
+
+| | `3d4643c` | With the rule |
+|---|--:|--:|
+| One node restarts: a write through it; no range under-replicated | 0.3; 2.1 | 0.2; 1.9 |
+| All three restart: the same | 2.6; 2.6 | 2.6; 3.0 |
+| One restarts after another has been down for 30 s: a write | 2.3 | 6.0 |
+| That other one returns: no range under-replicated | 1.1 | 5.9 |
+
+The last row includes 5,000 promotions. A restart adds one empty entry to each range that keeps its leader, and a change of voters takes two entries where some took one. The cost to a steady write was not measured.
+
 ## Where this is less available than plain Raft
 
 | Case | It ends when |
