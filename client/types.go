@@ -189,6 +189,7 @@ type Node struct {
 	Role                 string    `json:"role"`                 // storage or export
 	Zone                 string    `json:"zone"`                 // empty if it was given none
 	State                string    `json:"state"`                // up, down or draining
+	Waiting              string    `json:"waiting,omitempty"`    // why a node that answers counts as down. It is known only while the meta group is down.
 	Replicas             int       `json:"replicas"`
 	Leaders              int       `json:"leaders"`
 	Oracle               bool      `json:"oracle"`

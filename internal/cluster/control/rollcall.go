@@ -72,7 +72,7 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 	led := map[base.RangeID]base.NodeID{}
 	var names []TableName
 	for id, report := range reports {
-		live.Up[id], live.Unconfirmed[id], names = true, setOf(report.Unconfirmed), slices.Concat(names, report.Tables)
+		live.Up[id], live.Unconfirmed[id], names = report.Load.Waiting == "", setOf(report.Unconfirmed), slices.Concat(names, report.Tables)
 		for _, r := range report.Replicas {
 			if d := r.Descriptor; d.Generation > newest[d.ID].Generation {
 				newest[d.ID] = d
@@ -104,7 +104,7 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 	u.Outages = summarize(out, live, names)
 	for _, n := range members {
 		node := describeMember(n, live.Up[n.ID])
-		if node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]; live.Up[n.ID] {
+		if node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]; reports[n.ID] != nil {
 			node.Load = reports[n.ID].Load
 		}
 		u.Nodes = append(u.Nodes, node)

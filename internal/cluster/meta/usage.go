@@ -78,6 +78,7 @@ type Load struct {
 	Saturated    bool          // exports are using all that the node can give them
 	DiskBound    bool          // its disk holds them back: it is slow, or has no room for the cache
 	Damaged      bool          `msg:",omitempty"` // a part of its store cannot be read
+	Waiting      string        `msg:",omitempty"` // why it answers, but does not act as a member
 	Replicas     int           // on the node, observers included
 	Budget       Budget
 	// DiskReturning is the room that the store is about to give back. It is measured only on a disk so full that pins may end.

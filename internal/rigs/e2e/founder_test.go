@@ -201,6 +201,9 @@ func TestTheVoterOfTwoComparesItsLogWithTheSeconds(t *testing.T) {
 	second.Kill()
 	startNodes(t, voter)
 	r.refusesFor(4*time.Second, voter)
+	if out := r.bySecret("status", "--url", voter.URL); !strings.Contains(out, "Node 1 waits") || !strings.Contains(out, "compares its log with node 2") {
+		t.Errorf("the status is\n%s", out)
+	}
 	startNodes(t, second)
 	r.awaitObjection(voter, wentBack)
 	r.refusesFor(2*time.Second, second)

@@ -45,7 +45,7 @@ func (s *server) status(c *call) error {
 	for _, n := range usage.Nodes {
 		status.Nodes = append(status.Nodes, client.Node{
 			ID: uint32(n.ID), URL: n.URL, PublicURL: n.PublicURL, Role: n.Role.String(), Zone: n.Zone, State: string(n.State),
-			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle,
+			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle, Waiting: n.Load.Waiting,
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
 			StartedAt: startedAt(n.Load), CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,

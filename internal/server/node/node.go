@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
@@ -253,7 +254,9 @@ func (n *Node) assemble() (err error) {
 func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
 	if n.curedByRebuilding(err) {
+		n.refusal.set(fmt.Sprintf("it keeps its data in place until the cluster can spare it: %v", err))
 		if err = n.giveUpData(ctx, err); err == nil {
+			n.refusal.lift()
 			db, err = n.openData(ctx)
 		}
 	}

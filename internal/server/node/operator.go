@@ -166,6 +166,9 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 			report.Load = n.load(m)
 			report.Describe(m.host)
 		}
+		if why := n.refusal.why.Load(); why != nil {
+			report.Load.Waiting = why.Message
+		}
 		reply(statemachine.Encode(nil, &report), nil)
 	}()
 }

@@ -58,6 +58,11 @@ func outageLines(status client.Status) (lines [][]string) {
 		}
 		lines = append(lines, []string{"Unavailable", text})
 	}
+	for _, n := range status.Nodes {
+		if n.Waiting != "" {
+			lines = append(lines, []string{fmt.Sprintf("Node %d waits", n.ID), n.Waiting})
+		}
+	}
 	return lines
 }
 
