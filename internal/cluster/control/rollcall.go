@@ -102,6 +102,15 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 		}
 	}
 	u.Outages = summarize(out, live, names)
+	if newest[base.MetaRange].Generation == 0 { // its voters are down, or wait at their starts
+		group, storage := &u.Outages[0], meta.StorageNode.Among(members)
+		for _, n := range storage {
+			if !live.Up[n.ID] {
+				group.WaitingFor = append(group.WaitingFor, n.ID)
+			}
+		}
+		group.Vouch = len(storage) == 2 && len(group.WaitingFor) == 1 // only the first of two waits for the other
+	}
 	for _, n := range members {
 		node := describeMember(n, live.Up[n.ID])
 		if node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]; reports[n.ID] != nil {
