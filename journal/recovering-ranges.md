@@ -64,5 +64,5 @@ The stories in `rigs/whole` lose two members in turn under the fault suite's cli
 - A damaged source was given up as soon as the map no longer named it, before it had been read. A node that a recovery needs is now held.
 - A sound learner that still waited for its snapshot made a range look able to heal.
 - A node restarts when it meets a bad block, and that is mostly while it sends snapshots for a lost peer's successor. It came back [unconfirmed](confirmed-replicas.md), so its ranges waited for an operator.
-  It now hands its confirmations to the next process in memory, where no image can bring them back. They count only with the same store and all of its log, and if some peer answers and none knows a later run.
-  A clone that has taken over, unknown to every peer that answers, would defeat that.
+  It now hands its confirmations to the next process in memory, where no image can bring them back. They count only with the same store and all of its log, and if no peer that answers knows a later run. If none answers, the old process must have been in touch with the meta leader.
+  A clone that has taken over, unknown to all of those, would defeat that.

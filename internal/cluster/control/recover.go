@@ -137,7 +137,7 @@ func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, m
 	}
 	plan, refusal := l.lostRanges(req.Table)
 	if refusal != nil {
-		return nil, meta.Result{Err: refusal}, nil
+		return nil, meta.Result{Err: refusal}, nil //nolint:nilerr // a refusal is an answer, and an error would mean that the term is over
 	}
 	name := recovery.Name(plan)
 	l.inspect(func(m *meta.Machine) { report.Exports, report.Snapshots = m.Catalog.EndedBy(plan) })

@@ -89,7 +89,9 @@ func TestARowInABadBlockOnEveryNodeIsAllThatARecoveryLoses(t *testing.T) {
 	}
 	r.awaitWrite(n)
 	_, _ = r.try(time.Second, n, http.MethodPost, "/v1/txn", txnBody(addOp("t", 50, 1)))
-	await(t, "the status to show it", func() bool { return strings.Contains(r.insist(n, http.MethodGet, "/v1/status", "").body, `"unavailable":1`) })
+	await(t, "the status to show it", func() bool {
+		return strings.Contains(r.insist(n, http.MethodGet, "/v1/status", "").body, `"unavailable":1`)
+	})
 
 	out, err := r.recover("", "--yes")
 	noError(t, err)
@@ -164,4 +166,39 @@ func TestTheOnlyVoterOfTwoHealsFromItsLearnerWithNoWriteAndNoOperator(t *testing
 	r.awaitLogged(voter, "no bad block any more")
 	r.awaitWhole()
 	r.holdsMemos(voter, memos)
+}
+
+func TestARangeWithNoCopyComesBackEmptyAndTheRestOfItsTableIsWhole(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 6, "--dead-after", "2s")
+	c := newClient(t, r.Cluster, client.Config{})
+	ranges, err := c.Ranges(t.Context(), "t")
+	noError(t, err)
+	holders := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return !slices.Contains(ranges[0].Replicas, n.URL) })
+	killNodes(holders[:2]...)
+	time.Sleep(10 * time.Second) // for the meta group and the other ranges to replace them
+	killNodes(holders[2])
+	var out string
+	await(t, "the recovery", func() bool {
+		out, err = r.recover("", "--yes")
+		return err == nil && strings.Contains(out, "recovered ")
+	})
+	wantSaid(t, out, `the start`, "no copy: these keys come back empty")
+	n, rest := r.running()[0], accountsAt(1)
+	r.insist(n, http.MethodGet, "/v1/tables/t/row?id=0", "").is(404)
+	report, err := c.PlanRecovery(t.Context(), "t")
+	noError(t, err)
+	for _, lost := range slices.Backward(report.Recovered) {
+		for _, span := range slices.Backward(lost.Empty) {
+			at := func(key []byte, end int) int {
+				if key == nil {
+					return end
+				}
+				return strings.Index(accountsAt(1), strings.TrimSuffix(string(key), "}")+",")
+			}
+			rest = rest[:at(span.From, 0)] + rest[at(span.Before, len(rest)):]
+		}
+	}
+	r.serves(r.export(""), rest)
 }

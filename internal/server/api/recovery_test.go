@@ -2,11 +2,33 @@ package api
 
 import (
 	"context"
+	"strings"
+	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func (f *fakeCluster) Recover(context.Context, base.TableID, string) (recovery.Report, bool, error) {
-	return recovery.Report{}, false, nil
+// Recover takes a whole table for lost. The plan "done" has finished at once.
+func (f *fakeCluster) Recover(_ context.Context, table base.TableID, plan string) (recovery.Report, bool, error) {
+	all := base.TableSpan(table)
+	lost := []meta.Recovery{{Range: base.Descriptor{Span: all}, Loss: meta.Loss{Empty: []base.Span{all}}, Plan: plan, Done: plan == "done"}}
+	if plan == "" {
+		return recovery.Report{Lost: lost, Plan: "p", Snapshots: []string{"night"}}, false, nil
+	}
+	return recovery.Report{Begun: lost}, true, nil
+}
+
+func TestARecoveryNeedsItsPlan(t *testing.T) {
+	t.Parallel()
+	const path = "/v1/tables/ledger/recovery"
+	n := startNode(t, smallTable)
+	must.Equal(t, "the plan", strings.TrimSpace(string(n.do("GET", path, "").want(200).body)),
+		`{"plan":"p","lost":[{"sources":[],"empty":[{}],"unreadable":[],"done":false}],"ends_exports":[],"ends_snapshots":["night"],"recovered":[]}`)
+	n.do("POST", path, `{}`).wantError(400, base.BadRequest, `needs the "plan"`)
+	n.do("POST", path, `{"plan":"p"}`).want(202)
+	n.do("POST", path, `{"plan":"done"}`).want(200)
+	n.do("GET", "/v1/tables/absent/recovery", "").wantError(404, base.TableNotFound, "absent")
 }

@@ -20,6 +20,7 @@ const (
 type will struct {
 	Token    string
 	Seq      uint64 // that the log had reached
+	Heard    bool   // the meta leader still took it for the node
 	Heritage replica.Heritage
 }
 
@@ -30,7 +31,7 @@ func (n *Node) makeWill() string {
 		return ""
 	}
 	withoutWaitingPast(willTime, func() {
-		made <- will{Heritage: m.host.Bequeath(), Token: n.folder.Identity().Token, Seq: m.host.Log.Seq()}
+		made <- will{Heritage: m.host.Bequeath(), Token: n.folder.Identity().Token, Seq: m.host.Log.Seq(), Heard: n.briefing.isCurrent()}
 	})
 	var encoded bytes.Buffer
 	if len(made) == 0 || gob.NewEncoder(&encoded).Encode(<-made) != nil || base64.StdEncoding.EncodedLen(encoded.Len()) > mostWillBytes {
@@ -40,15 +41,19 @@ func (n *Node) makeWill() string {
 }
 
 // inherit returns what the last process had learnt, if this one has the same store with all of its log, and no other has run as this node since.
-// floor is the most that the peers have seen of any run. A twin may be unknown to all of them only if none has answered.
+// floor is the most that the peers have seen of any run, or zero if none has answered.
 func (n *Node) inherit(floor uint64) replica.Heritage {
 	var w will
 	encoded, err := base64.StdEncoding.DecodeString(n.Will)
 	if err != nil || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&w) != nil {
 		return replica.Heritage{}
 	}
-	if seq := n.log.Load().Seq(); w.Token != n.folder.Identity().Token || seq < w.Seq || floor > seq || floor == 0 {
+	if !w.holdsFor(n.folder.Identity().Token, n.log.Load().Seq(), floor) {
 		return replica.Heritage{}
 	}
 	return w.Heritage
+}
+
+func (w will) holdsFor(token string, seq, floor uint64) bool {
+	return w.Token == token && w.Seq <= seq && floor <= seq && (floor != 0 || w.Heard)
 }

@@ -52,7 +52,9 @@ func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error
 	return nil
 }
 
-func union(a, b []Epoch) []Epoch { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+func union(a, b []Epoch) []Epoch {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
 
 // joinParts makes one attempt of two that were prepared in neighbouring ranges. What they disagree on counts as not yet known.
 func joinParts(a, b *Prepared) *Prepared {

@@ -127,7 +127,8 @@ type rig struct {
 	// Unless unbriefed is set, a node hears at its start who is expelled.
 	expelled  []base.Expulsion
 	unbriefed bool
-	trusted   bool // the disks, by the nodes that start from now on
+	heritage  Heritage // for the nodes that start from now on
+	trusted   bool     // the disks, by the nodes that start from now on
 
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
@@ -198,7 +199,7 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	db, log := r.open(id, disk)
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
-		LogBytes: r.logBytes, TrustDisks: r.trusted, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
+		LogBytes: r.logBytes, TrustDisks: r.trusted, Heritage: r.heritage, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
 	})
 	r.check(err)
 	r.mu.Lock()
