@@ -14,6 +14,7 @@ func (l *Leader) usage() *meta.Usage {
 	s := l.situation()
 	u := &meta.Usage{Now: l.now(), Walls: l.voterClocks(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
+	abandoned := l.abandonedRanges(s)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -34,7 +35,7 @@ func (l *Leader) usage() *meta.Usage {
 		if live.Up[r.Leader] && !unavailable[r.Descriptor.ID] {
 			leaders[r.Leader]++
 		}
-		if l.soundReplicas(r, sound, live) < s.want(r) {
+		if l.soundReplicas(r, sound, live) < s.want(r) && !abandoned[r.Descriptor.ID] {
 			u.UnderReplicated++
 			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}
@@ -108,4 +109,17 @@ func describeMember(n meta.Node, up bool) meta.NodeUsage {
 		node.State = meta.Draining
 	}
 	return node
+}
+
+// abandonedRanges returns the lost ranges of tables that have been deleted or replaced. Nothing can repair them, and nobody needs to.
+func (l *Leader) abandonedRanges(s situation) map[base.RangeID]bool {
+	hopeful, abandoned := l.mayAnswer(s.members), map[base.RangeID]bool{}
+	l.inspect(func(m *meta.Machine) {
+		for _, t := range m.Catalog.Closing {
+			for _, r := range m.Ranges.Overlapping(base.TableSpan(t.ID)) {
+				abandoned[r.Descriptor.ID] = !mayServeAgain(r.Descriptor, hopeful)
+			}
+		}
+	})
+	return abandoned
 }

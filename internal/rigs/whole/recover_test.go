@@ -13,10 +13,12 @@ import (
 )
 
 // holders returns the machines of the first range of some table.
-func (c *Cluster) holders() []*Machine {
+func (c *Cluster) holders() []*Machine { return c.holdersOf(c.lastingTables()[c.Rand.IntN(2)]) }
+
+func (c *Cluster) holdersOf(table string) []*Machine {
 	var of struct{ Ranges []client.Range }
 	c.Must(func(m *Machine) error {
-		return m.Call(http.MethodGet, "/v1/tables/"+c.lastingTables()[c.Rand.IntN(2)]+"/ranges", "", &of)
+		return m.Call(http.MethodGet, "/v1/tables/"+table+"/ranges", "", &of)
 	})
 	holders := slices.DeleteFunc(slices.Clone(c.Storage), func(m *Machine) bool { return !slices.Contains(of.Ranges[0].Replicas, "http://"+addrOf(m.Name())) })
 	c.Rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
@@ -83,6 +85,16 @@ func (c *Cluster) loseInTurn(lose func(*Machine)) []*Machine {
 	return pair
 }
 
+func (c *Cluster) loseForGood(together []*Machine) {
+	for _, m := range together {
+		m.PowerOff()
+	}
+	for _, m := range together {
+		c.giveUpNode(c.ID(m))
+		c.Retire(m)
+	}
+}
+
 func eachSeed(t *testing.T, o Options, story func(*Cluster)) {
 	for o.Seed = *firstSeed; o.Seed < *firstSeed+max(*lives, 1); o.Seed++ {
 		t.Run(fmt.Sprint(o.Seed), func(t *testing.T) { Run(t, o, story) })
@@ -107,10 +119,7 @@ func TestOldMembersThatReturnAfterARecoveryFormNoSecondGroup(t *testing.T) {
 
 func TestARecoveryOutlastsPowerCuts(t *testing.T) {
 	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
-		for _, m := range c.loseInTurn((*Machine).PowerOff) {
-			c.giveUpNode(c.ID(m))
-			c.Retire(m)
-		}
+		c.loseForGood(c.loseInTurn((*Machine).PowerOff))
 		time.Sleep(outageTime)
 		c.recoverAll(func() {
 			var cuts sync.WaitGroup
@@ -128,13 +137,7 @@ func TestARangeWithNoVoterLeftIsRecoveredFromItsObserver(t *testing.T) {
 		c.Clients.Rest(true)
 		time.Sleep(15 * time.Second)
 		for together := range slices.Chunk(c.holders(), 2) {
-			for _, m := range together {
-				m.PowerOff()
-			}
-			for _, m := range together {
-				c.giveUpNode(c.ID(m))
-				c.Retire(m)
-			}
+			c.loseForGood(together)
 			time.Sleep(outageTime) // for the meta group to replace them
 		}
 		c.Clients.Rest(false)
@@ -142,5 +145,23 @@ func TestARangeWithNoVoterLeftIsRecoveredFromItsObserver(t *testing.T) {
 		if lost := c.recoverAll(func() {}); !slices.ContainsFunc(lost, func(r client.LostRange) bool { return slices.Equal(r.Sources, []uint32{observer}) }) {
 			c.Fatalf("no range came from node %d: %+v", observer, lost)
 		}
+	})
+}
+
+func TestTheLostRangeOfAReplacedTableLeavesTheClusterWhole(t *testing.T) {
+	Run(t, Options{Storage: 5}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		newMemos(c, 1)
+		time.Sleep(15 * time.Second)
+		pair := c.holdersOf("memos")[:2]
+		var load client.Load
+		c.Must(func(m *Machine) error {
+			return m.Change(http.MethodPost, "/v1/loads", `{"table":"memos","replace":true}`, &load)
+		})
+		c.Must(func(m *Machine) error { return m.Change(http.MethodPost, "/v1/loads/"+load.ID+"/finish", "", nil) })
+		time.Sleep(5 * time.Second)
+		c.loseForGood(pair)
+		c.recoverTables(func() {})
+		c.Clients.Rest(false)
 	})
 }
