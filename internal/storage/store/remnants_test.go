@@ -169,3 +169,25 @@ func TestAReplacementIsWholeOrAbsentAfterAPowerCut(t *testing.T) {
 	}
 	must.Equal(t, "in the end", fmt.Sprint(scanStore(open(t, fs.CrashClone(vfs.CrashCloneCfg{})))), after)
 }
+
+func TestAReplacementOfSeveralFilesDeletesAllBetweenItsRecords(t *testing.T) {
+	t.Parallel()
+	const count, size = 40, importFileBytes / 32
+	s, rng := open(t, vfs.NewMem()), rand.NewChaCha8([32]byte{})
+	b := s.NewBuffer()
+	for i := range 2*count + 1 {
+		b.Set(fmt.Sprintf("c%03d", i), []byte("old"))
+	}
+	b.Commit()
+	im, value := s.NewReplacement([]statemachine.Interval{spaceOf('c')}), make([]byte, size)
+	for i := range count {
+		must.Get(rng.Read(value))
+		must.Do(im.Set(fmt.Appendf(nil, "c%03d", 2*i+1), value))
+	}
+	must.Do(im.Finish())
+	must.Equal(t, "files", len(im.paths), 2)
+	im.Commit()
+	got, _ := readPages(b, 1<<20)
+	maps.DeleteFunc(got, func(_, value string) bool { return len(value) == size })
+	must.Equal(t, "old records, and the last new one's size", []int{len(got), len(s.load(fmt.Sprintf("c%03d", 2*count-1)))}, []int{0, size})
+}
