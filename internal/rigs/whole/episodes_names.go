@@ -83,16 +83,23 @@ func (l *Life) twin() {
 	l.Publish()
 	half := 1 + l.Rand.IntN(len(peers)-1)
 	near, far := append([]*Machine{original}, peers[:half]...), append([]*Machine{twin}, peers[half:]...)
-	for _, m := range near {
-		if l.oneIn(2) {
+	part := func() {
+		for _, m := range near {
 			m.Resolve(name, original)
 		}
+		oneOf(l.Cluster, func() { l.Isolate(near...) }, func() { l.Cut(original, far...); l.Cut(twin, near...) })
 	}
 	l.stir()
-	oneOf(l.Cluster, func() {}, original.Pause, func() { l.Isolate(near...) }, func() { l.Cut(original, far...); l.Cut(twin, near...) })
+	oneOf(l.Cluster, func() {}, part, original.Pause, func() { l.Isolate(original) })
 	twin.Start()
 	l.outlastOrNot()
+	if !l.oneIn(3) { // each of the two may be confirmed by now, and have a majority on its side
+		l.Heal()
+		part()
+	}
 	original.Resume()
+	l.Clients.Write(5 * time.Second)
+	time.Sleep(l.between(0, 15*time.Second))
 	l.Storm(l.Rand.IntN(4), l.Storage)
 	l.Clients.Read()
 	kept := []*Machine{original, twin}[l.Rand.IntN(2)]
