@@ -47,6 +47,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | Its answers now [go on after a cut](long-links.md). |
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
 | [schedules](schedules.md) | One scheduled instant for all partners | |
+| [measured-exports](measured-exports.md) | Exports whose size the write path does not know, and slices that share one scan | |
 | [admission](admission.md) | Admitting exports by a forecast | |
 
 ## Protecting live traffic

@@ -25,7 +25,7 @@ const (
 	// measuringWindow is how many sections a node has measured at once for the measurements that scan, shared out among them.
 	measuringWindow = 32
 	// followingCalls bounds the requests of the other measurements, which mostly read what those have sorted.
-	followingCalls = 64
+	followingCalls = 24
 	// quietRounds is how often a measurement fails before that is logged.
 	quietRounds = 8
 )

@@ -26,7 +26,7 @@ const (
 // application is what admission needs to know of a claim, and of the catalog.
 type application struct {
 	fresh    bool        // it needs a new instant
-	newcomer *applicant  // nil for a snapshot
+	newcomer *applicant  // nil for a snapshot, and for a slice, which is forecast only once its size is known
 	admitted []applicant // exports that have been admitted, but are not active yet
 	members  []meta.Node
 	active   []meta.Export
@@ -37,7 +37,10 @@ func applicationOf(m *meta.Machine, c meta.Claim, tables []base.TableID, inLobby
 	a := application{
 		fresh: c.Export == nil || c.Export.Snapshot == "", members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
 	}
-	if c.Export == nil {
+	if c.Export == nil || !c.Export.Slice.IsZero() {
+		return a
+	}
+	if partner := partnerOf(m, c); partner != nil && !partner.Granted(c.Export.Table).IsZero() {
 		return a
 	}
 	a.newcomer = &applicant{id: c.Export.ID, table: tables[0], lease: m.LeaseOf(c.Export)}

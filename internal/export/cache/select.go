@@ -13,7 +13,7 @@ func (c *Cache) Select(ctx context.Context, req piece.Request, b *piece.Buffer, 
 	if e == nil {
 		return false, nil
 	}
-	b.Index, err = e.file.read(ctx, piece.SpareIndexes.Grow(b.Index[:0], e.index.Total), e.indexLayout, c.disk)
+	b.Index, err = e.file.read(ctx, b.Index[:0], e.indexLayout, c.disk)
 	if err == nil && piece.IndexSum(0, b.Index) != e.index.Sum {
 		err = piece.ErrDamaged
 	}

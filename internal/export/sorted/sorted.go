@@ -1,11 +1,12 @@
 // Package sorted keeps some consecutive rows of an instant in the order of other columns than their key, so that a slice can read its own rows and few others.
 //
-// A sorted copy is frames, each of which is one bin of rows, and a directory of the bins. Numbers are varints.
+// A sorted copy is frames, each of which is one bin of rows, and a directory of the bins. A row's number is its place in key order.
 //
-//	directory = (length of sort key | the bin's least sort key | length of the frame)...
-//	bin       = S2 block of (the row's number in key order | length of the row | stored row)...
+//	directory = (length of sort key | the bin's least sort key | length of the frame (4) | least row number (4) | greatest (4))...
+//	bin       = (row number | length of the row | stored row)...
 //
-// Rows with the same sort key are in one bin, in key order.
+// A frame that is shorter than its bin holds that as an S2 block. Lengths and numbers are varints, or else little-endian.
+// Rows with the same sort key are in key order. They share a bin with others only if they are all in it.
 package sorted
 
 import (
@@ -25,91 +26,166 @@ import (
 const (
 	// maxKeyBytes is how much of a sort key counts. Rows that differ only after that share a bin.
 	maxKeyBytes = 96
-	// A bin has at least one part in binParts of the rows, unless the next sort key has that many by itself.
-	binParts = 1024
+	// Each sort key has bins of its own if there are at most mostBins keys. Otherwise rare keys share theirs.
+	mostBins = 2048
+	// No bin has much over one part in leastBins of the rows, so that a piece of a large slice need not read all its rows.
+	leastBins = 64
+
+	entryWords  = 3 // in the directory
+	sampleBytes = 32 << 10
 )
 
 // Builder makes a sorted copy. Its zero value is ready.
 type Builder struct {
-	data []byte // each row's sort key, and then the row as a bin holds it
-	rows []place
+	data   []byte // each row as a bin holds it
+	keys   []byte // the groups' sort keys
+	rows   []placed
+	groups []group
+	// byKey finds a group. It is left empty for as long as the rows come in order.
+	byKey map[string]int32
+	order []placed
 }
 
-type place struct{ key, row, end int32 }
+// placed is where a row lies in data.
+type placed struct{ start, end, group, number int32 }
+
+// group is the rows with one sort key, which lies in keys.
+type group struct{ start, end, id, rows int32 }
 
 // Reset forgets the rows, and keeps the memory.
-func (b *Builder) Reset() { b.data, b.rows = b.data[:0], b.rows[:0] }
+func (b *Builder) Reset() {
+	b.data, b.keys, b.rows, b.groups = b.data[:0], b.keys[:0], b.rows[:0], b.groups[:0]
+	clear(b.byKey)
+}
 
 // Len returns how many rows have been added.
 func (b *Builder) Len() int { return len(b.rows) }
 
 // Truncate forgets all but the first rows.
 func (b *Builder) Truncate(rows int) {
-	if rows < len(b.rows) {
-		b.data, b.rows = b.data[:b.rows[rows].key], b.rows[:rows]
+	for _, row := range b.rows[rows:] {
+		b.groups[row.group].rows--
 	}
+	b.rows = b.rows[:rows]
 }
 
 // Add copies the next row in key order.
 func (b *Builder) Add(sortKey []byte, row schema.Row) {
-	p := place{key: int32(len(b.data))}
-	b.data = append(b.data, sortKey[:min(len(sortKey), maxKeyBytes)]...)
-	p.row = int32(len(b.data))
+	id, start := b.groupOf(sortKey[:min(len(sortKey), maxKeyBytes)]), len(b.data)
 	b.data = append(binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(b.rows))), uint64(len(row))), row...)
-	p.end = int32(len(b.data))
-	b.rows = append(b.rows, p)
+	b.rows = append(b.rows, placed{int32(start), int32(len(b.data)), id, int32(len(b.rows))})
+	b.groups[id].rows++
 }
 
-func (b *Builder) key(p place) []byte { return b.data[p.key:p.row] }
+func (b *Builder) key(g group) []byte { return b.keys[g.start:g.end] }
+
+func (b *Builder) groupOf(key []byte) int32 {
+	next := int32(len(b.groups))
+	if len(b.byKey) == 0 && next > 0 {
+		switch bytes.Compare(key, b.key(b.groups[next-1])) {
+		case 0:
+			return next - 1
+		case -1:
+			if b.byKey == nil {
+				b.byKey = map[string]int32{}
+			}
+			for _, g := range b.groups {
+				b.byKey[string(b.key(g))] = g.id
+			}
+		}
+	}
+	if id, ok := b.byKey[string(key)]; ok {
+		return id
+	} else if len(b.byKey) > 0 {
+		b.byKey[string(key)] = next
+	}
+	b.groups = append(b.groups, group{start: int32(len(b.keys)), end: int32(len(b.keys) + len(key)), id: next})
+	b.keys = append(b.keys, key...)
+	return next
+}
+
+// sort sorts the groups, and returns the rows in their order.
+func (b *Builder) sort() []placed {
+	slices.SortFunc(b.groups, func(x, y group) int { return bytes.Compare(b.key(x), b.key(y)) })
+	next, at := make([]int32, len(b.groups)), int32(0)
+	for _, g := range b.groups {
+		next[g.id], at = at, at+g.rows
+	}
+	b.order = slices.Grow(b.order[:0], len(b.rows))[:len(b.rows)]
+	for _, row := range b.rows {
+		b.order[next[row.group]] = row
+		next[row.group]++
+	}
+	return b.order
+}
 
 // Finish appends the copy's frames and directory to out. It tells worked of each bin's length, and stops at its error.
 func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error {
-	slices.SortFunc(b.rows, func(x, y place) int { return cmp.Or(bytes.Compare(b.key(x), b.key(y)), cmp.Compare(x.key, y.key)) })
-	bin, least := piece.SpareFrames.Grow(nil, 0), (len(b.rows)+binParts-1)/binParts
+	rows, least := b.sort(), int32(1)
+	if len(b.groups) > mostBins {
+		least += int32(len(rows) / (mostBins / 2))
+	}
+	out.Frames = piece.SpareFrames.Grow(out.Frames, int64(len(b.data)+len(b.data)/8))
+	most := max(len(rows)/leastBins, 2*int(least))
+	bin, compress := piece.SpareFrames.Grow(nil, 0), b.compresses()
 	defer func() { piece.SpareFrames.Put(bin) }()
-	for rest := b.rows; len(rest) > 0; {
-		n := b.sameKey(rest)
-		for n < least && n < len(rest) && b.sameKey(rest[n:]) < least {
-			n += b.sameKey(rest[n:])
+	for groups := b.groups; len(rows) > 0; {
+		key, n := b.key(groups[0]), groups[0].rows
+		for groups = groups[1:]; len(groups) > 0 && n < least && groups[0].rows < least; groups = groups[1:] {
+			n += groups[0].rows
 		}
-		bin = bin[:0]
-		for _, p := range rest[:n] {
-			bin = append(bin, b.data[p.row:p.end]...)
+		for part := range slices.Chunk(rows[:n], most) { // only rows with one sort key can be so many
+			bin = bin[:0]
+			first, last := part[0].number, part[0].number
+			for _, row := range part {
+				bin, first, last = append(bin, b.data[row.start:row.end]...), min(first, row.number), max(last, row.number)
+			}
+			start := len(out.Frames)
+			out.Frames = out.Frames.Append(len(bin), func(dst []byte) []byte { return appendBin(dst, bin, compress) })
+			out.Index = append(binary.AppendUvarint(out.Index, uint64(len(key))), key...)
+			for _, word := range [entryWords]int32{int32(len(out.Frames) - start), first, last} {
+				out.Index = binary.LittleEndian.AppendUint32(out.Index, uint32(word))
+			}
+			if err := worked(len(bin)); err != nil {
+				return err
+			}
 		}
-		start, key := len(out.Frames), b.key(rest[0])
-		out.Frames = out.Frames.Append(len(bin), func(dst []byte) []byte {
-			dst = slices.Grow(dst, s2.MaxEncodedLen(len(bin)))
-			return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], bin))]
-		})
-		out.Index = append(binary.AppendUvarint(out.Index, uint64(len(key))), key...)
-		out.Index = binary.AppendUvarint(out.Index, uint64(len(out.Frames)-start))
-		if err := worked(len(bin)); err != nil {
-			return err
-		}
-		rest = rest[n:]
+		rows = rows[n:]
 	}
 	return nil
 }
 
-// sameKey counts the first rows that have one sort key.
-func (b *Builder) sameKey(rows []place) (n int) {
-	for n = 1; n < len(rows) && bytes.Equal(b.key(rows[n]), b.key(rows[0])); {
-		n++
-	}
-	return n
+// compresses reports whether a sample of the rows shrinks by a third. Less is not worth a third of the time of rendering them.
+func (b *Builder) compresses() bool {
+	sample := b.data[:min(len(b.data), sampleBytes)]
+	return 3*len(s2.Encode(nil, sample)) <= 2*len(sample)
 }
 
-// Find returns the stretches of a copy's frames that have all its rows with a sort key in some spans, which are in order.
-func Find(directory []byte, spans []base.Span) (found patch.Layout) {
+func appendBin(dst, bin []byte, compress bool) []byte {
+	if compress {
+		dst = slices.Grow(dst, s2.MaxEncodedLen(len(bin)))
+		if n := len(s2.Encode(dst[len(dst):cap(dst)], bin)); n < len(bin) {
+			return dst[:len(dst)+n]
+		}
+	}
+	return append(dst, bin...)
+}
+
+// Find returns the stretches of a copy's frames that have all its rows with a sort key in some spans, which are in order, and a number from one up to another.
+func Find(directory []byte, spans []base.Span, from, to int64) (found patch.Layout) {
 	least, rest := cut(directory)
-	for at := int64(0); len(rest) > 0 && len(spans) > 0; {
-		length, n := binary.Uvarint(rest)
-		bin := patch.Stretch{Start: at, End: at + int64(length)}
+	for at := int64(0); len(rest) > 0; {
 		for len(spans) > 0 && string(spans[0].End) <= string(least) {
 			spans = spans[1:]
 		}
-		least, rest = cut(rest[n:])
-		if len(spans) > 0 && (len(rest) == 0 || string(spans[0].Start[:min(len(spans[0].Start), maxKeyBytes)]) < string(least)) {
+		if len(spans) == 0 {
+			break
+		}
+		word := func(i int) int64 { return int64(binary.LittleEndian.Uint32(rest[4*i:])) }
+		bin, numbered := patch.Stretch{Start: at, End: at + word(0)}, word(1) < to && word(2) >= from
+		start := string(spans[0].Start[:min(len(spans[0].Start), maxKeyBytes)])
+		reached := start <= string(least)
+		if least, rest = cut(rest[4*entryWords:]); numbered && (reached || len(rest) == 0 || start < string(least)) {
 			found = found.Append(bin)
 		}
 		at = bin.End
@@ -125,38 +201,43 @@ func cut(b []byte) (first, rest []byte) {
 
 // Reader unpacks bins. It keeps its memory from call to call, and its zero value is ready.
 type Reader struct {
-	bins []byte
-	kept []numbered
+	unpacked []byte
+	kept     []numbered
 }
 
-type numbered struct{ number, start, end int32 }
+type numbered struct {
+	number uint64
+	row    schema.Row
+}
 
 // Read calls yield, in key order, with the rows that keep accepts in some frames of a copy, which have passed their check.
 func (r *Reader) Read(frames piece.Frames, keep func(schema.Row) (bool, error), yield func(schema.Row) error) error {
-	r.bins, r.kept = slices.Grow(r.bins[:0], int(frames.PlainLen())), r.kept[:0]
+	r.unpacked, r.kept = r.unpacked[:0], r.kept[:0]
+	defer func() { clear(r.kept) }()
 	for len(frames) > 0 {
-		var block []byte
-		var length int64
-		block, length, frames = frames.Cut()
-		bin, err := s2.Decode(r.bins[len(r.bins):][:length], block)
-		if err != nil || int64(len(bin)) != length {
-			return piece.ErrDamaged
+		bin, length, rest := frames.Cut()
+		if int64(len(bin)) < length {
+			r.unpacked = slices.Grow(r.unpacked, int(length)) // earlier rows stay in the old memory
+			var err error
+			if bin, err = s2.Decode(r.unpacked[len(r.unpacked):][:length], bin); err != nil {
+				return piece.ErrDamaged
+			}
+			r.unpacked = r.unpacked[:len(r.unpacked)+int(length)]
 		}
-		r.bins = r.bins[:len(r.bins)+len(bin)]
-		for len(bin) > 0 {
+		for frames = rest; len(bin) > 0; {
 			number, n := binary.Uvarint(bin)
 			var row []byte
 			row, bin = cut(bin[n:])
 			if kept, err := keep(row); err != nil {
 				return err
-			} else if end := len(r.bins) - len(bin); kept {
-				r.kept = append(r.kept, numbered{int32(number), int32(end - len(row)), int32(end)})
+			} else if kept {
+				r.kept = append(r.kept, numbered{number, row})
 			}
 		}
 	}
 	slices.SortFunc(r.kept, func(x, y numbered) int { return cmp.Compare(x.number, y.number) })
-	for _, row := range r.kept {
-		if err := yield(r.bins[row.start:row.end]); err != nil {
+	for _, kept := range r.kept {
+		if err := yield(kept.row); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package sorted
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -16,6 +17,10 @@ import (
 func build(t *testing.T, keys []string) *piece.Buffer {
 	var b Builder
 	for i, key := range keys {
+		if i%1000 == 7 { // as after a scan that did not match its totals
+			b.Add([]byte(key+"wrong"), []byte(key+"wrong 0"))
+			b.Truncate(i)
+		}
 		b.Add([]byte(key), fmt.Appendf(nil, "%s %d", key, i))
 	}
 	out := new(piece.Buffer)
@@ -24,14 +29,16 @@ func build(t *testing.T, keys []string) *piece.Buffer {
 }
 
 // lookUp returns the rows in a span, and how many were read for them.
-func lookUp(t *testing.T, from *piece.Buffer, span base.Span) (rows []string, read int) {
+func lookUp(t *testing.T, from *piece.Buffer, span base.Span, first, end int) (rows []string, read int) {
 	var frames piece.Frames
-	for _, s := range Find(from.Index, []base.Span{span}) {
+	for _, s := range Find(from.Index, []base.Span{span}, int64(first), int64(end)) {
 		frames = append(frames, from.Frames[s.Start:s.End]...)
 	}
 	err := new(Reader).Read(frames, func(row schema.Row) (bool, error) {
 		read++
-		return span.Contains(base.Key(strings.Fields(string(row))[0])), nil
+		key, text, _ := strings.Cut(string(row), " ")
+		number, err := strconv.Atoi(text)
+		return span.Contains(base.Key(key)) && first <= number && number < end, err
 	}, func(row schema.Row) error {
 		rows = append(rows, string(row))
 		return nil
@@ -41,39 +48,51 @@ func lookUp(t *testing.T, from *piece.Buffer, span base.Span) (rows []string, re
 }
 
 func TestASpanGivesItsRowsInKeyOrder(t *testing.T) {
+	for _, bits := range []int{8, 40} { // fewer keys than mostBins, and more
+		testSpans(t, bits)
+	}
+}
+
+func testSpans(t *testing.T, bits int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	key := func() string {
-		return strings.Repeat("k", []int{1, maxKeyBytes - 2, maxKeyBytes}[random.IntN(3)]) + fmt.Sprint(random.IntN(1<<random.IntN(12)))
+		return strings.Repeat("k", []int{1, maxKeyBytes - 2, maxKeyBytes}[random.IntN(3)]) + fmt.Sprint(random.IntN(1<<random.IntN(bits)))
 	}
-	keys := make([]string, 5000)
+	keys := make([]string, 10_000)
 	for i := range keys {
 		keys[i] = key()
 	}
 	from := build(t, keys)
-	for i := range 200 {
+	for i := range 100 {
 		a, b := key(), key()
 		if i%2 == 0 {
 			b = a + "\x00"
 		}
 		span := base.Span{Start: base.Key(min(a, b)), End: base.Key(max(a, b))}
+		first := random.IntN(len(keys))
+		end := first + random.IntN(len(keys))
 		var want []string
 		for i, key := range keys {
-			if span.Contains(base.Key(key)) {
+			if span.Contains(base.Key(key)) && first <= i && i < end {
 				want = append(want, fmt.Sprint(key, " ", i))
 			}
 		}
-		got, _ := lookUp(t, from, span)
+		got, _ := lookUp(t, from, span, first, end)
 		must.Equal(t, fmt.Sprint("rows in ", span), got, want)
 	}
 }
 
-func TestARareValueIsReadWithoutItsCommonNeighbours(t *testing.T) {
+func TestFewOtherRowsAreReadForACommonValueOrARareOne(t *testing.T) {
 	keys := make([]string, 100_000)
 	for i := range keys {
 		keys[i] = []string{"a", "c"}[i%2]
 	}
 	keys[77] = "b"
-	rows, read := lookUp(t, build(t, keys), base.Span{Start: "b", End: "b\x00"})
+	from := build(t, keys)
+	if _, read := lookUp(t, from, base.Span{Start: "c", End: "c\x00"}, 50_000, 60_000); read > 10_000 {
+		t.Errorf("%d rows were read for 5,000 that have a common value", read)
+	}
+	rows, read := lookUp(t, from, base.Span{Start: "b", End: "b\x00"}, 0, len(keys))
 	must.Equal(t, "rows", rows, []string{"b 77"})
 	must.Equal(t, "rows read", read, 1)
 }

@@ -38,7 +38,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 	}
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
 	take := func(row schema.Row) error {
-		if b.Rows = append(binary.AppendUvarint(piece.SpareFrames.Grow(b.Rows, 0), uint64(len(row))), row...); int64(len(b.Rows)) > req.MaxRowBytes() {
+		if b.Rows = append(binary.AppendUvarint(b.Rows, uint64(len(row))), row...); int64(len(b.Rows)) > req.MaxRowBytes() {
 			return errSurplus
 		}
 		return nil
@@ -75,14 +75,27 @@ func (s *Supplier) sectionOf(ctx context.Context, req piece.Request) (base.Exten
 	return sections.Extent(sections.Holding(req.From)), nil
 }
 
-// batchBytes is about how much of a table, as NDJSON, makes one sorted copy. Each slice opens each copy twice,
-// so longer ones cost less, but a slice with most of the rows reads a whole copy for each of its pieces.
-const batchBytes = 16 << 20
+// batchBytes is about how much of a table makes one sorted copy: its NDJSON, and sortBytes for each row.
+// Each slice opens each copy twice, so longer ones cost less, but a copy is sorted in memory.
+const batchBytes, sortBytes = 16 << 20, 64
 
 // batch is consecutive pieces of a table, which are sorted together.
 type batch struct {
 	base.Extent
 	pieces []base.Extent
+}
+
+// numbers bounds the places in the batch of the rows in a span.
+func (b batch) numbers(span base.Span) (first, end int64) {
+	for _, p := range b.pieces {
+		if p.Span.End <= span.Start {
+			first += p.Totals.Rows
+		}
+		if p.Span.Start < span.End {
+			end += p.Totals.Rows
+		}
+	}
+	return first, end
 }
 
 // batchesOf returns the batches that a request's rows are in. They leave out the pieces in which its
@@ -98,6 +111,7 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 		return nil, nil, err
 	}
 	var current batch
+	var end int64
 	finish := func() {
 		if current.Span.Overlaps(req.Rest()) {
 			wanted = append(wanted, current)
@@ -117,7 +131,8 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 			current.Span.End = p.Span.End
 			current.Totals.Add(p.Totals)
 		}
-		if end := pieces.End(base.NDJSON, i); !has || end/batchBytes != (end-p.Totals.In[base.NDJSON].Bytes)/batchBytes {
+		start := end
+		if end += p.Totals.In[base.NDJSON].Bytes + sortBytes*p.Totals.Rows; !has || end/batchBytes != start/batchBytes {
 			finish()
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
@@ -66,7 +68,6 @@ func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *pie
 	rows := piece.SpareFrames.Grow(nil, 0)
 	defer func() { piece.SpareFrames.Put(rows) }()
 	err = pace.InOrder(ctx, sources, gatherWindow, ask, func(got derived) error {
-		defer piece.SpareFrames.Put(got.rows)
 		if rows = append(rows, got.rows...); int64(len(rows)) > req.MaxRowBytes() {
 			return errSurplus
 		}
@@ -82,7 +83,7 @@ func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *pie
 // derived is the answer of a section's home.
 type derived struct {
 	piece.Result
-	rows []byte // from piece.SpareFrames
+	rows []byte // which are mostly few, and so take none of the spare memory for whole pieces
 }
 
 // askSection puts a request to the home of its section, or to other nodes if that fails.
@@ -100,9 +101,7 @@ func (s *Supplier) askSection(ctx context.Context, req piece.Request) (got deriv
 		if asked = append(asked, node.ID); node.ID == s.source.Self() {
 			got, err = s.deriveHere(ctx, req)
 		} else {
-			b := new(piece.Buffer)
-			got.Result, err = s.peers.call(ctx, node, derivePath, req, b)
-			got.rows = b.Rows
+			got, err = s.deriveAt(ctx, node, req)
 		}
 		if err == nil || ctx.Err() != nil {
 			return got, errors.Join(err, context.Cause(ctx))
@@ -123,6 +122,26 @@ func (s *Supplier) sectionHome(section base.Span) meta.Node {
 		}
 	}
 	return s.Home(piece.ID{Span: section})
+}
+
+// gatheringCalls bounds the requests for rows that a node has at one peer. More would not get the rows sooner, and each would need a new connection.
+const gatheringCalls = 32
+
+func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Request) (derived, error) {
+	if !req.Measure {
+		calls, _ := s.gathering.LoadOrStore(node.ID, semaphore.NewWeighted(gatheringCalls))
+		var slot place
+		if err := slot.enter(ctx, calls.(*semaphore.Weighted)); err != nil {
+			return derived{}, err
+		}
+		defer slot.leave()
+		if s.peers.suspected(node.ID) {
+			return derived{}, errSilent // an earlier caller found the home silent, so the others do not each wait for it
+		}
+	}
+	b := &piece.Buffer{Rows: []byte{}}
+	res, err := s.peers.call(ctx, node, derivePath, req, b)
+	return derived{res, b.Rows}, err
 }
 
 // deriveHere answers a request on this node. It gives up, as a peer would, if the node's disk is stuck.

@@ -57,7 +57,7 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 	var slot place
 	defer slot.leave()
 	b := new(piece.Buffer)
-	defer b.Recycle()
+	defer func() { piece.SpareFrames.Put(b.Frames) }()
 	if err := s.loadBins(ctx, req, recipe, from, &slot, b); err != nil {
 		return err
 	}
@@ -87,8 +87,9 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 			spans = append(spans, overlap(keys, req.Rest()))
 		}
 	}
+	first, end := from.numbers(req.Rest())
 	pick := func(directory []byte) (patch.Layout, error) {
-		bins := sorted.Find(directory, spans)
+		bins := sorted.Find(directory, spans, first, end)
 		if bins.Len() > lightBytes {
 			return bins, slot.enter(ctx, s.lanes.heavy)
 		}
@@ -151,7 +152,6 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 			}
 		}
 	}
-	b.Frames = piece.SpareFrames.Grow(b.Frames, 0)
 	packing := s.pacer.NewMeter(pace.Packing)
 	if err := builder.Finish(b, func(bytes int) error { return packing.Add(ctx, bytes) }); err != nil {
 		return err

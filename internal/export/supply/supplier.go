@@ -92,6 +92,7 @@ type Supplier struct {
 	layouts  *layout.Layouts
 
 	recipes      sync.Map // base.RecipeID to *Recipe
+	gathering    sync.Map // base.NodeID to the *semaphore.Weighted that bounds the calls to it
 	lanes        lanes
 	measurements *lru.Cache[measurementID, piece.Result]
 }

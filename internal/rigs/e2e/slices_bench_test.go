@@ -1,0 +1,110 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+const banks = 560
+
+// BenchmarkSlices compares the export nodes' CPU for one whole copy with that for a slice for each bank, of which the largest has a quarter of the rows.
+// Run it with -benchtime 1x. TIDEMARK_ROWS sets the size.
+func BenchmarkSlices(b *testing.B) {
+	cluster := startWatched(b, localcluster.Config{Nodes: 1, ExportNodes: 2})
+	c := newClient(b, cluster, client.Config{RetryFor: 10 * time.Minute})
+	fillBanks(b, c, must.Get(strconv.ParseInt(cmp.Or(os.Getenv("TIDEMARK_ROWS"), "4000000"), 10, 64)))
+	exportCPU := func() (seconds float64) {
+		time.Sleep(2 * time.Second) // for the nodes' reports
+		for _, n := range must.Get(c.Status(b.Context())).Nodes {
+			if n.Role == "export" {
+				seconds += n.CPUSeconds
+			}
+		}
+		return seconds
+	}
+	for before := exportCPU(); exportCPU()-before > 0.2; { // until the observers have caught up
+		before = exportCPU()
+	}
+
+	// night exports a new instant whole, or else by bank, to so many partners at a time.
+	night := func(name string, parts, atOnce int) (checksum uint64) {
+		time.Sleep(5 * time.Second) // for the caches to empty
+		must.Get(c.CreateSnapshot(b.Context(), client.SnapshotRequest{Name: name, Tables: []string{"entries"}}))
+		before, began := exportCPU(), time.Now()
+		var sum, bytes atomic.Uint64
+		var partners errgroup.Group
+		partners.SetLimit(atOnce)
+		for bank := range parts {
+			partners.Go(func() error {
+				req := client.ExportRequest{Table: "entries", Snapshot: name}
+				if parts > 1 {
+					req.Where = []client.Condition{{Column: "bank", Op: "=", Value: fmt.Append(nil, bank)}}
+				}
+				e, err := pullAndDelete(b.Context(), c, req)
+				if err == nil {
+					sum.Add(must.Get(client.ParseChecksum(e.Checksum)))
+					bytes.Add(uint64(e.Bytes))
+				}
+				return err
+			})
+		}
+		noError(b, partners.Wait())
+		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
+		b.ReportMetric((exportCPU()-before)/float64(bytes.Load())*1e9, name+"-cpu-s/GB")
+		noError(b, c.DeleteSnapshot(b.Context(), name))
+		return sum.Load()
+	}
+	whole := night("whole", 1, 1)
+	must.Equal(b, "the checksum of all slices, taken together", night("together", banks, banks), whole)
+	must.Equal(b, "the checksum of all slices, taken in turn", night("in-turn", banks, 4), whole)
+}
+
+func pullAndDelete(ctx context.Context, c *client.Client, req client.ExportRequest) (client.Export, error) {
+	e, err := c.CreateExport(ctx, req)
+	if err == nil {
+		err = c.Download(ctx, e, io.Discard, client.DownloadOptions{})
+	}
+	if err == nil {
+		err = c.DeleteExport(ctx, e.ID)
+	}
+	return e, err
+}
+
+// fillBanks loads the bench's ledger, with a bank for each row.
+func fillBanks(b *testing.B, c *client.Client, rows int64) {
+	const batch = 1000
+	l := must.Get(ledger.New(ledger.Spec{Seed: 1, Rows: rows, Width: 256, Key: ledger.IntKey}))
+	def := l.Table("entries")
+	def.Columns = append(def.Columns, client.Column{Name: "bank", Type: "int64"})
+	noError(b, c.CreateTable(b.Context(), def))
+	var writers errgroup.Group
+	writers.SetLimit(4)
+	for first := int64(0); first < rows; first += batch {
+		writers.Go(func() error {
+			bank := rand.NewZipf(rand.New(rand.NewPCG(uint64(first), 0)), 1.2, 1, banks-1)
+			var ops []client.Op
+			for n := first; n < min(first+batch, rows); n++ {
+				row := l.AppendJSON(nil, l.Row(l.ID(n), 0))
+				ops = append(ops, client.Put("entries", fmt.Appendf(row[:len(row)-1], `,"bank":%d}`, bank.Uint64())))
+			}
+			_, err := c.Commit(b.Context(), ops...)
+			return err
+		})
+	}
+	noError(b, writers.Wait())
+}
