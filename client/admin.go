@@ -24,7 +24,7 @@ func (c *Client) Healthy(ctx context.Context) error {
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	status, err := get[Status](ctx, c, "/v1/status", "")
+	status, err := exchange[Status](ctx, c, call{method: http.MethodGet, path: "/v1/status", rescue: true}, nil)
 	for _, n := range status.Nodes {
 		c.nodes.learn(n.URL) // so that the client outlives the nodes that it was given
 		c.nodes.learn(n.PublicURL)

@@ -65,6 +65,7 @@ type call struct {
 	settled        bool          // an answer has given that commit's outcome
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one
+	rescue         bool          // a node that cannot serve may still answer it
 	sent           string        // the date of the present attempt, if it has one
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
@@ -217,8 +218,12 @@ func uploadTime(bytes int64) time.Duration {
 // is only busy, and sending all of its transactions again would make it busier.
 func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, call *call, interval time.Duration) {
 	limit := time.After(silenceLimit + uploadTime(int64(len(call.body))))
+	works := c.nodes.answers
+	if call.rescue {
+		works = c.nodes.runs
+	}
 	for {
-		if before := n.committed.Load(); !c.nodes.answers(n, interval) && n.committed.Load() == before {
+		if before := n.committed.Load(); !works(n, interval) && n.committed.Load() == before {
 			break
 		}
 		select {

@@ -33,6 +33,7 @@ type node struct {
 	room    *commitRoom
 
 	up        atomic.Bool
+	running   atomic.Bool               // a node answered its last probe, if only to say that it cannot serve
 	answered  atomic.Bool               // a node has answered here at some time, if only a probe
 	foreign   atomic.Bool               // its address leads, from here, to something other than this cluster
 	heard     atomic.Pointer[time.Time] // when it last answered a probe, or sent bytes of a download
@@ -195,6 +196,15 @@ func (s *nodeSet) suspect(n *node) {
 
 // answers reports whether n passes a probe within the given time. Callers share probes.
 func (s *nodeSet) answers(n *node, within time.Duration) bool {
+	return s.isProbed(n, within) && n.up.Load()
+}
+
+// runs is [nodeSet.answers] for a call that needs no meta group.
+func (s *nodeSet) runs(n *node, within time.Duration) bool {
+	return s.isProbed(n, within) && n.running.Load()
+}
+
+func (s *nodeSet) isProbed(n *node, within time.Duration) bool {
 	if done := s.startProbe(n); done != nil {
 		select {
 		case <-done:
@@ -202,7 +212,7 @@ func (s *nodeSet) answers(n *node, within time.Duration) bool {
 			return false
 		}
 	}
-	return n.up.Load()
+	return true
 }
 
 // awaitFirstProbe gives a node that has just been learned a moment to prove itself. n may be nil.
@@ -261,12 +271,13 @@ func (s *nodeSet) healthy(n *node) bool {
 	}
 	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
+		n.running.Store(false)
 		return false
 	}
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a body that was cut short fails isHealthy
 	healthy := resp.StatusCode == http.StatusOK && isHealthy(body)
-	if healthy {
+	if n.running.Store(healthy || resp.Header.Get(errorHeader) != ""); n.running.Load() {
 		n.noteAnswer()
 	}
 	return healthy

@@ -35,11 +35,11 @@ type Run struct {
 // It returns the ids of the nodes that took it. If the word is wrong, acknowledged writes can be lost.
 func (c *Client) Vouch(ctx context.Context) (ids []uint32, err error) {
 	const path = "/v1/nodes/vouch"
-	running, err := get[Runs](ctx, c, path, "")
+	running, err := exchange[Runs](ctx, c, call{method: http.MethodGet, path: path, rescue: true}, nil)
 	if err != nil {
 		return nil, err
 	}
-	vouched, err := exchange[Runs](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent}, running)
+	vouched, err := exchange[Runs](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent, rescue: true}, running)
 	for _, r := range vouched.Runs {
 		ids = append(ids, r.ID)
 	}
@@ -56,7 +56,7 @@ type GivenUp struct {
 // GiveUpNode gives the caller's word that a node will never run again. That ends every wait for it which can end without losing a write.
 // It fails with [InUse] while the node runs.
 func (c *Client) GiveUpNode(ctx context.Context, id uint32) (GivenUp, error) {
-	return exchange[GivenUp](ctx, c, call{method: http.MethodPost, path: fmt.Sprintf("/v1/nodes/%d/give-up", id), effect: idempotent}, nil)
+	return exchange[GivenUp](ctx, c, call{method: http.MethodPost, path: fmt.Sprintf("/v1/nodes/%d/give-up", id), effect: idempotent, rescue: true}, nil)
 }
 
 // StopCheck is the outcome of [Client.CanStop].

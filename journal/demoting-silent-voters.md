@@ -25,13 +25,19 @@ and to 59 ms while the node caught up and was promoted, which took 6 s. No call 
 **A wrong guess.** The first plan had the meta group name one survivor for each generation of a range. A model of the rule showed that an old image of the survivor and its returning partner would then make two of two, and fork the range.
 So the ruling names the replica that is out, and stays in the catalog until that replica has been deleted or its node has left.
 
+**A price that stays.** With one zone of three down, the meta group's five voters become three, two of them in one zone. If that zone's disks are then lost for good, so is the meta group, although the first zone may return. Five voters would have survived.
+A pair across the two zones would too, by a give-up, but the death of either of its nodes would stop the whole cluster until then. A lost node beside a lost zone is likelier than a second zone's lost disks, so the three stay.
+
 ## The operator's words
 
 `vouch`, `give-up` and `status` are needed most when the meta group is down, and no API key can be checked then. So they also take proof of the secret, and the node that is asked calls each member itself.
 
 - **A vouch names processes.** A bare "vouch for whoever runs" could be held by a proxy, and arrive after a node had started from an image. So the caller first lists the running processes by their start times, and sends that list back.
 - **A give-up is no vouch.** One design had it also assert that no disk had gone back. Those are different facts, and an operator who has just restored an image may well know only the first.
-- **A give-up goes to the meta group first,** which finds each survivor a partner. Only if that group is down do the nodes act on it directly, and a survivor then goes on alone until a learner has caught up. The node that was asked keeps offering the word to the meta group.
+- **A give-up goes to the meta group first,** which finds each survivor a partner. Only if that group is down do the nodes act on it directly, and the meta group's survivor then goes on alone until a learner has caught up.
+- **A word that is not recorded yet is recorded or taken back.** Each node that acts on it keeps offering it to the meta group. If the node has started again by then, the word holds unless the cluster cannot spare that node, whose return may be what brought the meta group back.
+  At first only the node that was asked offered it, and a refusal changed nothing. A model-run test then found nodes that shunned a healthy member for as long as they ran, and a cluster that stopped at its next failure.
+- **The Go client must not judge these calls by `/healthz`,** which fails on every node then. It dropped each attempt after 0.35 s, and doubled that until one got through, so `status` took 20 s.
 - **`--trust-disks`** is a vouch at every start. It gives plain Raft's availability, and plain Raft's loss if a disk does go back, so it is off by default.
 
 [The rule's entry](confirmed-replicas.md#where-this-is-less-available-than-plain-raft) lists the cases that wait where plain Raft would not. Each window that it names lasts for those 15 s.

@@ -2007,8 +2007,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2054,13 +2054,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Without == nil {
+	if z.Belated == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Balance == false {
+	if z.Without == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2192,6 +2196,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Belated"
+			o = append(o, 0xa7, 0x42, 0x65, 0x6c, 0x61, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Belated)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
@@ -2203,7 +2212,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2408,6 +2417,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Belated":
+			z.Belated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Belated")
+				return
+			}
 		case "Without":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2489,7 +2504,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Spare.Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Without {
 		s += z.Without[za0001].Msgsize()
 	}

@@ -10,9 +10,14 @@ import (
 )
 
 // abandon records an operator's word that a member will never run again, unless it is running.
-func (l *Leader) abandon(ctx context.Context, c *meta.Command) (meta.Result, error) {
+// A belated word holds for one that has started since, unless the cluster cannot spare it.
+func (l *Leader) abandon(ctx context.Context, c *meta.Command, belated bool) (meta.Result, error) {
 	for _, n := range l.members() {
-		if n.ID == c.GiveUp && !n.Lost && l.Occupant(ctx, n.Addr) == n.Token {
+		switch {
+		case n.ID != c.GiveUp || n.Lost || l.Occupant(ctx, n.Addr) != n.Token:
+		case belated:
+			return l.giveUp(ctx, c, n)
+		default:
 			return meta.Result{Err: ErrRunning(n)}, nil
 		}
 	}

@@ -28,6 +28,8 @@ type Request struct {
 	Member string `msg:",omitempty"`
 	// Spare is refused unless every range has a working majority without this node. Zero is a node whose id is unknown, and which may have held any range.
 	Spare *base.NodeID `msg:",omitempty"`
+	// Belated goes with [meta.Command.GiveUp], if the word was given while the meta group was down, and the node was not running then.
+	Belated bool `msg:",omitempty"`
 	// Without asks for nothing but the outages in [Response.Usage], as they would be if these nodes stopped.
 	Without []base.NodeID `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.

@@ -54,7 +54,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Command != nil && req.Command.Join != nil:
 		resp.Result, err = l.join(ctx, req.Command.Join)
 	case req.Command != nil && req.Command.GiveUp != 0:
-		resp.Result, err = l.abandon(ctx, req.Command)
+		resp.Result, err = l.abandon(ctx, req.Command, req.Belated)
 	case req.Without != nil:
 		resp.Usage, resp.Result.Err = l.outagesWithout(ctx, req.Without)
 	case req.Retire != nil:

@@ -152,6 +152,36 @@ func (c *Cluster) replaceGivenUp(old *Machine, id uint32) {
 	c.Add(old.Role).Start()
 }
 
+func TestAGiveUpThatNobodyCouldRecordHoldsUnlessTheNodeIsNeeded(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		Run(t, Options{Storage: 3}, func(c *Cluster) {
+			given, third := c.Storage[1], c.Storage[2]
+			id := c.ID(given)
+			given.Kill()
+			third.Kill()
+			if c.giveUpNode(id).Recorded {
+				c.Fatalf("a give-up has been recorded by a meta group that has no quorum")
+			}
+			if given.Start(); !needed {
+				third.Start()
+				c.replaceGivenUp(given, id)
+				return
+			}
+			time.Sleep(time.Second)
+			c.Vouch()
+			time.Sleep(outageTime)
+			c.MustServe(failoverTime)
+			if c.ID(given) != id || c.fewestVoters() != 2 {
+				c.Fatalf("node %d does not count, although the cluster needs it: %+v", id, c.Status())
+			}
+			given.Pause()
+			if c.Clients.Write(outageTime) {
+				c.Fatalf("the other node has gone on alone")
+			}
+		})
+	}
+}
+
 func TestNodesThatTrustTheirDisksNeedNoVouch(t *testing.T) {
 	Run(t, Options{Storage: 3, Tune: func(cfg *node.Config) { cfg.TrustDisks = true }}, func(c *Cluster) {
 		c.cutPowerAndStart(c.Storage[:2]...)

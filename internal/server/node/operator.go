@@ -92,8 +92,7 @@ func (n *Node) vouchFor(ctx context.Context, runs map[base.NodeID]int64) (map[ba
 
 // GiveUpNode implements [api.Cluster]. The meta group does what follows from the word if it can, since it finds each survivor a partner first.
 func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _ error) {
-	record := func() *control.Request { return &control.Request{Command: &meta.Command{GiveUp: id}} }
-	if _, err := n.askMetaBriefly(ctx, record()); !isUnanswered(err) {
+	if _, err := n.askMetaBriefly(ctx, &control.Request{Command: &meta.Command{GiveUp: id}}); !isUnanswered(err) {
 		return err == nil, err
 	}
 	members, err := n.knownMembers()
@@ -108,25 +107,35 @@ func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _
 		return false, control.ErrRunning(target[0])
 	}
 	_, _, _ = n.callMembers(n.life, func(base.NodeID) control.Order { return control.Order{GiveUp: id} }) // it has just listed the members
+	n.takeGiveUp(id) // in case it cannot reach itself
 
-	outcome := make(chan error, 1)
-	go func() {
-		_, err := n.askMetaBriefly(n.life, record())
-		for isUnanswered(err) && wait.For(n.life, recordEvery) == nil {
-			_, err = n.askMetaBriefly(n.life, record())
+	for range 2 {
+		if err = n.recordGiveUp(ctx, id); !isUnanswered(err) {
+			return err == nil, err
 		}
-		if err != nil && n.life.Err() == nil {
-			n.Logger.Error("the meta group has refused to give up a node", "target", id, "error", err)
-		}
-		outcome <- err
-	}()
-	select {
-	case err := <-outcome:
-		return err == nil, err
-	case <-time.After(2 * metaPatience):
-	case <-ctx.Done():
 	}
 	return false, nil
+}
+
+// recordGiveUp offers the meta group a word that was given while it was down.
+func (n *Node) recordGiveUp(ctx context.Context, id base.NodeID) error {
+	_, err := n.askMetaBriefly(ctx, &control.Request{Command: &meta.Command{GiveUp: id}, Belated: true})
+	return err
+}
+
+// settleGiveUp waits for the meta group to record a word that this node acts on, and takes the word back if it will not.
+// So no node goes on shunning one that the others count on.
+func (n *Node) settleGiveUp(id base.NodeID) {
+	err := n.recordGiveUp(n.life, id)
+	for isUnanswered(err) && wait.For(n.life, recordEvery) == nil {
+		err = n.recordGiveUp(n.life, id)
+	}
+	if err == nil || n.life.Err() != nil {
+		return
+	}
+	n.Logger.Warn("a node that was given up is running again, and stays a member since the cluster needs it", "target", id, "cause", err)
+	n.word.takeBack(id)
+	n.member.Load().host.TakeBack(id)
 }
 
 func isUnanswered(err error) bool {
@@ -182,9 +191,11 @@ func (n *Node) takeVouch() {
 
 // takeGiveUp acts on an operator's word that another node will never run again.
 func (n *Node) takeGiveUp(id base.NodeID) {
-	logging.Audit(n.Logger, "an operator has given up a node", "target", id)
-	n.word.giveUp(id)
-	n.passWordOn()
+	if n.word.giveUp(id) {
+		logging.Audit(n.Logger, "an operator has given up a node", "target", id)
+		n.passWordOn()
+		go n.settleGiveUp(id)
+	}
 }
 
 // passWordOn tells the replicas what an operator has said, which may have been before they started.

@@ -20,12 +20,21 @@ func (w *word) vouch() {
 	w.vouched = true
 }
 
-func (w *word) giveUp(node base.NodeID) {
+// giveUp reports whether the word is news.
+func (w *word) giveUp(node base.NodeID) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !slices.Contains(w.givenUp, node) {
-		w.givenUp = append(w.givenUp, node)
+	if slices.Contains(w.givenUp, node) {
+		return false
 	}
+	w.givenUp = append(w.givenUp, node)
+	return true
+}
+
+func (w *word) takeBack(node base.NodeID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.givenUp = slices.DeleteFunc(w.givenUp, func(other base.NodeID) bool { return other == node })
 }
 
 func (w *word) given() (vouched bool, givenUp []base.NodeID) {

@@ -50,6 +50,13 @@ func (h *Host) GiveUp(node base.NodeID) {
 	})
 }
 
+// TakeBack undoes [Host.GiveUp], as a restart would. A change of members that has followed from it stands.
+func (h *Host) TakeBack(node base.NodeID) {
+	_ = h.inRaft(func() { // fails only when the host stops
+		h.raft.rulings.givenUp = slices.DeleteFunc(h.raft.rulings.givenUp, func(other base.NodeID) bool { return other == node })
+	})
+}
+
 // Holds reports whether this node still has a replica that was expelled.
 func (h *Host) Holds(e base.Expulsion) bool {
 	r := h.Replica(e.Range)
