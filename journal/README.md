@@ -24,6 +24,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [latency-gates](latency-gates.md) | Telling harm to live traffic from noise | |
 | [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
+| [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |
 | [intermittent-tests](intermittent-tests.md) | Finding tests that fail only on a busy machine, and their causes | |
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |

@@ -31,6 +31,9 @@ We had [rejected that](bug-range-clock-ahead-keeps-orphans.md) for fear of filin
 **A clock that has gone back has no vote.** If it leaves over a minute more of a lease than the counted time does, it is known to be wrong. Without this, a dead battery would revive every lease, which the old design got right.
 
 **The expiry comes from the median clock.** It used to be only for display, and came from the node that took the request.
+At first the earlier of two clocks decided while the third node was down, so one clock that was behind ended every such lease at the next gap. Taking the later would have had the right clocks refuse it for having gone back.
+So a node that was heard in this term keeps its say, and an even split gives the lease both expiries. If the wrong clock was ahead, such a lease answers 503 and not 410 after an outage has used it up,
+and it is served on if that outage was about as long as the clock's error, or longer.
 
 **Dates skip 90 days at a gap.** A client counts through an outage that the cluster leaves out, so its next copy is dated in the future. That is refused, but if a proxy holds it for about the length of the outage it becomes fresh again,
 after the outcome of the client's next try has been dropped. The gap therefore starts an era, and a date that was counted into the gap is too old for good. It costs each client one 409. The skip repeats after 512 gaps, so as to fit in 64 bits.
