@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -111,9 +112,9 @@ func (c *conn) reachesPeer() bool {
 
 // take reads from the packets that have come, of which there is one at least.
 func (c *conn) take(p []byte) (n int, _ error) {
-	switch end := c.inbox[0].end; end {
-	case nil:
-	case io.EOF:
+	switch end := c.inbox[0].end; {
+	case end == nil:
+	case errors.Is(end, io.EOF):
 		return 0, end
 	default:
 		c.reset = true
