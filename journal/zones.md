@@ -20,6 +20,8 @@ A cluster without zones keeps the ring, so an upgrade moves nothing.
 
 **Figures,** from the planner's tests. Giving zones to 12 nodes with 480 ranges took 966 copies. Losing or regaining one node of 24, which held 60 replicas, took up to 215. The ring takes about three times the least too. Nothing has been done yet to lower either.
 
+In one run of nine nodes in three zones on four cores, under 1,000 reads and 200 transactions a second, a killed zone held calls up for at most 0.7 s. A restart of another node 30 s later held them up for 1.3 s. None failed.
+
 **A step must not crowd a zone either.** A move used to give the newcomer its vote and then remove the leaver. In between, one zone had two voters of four, and its loss would have stopped the range. A newcomer now replaces a voter of its own zone, in one joint change.
 
 **What it costs.** With exactly three zones, each holds a whole copy, however few nodes it has. A single node that is left without `--zone` beside two zones is such a third zone.
