@@ -166,7 +166,7 @@ func TestACloneTakesOneNewLineageAndLeavesItsOriginalAlone(t *testing.T) {
 
 // A copy that hears a running original takes its own original's place. Even so, no folder changes its lineage once it has run in another.
 func TestNoFolderThatHasRunWithTheOriginalsEntersAClone(t *testing.T) {
-	first := append(disksAt(oldAddr)[1:], disksAt(newAddr)...)
+	first := slices.Concat(disksAt(oldAddr)[1:], disksAt(newAddr))
 	worlds := search(first, func(int, int) bool { return true }, func(before, after world) {
 		for i, d := range after {
 			if d.lineage.Name != before[i].lineage.Name && before[i].hasRun {

@@ -178,4 +178,3 @@ func (g group) has(node base.NodeID) bool {
 
 func isStorage(p heard) bool { return p.isStorage() }
 func isServing(p heard) bool { return p.Serving }
-func isRunning(p heard) bool { return p.Running }

@@ -56,8 +56,7 @@ type Node struct {
 	Zone string `msg:",omitempty" json:",omitempty"`
 	// Moves counts the changes of Addr. Of two reports of an address, the one with more moves is the later.
 	Moves uint32 `msg:",omitempty" json:",omitempty"`
-	// Joined tells which of two histories of a cluster took in a node first. It is the Seq of the meta leader's log, which each start raises
-	// to the time of day, or any member's Joined that is higher. It is zero for the founder, and for a node that joined under an earlier release.
+	// Joined is in the logs of disk format 3, and is no longer used.
 	Joined uint64 `msg:",omitempty" json:",omitempty"`
 }
 

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -64,6 +65,18 @@ func TestAnEarlierFormatIsRaisedOnlyByMigrating(t *testing.T) {
 		want.Checksum = f.Identity().Checksum
 		must.Equal(t, "the identity after migrating", f.Identity(), want)
 	}
+}
+
+// The file is from a node of 3d4643c that had saved an objection against a machine's successor.
+func TestAnIdentityOfFormatThreeOpensWhateverItObjectsTo(t *testing.T) {
+	f, text := memberFolder(t), must.Get(os.ReadFile("testdata/format3-objection.json"))
+	must.Do(os.WriteFile(f.Data("identity.json"), text, 0o600), f.Load(), f.Migrate(), f.Load())
+	id := f.Identity()
+	must.Equal(t, "its members, the last id and those that left", [3]int{len(id.Members), int(id.Members[2].ID), len(id.Roster().Former)}, [3]int{3, 4, 1})
+	must.Equal(t, "its address", id.Home(), id.Addr)
+
+	must.Do(os.WriteFile(f.Data("identity.json"), bytes.Replace(text, []byte("acknowledged"), []byte("acknowledgex"), 1), 0o600))
+	must.Equal(t, "whether its checksum covers the objection", errors.Is(f.Load(), ErrDamaged), true)
 }
 
 func TestNoFlippedBitChangesAnIdentity(t *testing.T) {

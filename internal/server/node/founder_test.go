@@ -2,11 +2,13 @@ package node
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func TestTheFounderIsOneThatTheOthersCanFind(t *testing.T) {
@@ -37,4 +39,12 @@ func TestTheFounderIsOneThatTheOthersCanFind(t *testing.T) {
 		}
 		must.Equal(t, "the founder when "+name, chooseFounder(answers), c.want)
 	}
+}
+
+func TestInitIsAnsweredOnlyWithTheOutcomeOfTheFounding(t *testing.T) {
+	n := &Node{life: t.Context(), foundings: make(chan founding)}
+	answer := make(chan error)
+	n.serveInit(append(statemachine.Encode(nil, &meta.Key{}), 1), func(_ []byte, err error) { answer <- err })
+	(<-n.foundings).saved <- syscall.ENOSPC
+	must.Equal(t, "the answer", <-answer, error(syscall.ENOSPC))
 }

@@ -107,7 +107,7 @@ func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _
 		return false, control.ErrRunning(target[0])
 	}
 	_, _, _ = n.callMembers(n.life, func(base.NodeID) control.Order { return control.Order{GiveUp: id} }) // it has just listed the members
-	n.takeGiveUp(id) // in case it cannot reach itself
+	n.takeGiveUp(id)                                                                                      // in case it cannot reach itself
 
 	for range 2 {
 		if err = n.recordGiveUp(ctx, id); !isUnanswered(err) {
