@@ -246,7 +246,16 @@ func TestCreateTakesNoTitleForTheHeader(t *testing.T) {
 		wantTable(t, new(fakeCluster), title+rows, byIDWith(func(o *Options) { o.SkipLines = 2 }), rows)
 	}
 	const languages, states, users = "id,language\nde,German\nid,Indonesian\n", "id,state\nHI,Hawaii\nID,Idaho\n", "id,language\nann,de\nbob,id\n"
-	wantTable(t, new(fakeCluster), languages, byID, languages)
+	wantTable(t, new(fakeCluster), languages, byIDWith(func(o *Options) { o.NoTitle = true }), languages)
+	wantTable(t, new(fakeCluster), languages, verbatim, languages)
+	for _, title := range []string{"id,ACME,Bonn\nPeriod,January,2027\n", "ID,ACME,Bonn\nPeriod,January,2027\n"} {
+		wantRefusal(t, new(fakeCluster), title+rows, byID, "line 3", "the key's own name", "--skip-lines", "Nothing was loaded.")
+	}
+	var long strings.Builder
+	for i := range 2 * headerSearchLines {
+		fmt.Fprintf(&long, "note%d,a,b\n", i)
+	}
+	wantRefusal(t, new(fakeCluster), "id,ACME,Bonn\n"+long.String()+rows, byID, "line 102", "the key's own name")
 	wantRefusal(t, new(fakeCluster), "id,ACME Ltd\nid,city\nA1,Bonn\n", byID, "line 2: both this line and line 1", "--verbatim")
 	wantTable(t, new(fakeCluster), "id,language\nid,Indonesian\n", verbatim, "id,language\nid,Indonesian\n")
 	wantRefusal(t, new(fakeCluster), ",id\n0,ID\n1,CA\n", byID, "line 2", "a column without a name")

@@ -76,7 +76,26 @@ func TestBothReadingsOfALineCanBeDeclared(t *testing.T) {
 	const titled = "id,ACME\nPeriod,January\nid,city\nA1,Bonn\n"
 	wantTable(t, new(fakeCluster), titled, byIDWith(func(o *Options) { o.SkipLines, o.NoTitle = 2, true }), "id,city\nA1,Bonn\n")
 	wantTable(t, new(fakeCluster), titled, byIDWith(func(o *Options) { o.NoTitle = true }), "id,ACME\nA1,Bonn\nPeriod,January\nid,city\n")
-	wantRefusal(t, new(fakeCluster), titled, byIDWith(func(o *Options) { o.ExpectRows = new(int64(1)) }), "has 3 rows")
+	wantRefusal(t, new(fakeCluster), titled, byID, "line 3", "the key's own name", "--skip-lines")
+	wantRefusal(t, new(fakeCluster), titled, byIDWith(func(o *Options) { o.NoTitle, o.ExpectRows = true, new(int64(1)) }), "has 3 rows")
+}
+
+// Each of these lines may be a total or a header, and has the very bytes of an ordinary row. Only a declaration keeps it out.
+func TestALineThatNoRuleCanTellFromARowLoadsUnlessItIsDeclared(t *testing.T) {
+	for line, text := range map[string]string{
+		"Oslo,35":                "id,amount\nann,10\nbob,25\nOslo,35\ndan,5\n",
+		"Net,77.15":              "id,amount\na,100.25\nb,-30.10\nc,7.00\nNet,77.15\n",
+		"Europe,137.35":          "id,amount\nEurope,137.35\na,100.25\nb,30.10\nc,7.00\n",
+		"login,surname,forename": "id,first,last\nann,Ann,Smith\nlogin,surname,forename\nbob,Jones,Bob\n",
+		"who,postcode,years":     "id,age,zip\nann,30,1000\nwho,postcode,years\nbob,2000,40\n",
+		"city,id":                "id,ACME\nPeriod,January\ncity,id\nBonn,A1\n",
+	} {
+		c, rows := new(fakeCluster), int64(strings.Count(text, "\n")-1)
+		wantRefusal(t, c, text, byIDWith(func(o *Options) { o.ExpectRows = new(rows - 1) }), fmt.Sprintf("has %d rows", rows))
+		if _, err := loadOne(t.Context(), c, file(t, text), byID); err != nil || !strings.Contains(c.export(base.CSV), "\n"+line+"\n") {
+			t.Errorf("%q has not become a row: %v", line, err)
+		}
+	}
 }
 
 func TestADeclaredHeaderIsNotOverruled(t *testing.T) {

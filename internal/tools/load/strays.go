@@ -65,6 +65,8 @@ func (c *converter) refuseStray(record []byte, fields []field) error {
 		return errOtherHeader
 	case string(record) == `\.` || !slices.ContainsFunc(fields, func(f field) bool { return !blank(f.text) }) && string(record) != `""`:
 		return strayError("it has no values")
+	case c.opts.creating() && !c.opts.NoTitle && c.keyIsItsName(fields):
+		return strayError("its key is the key's own name, as in a header below a title")
 	}
 	for i, column := range c.columnsOf(fields) {
 		if f := fields[i]; column != noColumn && c.textKey[column] && isStrayKey(f.text) {
@@ -72,6 +74,17 @@ func (c *converter) refuseStray(record []byte, fields []field) error {
 		}
 	}
 	return nil
+}
+
+// keyIsItsName reports whether each value of a record's key is its column's name, as the header or the user spells that.
+func (c *converter) keyIsItsName(fields []field) bool {
+	named := 0
+	for i, column := range c.columnsOf(fields) {
+		if f := fields[i]; column != noColumn && c.textKey[column] && (bytes.Equal(f.text, f.name) || slices.Contains(c.opts.CreateKey, string(f.text))) {
+			named++
+		}
+	}
+	return named == len(c.def.PrimaryKey)
 }
 
 // sightings counts some values, and keeps the first.
