@@ -1,6 +1,6 @@
 # Bad blocks on every node of a range stopped its exports, or ended it
 
-Closed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for the rest.
+Narrowed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for most of the rest. [Two cases](#what-the-proofs-leave-open) are open.
 
 ## Exports
 
@@ -110,3 +110,10 @@ and so change other rows, on which further entries depend. So a copy that is stu
 
 This does not prove that mending saves all that could be saved. Where a rule could do more, as in the two tests above, the price is now an operator's command and the rows that it names, and no longer the table.
 The meta group is not recovered: if no node can read its saved state, or the nodes that would supply it have all lost states of their own, the cluster needs a backup.
+
+## What the proofs leave open
+
+The three proofs had an independent, model-run check, and hold. They cover what no copy can read. They do not cover two ways to lose a cluster whose records can all still be read somewhere, so those stay a known issue:
+
+- The meta group's replicas can fail to mend each other as any range's can, and no command recovers that group.
+- A node with a bad block among its replicas' states answers nobody until a peer has supplied them. If every storage node that is left has such a block, none starts, though each may have what the others lack. `replica.TestTwoNodesSupplyEachOthersLostStates` shows that, and is expected to fail.

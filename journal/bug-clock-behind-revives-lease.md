@@ -42,7 +42,7 @@ We first meant the uptime to replace the wall clock, which would also have saved
 
 A lease is counted too short only if no clock that the deciding nodes have saw the time pass. Take two runs of one node. In the first, the machine is off for a minute. In the second it is off for a day, and its clock loses all but a minute of that.
 The disk, the clocks and the requests are the same in both, so the node must answer alike. It has to serve in the first, since exports outlive a loss of power. The same holds when a majority of the meta group is frozen with its clocks, and wakes before it hears from the rest.
-Only an outside source of time could tell the runs apart, and Tidemark needs none. `control.TestALoneNodesWrongClockHidesNoOutage` shows the first case, and is expected to fail.
+Only an outside source of time could tell the runs apart, and Tidemark needs none.
 A lone node whose clock is ahead likewise ends leases early. A cluster of three or more whose nodes are all up, and all disagree, has several wrong clocks, and takes the second highest.
 
 We looked again once the cluster [kept an epoch](bug-doubt-never-settled.md#when-no-witness-is-left). If the wrong clock is later set right, the epoch moves forward by the time that was lost, and that could be taken from the leases.

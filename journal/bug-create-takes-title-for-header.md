@@ -10,6 +10,6 @@
 
 **What failed.** Stopping at the key's name in any field refused `user,role` with a row whose role is `user`. Ignoring case would refuse Idaho's `ID` under `id`. A test of the fix then found `id,Indonesian` refused among the languages, and the header `,id` of a data frame taken for a title. So a title of several lines, as wide as the header and with no blank line after it, cannot be told from a header and rows.
 
-**Test.** `load.TestCreateTakesNoTitleForTheHeader`. `TestAHeaderBelowATitleLikeATableIsNoRow` shows what is left.
+**Test.** `load.TestCreateTakesNoTitleForTheHeader`. The load has since been made to [stop at any row whose key is the key's name](load-declarations.md#why-no-rule-can-tell), and that entry proves that no rule can tell the rest.
 
 **Cost.** A first row of words whose key is the key's own name needs `--verbatim`.

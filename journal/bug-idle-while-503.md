@@ -25,7 +25,7 @@ The node that created it is in its record, and excuses it until its first use. `
 
 **What is left, and why.** A partner that moves to a node which is already cut off, and asks only that one, has `--dead-after` and `idle_s` together. No rule can be right here. The rest of the cluster sees a silent node and an unused export, exactly as when the node is dead and the partner has gone.
 In that case the export must end, or one dead node would keep every abandoned export's history for its whole lease. We [made that mistake once](bug-dead-export-node-stops-idle.md). A dead node is common, and half an hour of 503 from one new node is not, so the export ends.
-`control.TestAnExportIsNotIdleWhileItsPartnerAsksANewNodeInVain` shows it, and is expected to fail.
+`control.TestASilentNodeThatAnExportNeverUsedDoesNotKeepItFromIdling` shows it.
 
 **A second look.** A refused connection shows that a node is dead and not cut off, so a silent node could excuse every export for as long as it did not refuse. But a machine that has lost its power is silent too, and every abandoned export would then keep its history and its place for its whole lease.
 Such exports could instead be ended only once their room was needed. That would still end the partner's export at times, and would make the idle limit late as well. We left the rule as it is.
@@ -34,3 +34,5 @@ Such exports could instead be ended only once their room was needed. That would 
 In the second, N has lost its power for good and the partner has gone. The other nodes receive exactly the same messages in both, for ever, so they end the export at the same time in both or in neither.
 If they end it, the first run has an idle end while its partner is asking. If they do not, the second keeps an abandoned export for its whole lease. N cannot help, since nothing that it sends arrives.
 So one of the two promises needs a bound on how long a node may be cut off, and `--dead-after` is already the time after which the cluster takes a silent node for dead.
+
+The proof had an independent, model-run check. It holds, and covers all that is left, since a node that is heard to be refusing users excuses exports for as long as it does so. This is now a limit of [the fault model](../docs/promises.md#the-fault-model).

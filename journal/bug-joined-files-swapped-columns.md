@@ -19,6 +19,6 @@ Stopping at every line that starts with a byte-order mark refused exports whose 
 **What is left, and why.** Under `email,first,last`, the line `email,surname,forename` has the form of `email,Em,Ail`, and `login,surname,forename` that of `bob,Jones,Bob`. Only the meaning of the words tells them apart. So a header that renames half of the columns or more becomes a row,
 and so does one that renames only the key of three and moves nothing. A column of any type but text refuses such a line. `--create` makes that column text, with a note that names the line.
 
-**Test.** `load.TestASecondHeaderIsNoRowInAnyOrderOrSpelling` and `TestASecondHeaderWithOtherNamesIsNoRow`. `TestASecondHeaderThatSharesFewNamesIsNoRow` shows what is left.
+**Test.** `load.TestASecondHeaderIsNoRowInAnyOrderOrSpelling` and `TestASecondHeaderWithOtherNamesIsNoRow`. [No rule can tell](load-declarations.md#why-no-rule-can-tell) what is left.
 
 **Cost.** A real row that mostly names the columns needs `--verbatim`, unless its file is [known to be an export](bug-export-row-like-header.md).

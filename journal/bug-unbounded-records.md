@@ -1,5 +1,5 @@
 # One partner could grow the meta group without bound
-Still open in part: a partner's records are bounded, but none is ever removed.
+Still open for verdicts and evictions. The records of requests are a limit of [the fault model](../docs/promises.md#the-fault-model).
 
 **Found by** a model-run reading of the code.
 
@@ -41,7 +41,7 @@ That is 27 years of a hundred tables a night, or 100 days at the daily limit. Th
 A partner cannot write, so it causes no [verdicts](bug-lost-range-tears-other-tables.md). Those take about 60 bytes for each transaction across tables that a fault interrupts. One could go once every range of its attempt has logged the outcome,
 and no late command of that attempt can arrive. Nothing reports that to the meta group, and a verdict that went too soon could tear a transaction, so they stay.
 
-**Test.** `meta.TestAPartnersKeyLeavesABoundedNumberOfRecords`, `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestEndedExportsAndSnapshotsTakeBoundedRoom`, which is expected to fail.
+**Test.** `meta.TestAPartnersKeyLeavesABoundedNumberOfRecords`, `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestVerdictsTakeBoundedRoom`, which is expected to fail.
 
 **Cost.** Two limits that did not exist. Each new meta leader counts the daily one afresh, and an admin's exports and named snapshots are not counted.
 
@@ -53,3 +53,5 @@ A schedule leaves a record only for a snapshot that is deleted or evicted, and n
 There are more than 2<sup>*b*</sup> sets of ids that a client could have used, so two different sets leave the same state. Some id is in one and not in the other. A request with that id and the present date must change nothing after the first history,
 and must be carried out after the second, and the cluster cannot tell which it has had. Requiring dates does not help, because a date is that of a copy and not of its request.
 This covers exports, snapshots and admins' changes. It does not cover verdicts, which a protocol could collect, or evictions of scheduled snapshots.
+
+The proof had an independent, model-run check, and holds for as long as that promise has no horizon. The known issue was narrowed to the two kinds that it does not cover.

@@ -158,8 +158,17 @@ A group of five could outlast two such disks by waiting for all five, but it cou
 **A lone voter goes back.** In one history, its power fails. In the other it is imaged at that moment, takes writes that no other node hears of, and is put back. It acknowledges a write without any other node, so none need know.
 This covers a cluster of one, the writes that the second node of two has not yet been sent, and an image from before a node had peers, for as long as those are silent.
 
-**A machine is restored with its memory, while the witness is down.** C is down. In one history, B is paused, A fails for good, and B resumes beside C. In the other, B is saved at that moment, A and B take writes, A fails, and B resumes from what was saved.
-No process has started, and a cluster must outlast one failure and one pause. If A is still up, B simply catches up.
+**A machine is restored with its memory, while the witness is silent.** C is cut off. In one history, B is paused, A fails for good, and B resumes as C's link returns. In the other, B is saved at that moment, A and B take writes, A fails, and B resumes from what was saved.
+No process has started, and a cluster must outlast one failure and one pause. If A is up and is heard first, B simply catches up.
 
 **The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bug-old-disk.md). If the witness returns, its replica sees that the leader contradicts a committed entry,
 logs an error and ignores its group, so that the lost writes stay on its disk.
+
+## What the proofs leave open
+
+The proofs had an independent, model-run check. It corrected the third, in which C was down: C would then start unconfirmed, and the range would rightly wait in both histories.
+
+The first and the third assume that every node outside the range is silent, or has gone back too. In a cluster of three that costs nothing, since two old disks beside a laggard are exactly a rollback of the whole cluster, which operators make on purpose.
+In a larger cluster, the other storage nodes may have kept running, and have seen both logs go further. They could not bring the writes back, but they could stop the range, and the third release asked them.
+This one does not, so that case stays a known issue. `whole.TestNodesOutsideARangeNoticeThatTwoOfItsDisksWentBack` shows it, and is expected to fail. Asking them would guarantee nothing, since they may be silent.
+For a group of five, not waiting for all five after a full stop is likewise a choice.

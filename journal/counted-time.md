@@ -50,7 +50,8 @@ Now let one voter of three keep a right clock. The second run is then the same a
 Nor does it help if that voter kept running, as long as its messages are delayed: the majority must serve without it, and cannot tell it from a dead one.
 
 One case is a choice, and not impossible. If a minority that kept running is heard in time, its count proves that a lease has run out. We do not use that, because a lease would have to record whose counts it began under,
-and the answer would still depend on who was heard first. Lifting any of this needs a source of time outside the cluster.
+and the answer would still depend on who was heard first. Lifting the rest needs a source of time outside the cluster.
+The proofs had an independent, model-run check, and hold. They do not cover that choice, so it stays a known issue, which `whole.TestAVoterThatKeptRunningShowsAnOutageThatTwoWrongClocksHide` shows.
 
 So the manual states the assumption: most voters' wall clocks are right when a lease is granted and after an outage, and most voters are not frozen with their clocks. If it fails, an export lasts too long or ends early, and its bytes are still those of its instant.
 A freeze that no clock sees also starts no era, so a copy that is dated across it, and then held for just as long, can be applied again. That was so before.

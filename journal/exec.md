@@ -6,6 +6,7 @@
 **No rule can tell on a pipe.** The reader sees only some bytes and then the end. The interface fixes the bytes of a whole export. A CSV of one column that is cut after a line, or inside a
 number, is also the whole export of another table, and no bytes at all are the whole NDJSON of an empty table. SIGKILL can come before any write, or between any two, and lets the process do nothing more.
 So the reader of a killed stream and the reader of that other table see the same, and must do the same. This is a limit of pipes, and the manual states it once.
+The proof had an independent, model-run check. It holds, and covers wider CSVs too where a row's last value is longer than one atomic write. A cut earlier in a row leaves too few fields, which only a lax reader takes.
 
 | Option | Result |
 |---|---|

@@ -82,6 +82,9 @@ The same goes for the voter of two whose second was dead and empty at T, or has 
 Every disk and message is the same in both. A rule that stops one set therefore stops a healthy cluster in one of the two histories. The old code guessed by the time at which each had grown, and that was [strays-with-a-quorum](bug-strays-with-a-quorum.md).
 Now neither stops the other. They refuse each other's connections, and log that.
 
+Both proofs had an independent, model-run check. It added that only a storage node counts as a witness. An export node may have seen more too, but it sees the same when every storage node is put back on purpose, and must not stop the cluster then.
+The proofs do not cover [the case of a clone with a wrong clock](#two-processes-of-one-node).
+
 ## New connections that take seconds
 
 One run had found no service for four minutes after a full restart under thousands of clients, behind a relay that was slow to accept. Without a relay, 9,000 clients that reconnected at once on four cores

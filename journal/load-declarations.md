@@ -27,13 +27,15 @@ Nothing restricts a label, which may be a region or a person, as in `Oslo,35` af
 If only exact sums count, it must still stop at every file in which some row is the sum of the rows just above it. That includes each ranking that starts 1, 2, 3, and [26 of 400 generated files of orders](bug-load-refuses-ordinary-rows.md) even under a narrower test.
 
 **Joined files.** Take any file F for a table whose columns are all text, with at least two rows. A second author joined two files, and the second file's header is F's last row but one. Nothing restricts the names that another system gives its columns, or their order.
-So `login,surname,forename` under `user,first,last` is a header to one author and a person to the other, as `bob,Jones,Bob` may be to a third. A safe loader stops at every such F. A column of another type refuses such a line by itself, unless the name is a value of that type.
+So `login,surname,forename` under `user,first,last` is a header to one author and a person to the other, as `bob,Jones,Bob` may be to a third. A safe loader stops at every such F. A column of another type refuses such a line by itself, unless the name is a value of that type. With `--create` no column has a type yet, so the argument holds for any file.
 
 **Titles.** With `--create --key id`, only the key's name is known. Take any file F with the header `id,X`, in which a later row's key is `id`, such as `id,language`, `de,German`, `id,Indonesian`, `it,Italian`.
 A second author has a title of two lines above the header, such as `id,ACME`, `Period,January`, `id,city`, `A1,Bonn`. The two files differ only in what their words mean, and either author could have written the other's bytes.
-A safe loader therefore stops at every file in which the key's name is also a key. That set is small, so this case is a choice where the other two are not: stopping is possible, and would refuse every list of language codes under `id`. No rule is right for both authors.
+A safe loader therefore stops at every file in which the key's name is also a key. That set is small, so `load` does stop there, and a list of language codes under `id` needs `--skip-lines 0`.
+But a title may name the key in another column than the header does, or in another case. To be safe from those too, a loader must stop at every file that has the key's name as any value, such as Idaho's or Indonesia's `ID`, or the role `user`. Those load.
 
 In each case an option separates the two users, and `load.TestBothReadingsOfALineCanBeDeclared` loads the same bytes both ways.
+The proofs had an independent, model-run check. It found that the title's case did not need to be a limit as a whole, and added that stop, and the sentence on `--create` for joined files.
 
 ## Options
 

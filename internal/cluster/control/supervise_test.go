@@ -151,3 +151,13 @@ func TestAGapStopsTheIdleTimeOnlyWhileTheExportIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// Node 2 may be dead and the partner gone, or it may be cut off with the partner asking it in vain. The others cannot tell which.
+func TestASilentNodeThatAnExportNeverUsedDoesNotKeepItFromIdling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newIdleRig()
+		must.Equal(t, "it ends while in use", r.endsWithin(2*time.Second, one, two, threeInUse), false)
+		must.Equal(t, "it ends before --dead-after", r.endsWithin(r.DeadAfter, one, three), false)
+		must.Equal(t, "it ends", r.endsWithin(time.Hour, one, three), true)
+	})
+}

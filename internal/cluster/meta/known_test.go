@@ -1,25 +1,23 @@
 package meta
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
-func TestEndedExportsAndSnapshotsTakeBoundedRoom(t *testing.T) {
-	const nights = 1000
+// Its transaction's ranges logged the outcome long ago, so nothing will ask for it again.
+func TestVerdictsTakeBoundedRoom(t *testing.T) {
+	const days = 1000
 	r := newRig(t)
-	for night := range nights {
-		name := fmt.Sprint(night)
-		r.pin(export(ExportID(name), ""), snapshot(name))
-		r.now = r.now.Add(24 * time.Hour)
-		r.expect("", end(ExportID(name)))
-	}
+	r.expect("", Command{Verdict: &Verdict{1, 1, 7}})
+	r.now = r.now.Add(days * 24 * time.Hour)
+	r.expect("", Command{})
+	kept := r.expect("", Command{Verdict: &Verdict{1, 1, 9}}).TS == 7
 	known.Bug(t, "unbounded-records", func() error {
-		if r.store.Get(endedExportSpace+"0") != nil || r.store.Get(endedSnapshotSpace+"0") != nil {
-			return known.Broken("the first night's records are still stored %d nights later", nights)
+		if kept {
+			return known.Broken("a verdict is still stored %d days later", days)
 		}
 		return nil
 	})

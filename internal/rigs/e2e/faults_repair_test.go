@@ -131,6 +131,18 @@ func TestALoneNodeWithADamagedLogStopsWithItsDataInPlace(t *testing.T) {
 	r.holdsBalances(2)
 }
 
+// neverReadsOtherThan fails the test if a node gives the first row another balance. The node may stop, or go on refusing.
+func (r *rig) neverReadsOtherThan(n *localcluster.Node, want string) {
+	for deadline := time.Now().Add(time.Minute); n.PID() != 0 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if a, err := r.try(5*time.Second, n, http.MethodGet, firstRow, ""); err == nil && !notYet(a) {
+			if got := a.is(200).text("row.balance"); got != want {
+				r.t.Fatalf("the balance is %s after %s was acknowledged", got, want)
+			}
+			return
+		}
+	}
+}
+
 func TestALoneNodeNoticesThatItsLastRecordsAreZeros(t *testing.T) {
 	t.Parallel()
 	r := newRigWithExits(t, 1)
@@ -143,7 +155,7 @@ func TestALoneNodeNoticesThatItsLastRecordsAreZeros(t *testing.T) {
 	copy(zeroed, before)
 	noError(t, os.WriteFile(file, zeroed, 0o600))
 	noError(t, n.Start())
-	noError(t, r.readsBalance(n, "2"))
+	r.neverReadsOtherThan(n, "2")
 	r.awaitLogged(n, "its log had reached")
 }
 

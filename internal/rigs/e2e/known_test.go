@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -12,19 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/latency"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
-
-// readsBalance returns how the promise is broken if a node gives the first row another balance. The node may stop, or go on refusing.
-func (r *rig) readsBalance(n *localcluster.Node, want string) error {
-	for deadline := time.Now().Add(time.Minute); n.PID() != 0 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if a, err := r.try(5*time.Second, n, http.MethodGet, firstRow, ""); err == nil && !notYet(a) {
-			if got := a.is(200).text("row.balance"); got != want {
-				return known.Broken("the balance is %s after %s was acknowledged", got, want)
-			}
-			break
-		}
-	}
-	return nil
-}
 
 func TestReadsStayQuickBesidePartnersOnTheSameCores(t *testing.T) {
 	const variable = "TIDEMARK_LATENCY_TEST"
