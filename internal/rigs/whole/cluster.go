@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +36,8 @@ type Cluster struct {
 	key       string
 	added     uint64
 	processes sync.WaitGroup
-	all       []*Machine // with those that are retired
+	settling  chan struct{} // held in settle
+	all       []*Machine    // with those that are retired
 
 	mu    sync.Mutex
 	names []string // that nodes are given to join
@@ -166,6 +168,13 @@ func (c *Cluster) MustServe(limit time.Duration) {
 		c.Fatalf("no transaction across the tables has committed in %v", limit)
 	}
 	c.Note("a transaction across the tables has committed")
+}
+
+// settle returns once every other goroutine is blocked. Unlike a sleep, that tells the race detector that what they did came first.
+func (c *Cluster) settle() {
+	c.settling <- struct{}{}
+	synctest.Wait()
+	<-c.settling
 }
 
 // setback ends a story.

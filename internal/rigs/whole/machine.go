@@ -157,6 +157,7 @@ func (m *Machine) startWith(will string) {
 	c.processes.Go(func() {
 		<-p.gone
 		time.Sleep(lingerTime)
+		c.settle()
 		leftOpen.Lock()
 		defer leftOpen.Unlock()
 		for _, open := range slices.Backward(leftOpen.closers) {

@@ -112,13 +112,13 @@ func Try(t *testing.T, o Options, story func(*Cluster)) (outcome Outcome) {
 	}()
 	synctest.Test(t, func(*testing.T) {
 		c := &Cluster{
-			Options: o, Rand: rand.New(rand.NewPCG(o.Seed, 0)), dir: dir, net: newNetwork(rand.New(rand.NewPCG(o.Seed, 1<<32))),
+			Options: o, Rand: rand.New(rand.NewPCG(o.Seed, 0)), dir: dir, settling: make(chan struct{}, 1), net: newNetwork(rand.New(rand.NewPCG(o.Seed, 1<<32))),
 			log: &logbook{began: time.Now(), out: logFile, counts: Tally{}, alarms: map[string]string{}},
 		}
 		stop := beat(&pulse)
 		outcome = c.tell(story)
 		stop()
-		synctest.Wait()
+		c.settle()
 		outcome.Stuck = othersInBubble()
 	})
 	return outcome
