@@ -269,4 +269,7 @@ func TestADeletedTableIsNamedWhileItsRangeWaits(t *testing.T) {
 	r.nodes[3], r.nodes[4] = &nodeReport{}, &nodeReport{}
 	r.answers(2, meta.Load{})
 	must.Equal(t, "the outages", r.usage().Outages, []meta.Outage{{Table: "t (deleted)", Ranges: 1, WaitingFor: []base.NodeID{3, 4}}})
+	r.apply(meta.Command{GiveUp: 3})
+	r.apply(meta.Command{GiveUp: 4})
+	must.Equal(t, "the outages, once nothing can be done about it", r.usage().Outages, nil)
 }

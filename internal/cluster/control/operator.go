@@ -44,6 +44,8 @@ func (l *Leader) outagesWithout(ctx context.Context, stopped []base.NodeID) (*me
 	})
 
 	s := l.situation()
+	abandoned := l.abandonedRanges(s)
+	s.ranges = slices.DeleteFunc(s.ranges, func(r meta.Range) bool { return abandoned[r.Descriptor.ID] })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	live := l.livenessSince(s, since, stopped...)

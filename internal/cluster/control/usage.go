@@ -23,7 +23,7 @@ func (l *Leader) usage() *meta.Usage {
 	for _, d := range out {
 		unavailable[d.ID] = true
 	}
-	u.Outages = summarize(out, live, s.tables)
+	u.Outages = summarize(slices.DeleteFunc(out, func(d base.Descriptor) bool { return abandoned[d.ID] }), live, s.tables)
 	for _, n := range s.members {
 		r := l.nodes[n.ID]
 		sound[n.ID] = l.up(n) && r != nil && !r.load.Damaged // a replica there may be stalled, though it has the whole log

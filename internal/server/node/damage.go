@@ -48,7 +48,7 @@ func (n *Node) errRemoved() error {
 
 // quitRemoved ends the process without a failure, and keeps the folder from starting again.
 func (n *Node) quitRemoved() {
-	n.Logger.Info("this node has been drained and removed")
+	n.Logger.Info("this node has been drained and removed, or given up; its folder is left as it is")
 	if n.folder.Identity().Node != 0 { // an identity that cannot be read stays as it is
 		if err := n.folder.MarkRemoved(); err != nil {
 			n.fail(err)

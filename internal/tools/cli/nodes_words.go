@@ -76,18 +76,18 @@ The node's data never counts again, and that cannot be undone. It is refused whi
 func reportRemainingOutages(cmd *cobra.Command, c *client.Client) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), wordTime)
 	defer cancel()
-	var outages []client.Outage
+	var last client.Status
 	for {
 		status, err := c.Status(ctx)
 		if err == nil {
-			outages = status.Outages
+			last = status
 		}
-		if err != nil || len(outages) == 0 || wait.For(ctx, drainPollEvery) != nil {
+		if err != nil || last.Unavailable == 0 || wait.For(ctx, drainPollEvery) != nil {
 			break
 		}
 	}
-	for _, o := range outages {
-		fmt.Fprintln(cmd.ErrOrStderr(), "still unavailable:", describeOutage(o))
+	for _, o := range last.Outages {
+		fmt.Fprintln(cmd.ErrOrStderr(), "still unavailable:", describeOutageAmong(o, last.Nodes))
 	}
 }
 

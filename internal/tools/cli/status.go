@@ -51,12 +51,7 @@ func newStatusCommand() *cobra.Command {
 
 func outageLines(status client.Status) (lines [][]string) {
 	for _, o := range status.Outages {
-		text := describeOutage(o)
-		mayReturn := slices.ContainsFunc(status.Nodes, func(n client.Node) bool { return slices.Contains(o.WaitingFor, n.ID) })
-		if len(o.WaitingFor) > 1 && !mayReturn && !o.Vouch && o.Table != "" {
-			text += ", which are gone for good: see 'tidemark ranges recover'"
-		}
-		lines = append(lines, []string{"Unavailable", text})
+		lines = append(lines, []string{"Unavailable", describeOutageAmong(o, status.Nodes)})
 	}
 	for _, n := range status.Nodes {
 		if n.Waiting != "" {
@@ -64,6 +59,15 @@ func outageLines(status client.Status) (lines [][]string) {
 		}
 	}
 	return lines
+}
+
+// describeOutageAmong also names the last resort, if none of the nodes that the ranges wait for is a member any more.
+func describeOutageAmong(o client.Outage, members []client.Node) string {
+	mayReturn := slices.ContainsFunc(members, func(n client.Node) bool { return slices.Contains(o.WaitingFor, n.ID) })
+	if len(o.WaitingFor) > 1 && !mayReturn && !o.Vouch && o.Table != "" {
+		return describeOutage(o) + ", which are gone for good: see 'tidemark ranges recover'"
+	}
+	return describeOutage(o)
 }
 
 // describeOutage says which table cannot serve, what it waits for, and what else would do.
