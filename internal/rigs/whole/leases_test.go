@@ -67,6 +67,13 @@ func TestOneWrongClockNeitherEndsNorRevivesALease(t *testing.T) {
 			cutPower(25*time.Second, c.Storage...)
 			c.wantLease(short, ended)
 			c.wantLease(long, served)
+			var e client.Export
+			c.Must(func(m *Machine) error {
+				return m.Call(http.MethodGet, "/v1/exports/"+strings.Split(long, "/")[2], "", &e)
+			})
+			if e.LeaseLeftSeconds < 3500 || e.LeaseLeftSeconds > 3576 {
+				c.Fatalf("with a clock that is %v out, an hour's lease has %v s left after an outage of 25 s", skew, e.LeaseLeftSeconds)
+			}
 			c.release(long)
 			c.Storage[i].SetSkew(0)
 		}

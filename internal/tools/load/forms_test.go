@@ -220,7 +220,12 @@ func TestAnExportLoadsBackUnchanged(t *testing.T) {
 		for _, f := range []base.Format{base.NDJSON, base.CSV} {
 			for _, from := range []*fakeCluster{from, newCluster(columns...)} {
 				to := newCluster(columns...)
-				if _, err := loadOne(t.Context(), to, file(t, from.export(f)), Options{Verbatim: true}); err != nil || !reflect.DeepEqual(to.rows, from.rows) {
+				_, err := loadOne(t.Context(), to, file(t, from.export(f)), Options{})
+				if err != nil && f == base.CSV { // it may stop, but must not load other rows
+					wantError(t, err, "pass --", "Nothing was loaded.")
+					_, err = loadOne(t.Context(), to, file(t, from.export(f)), Options{Verbatim: true})
+				}
+				if err != nil || !reflect.DeepEqual(to.rows, from.rows) {
 					t.Errorf("%q as %v: %d of %d rows, error %v", columns, f, len(to.rows), len(from.rows), err)
 				}
 			}
