@@ -19,12 +19,12 @@ type (
 )
 
 // An export that is preparing is asked about again after a tenth of the time that has been waited so far, within these bounds.
-const leastPollPause, mostPollPause = 50 * time.Millisecond, 2 * time.Second
+const leastPollPause, mostPollPause = 50 * time.Millisecond, time.Second
 
 // Preparing reports whether the export's instant is fixed, but its size is not known yet.
 func (e Export) Preparing() bool { return e.State == "preparing" }
 
-// AwaitExport returns an export once it is no longer preparing. If it ends first, the error is [SnapshotExpired].
+// AwaitExport returns an export once it is no longer preparing. It waits until ctx or the lease ends. If the export ends first, the error is [SnapshotExpired].
 // onProgress, unless it is nil, is told the share that is done, from 0 to 1. With an error comes the export as it was last seen.
 func (c *Client) AwaitExport(ctx context.Context, export Export, onProgress func(done float64)) (Export, error) {
 	for began := time.Now(); export.Preparing(); {

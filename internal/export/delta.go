@@ -112,7 +112,7 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte)
 // withText makes one attempt to call use with a piece's text. Only a few calls have a text in memory at once.
 func (f *File) withText(ctx context.Context, p filePiece, as form, round int, use func(text []byte, holds piece.Contents)) error {
 	s := f.service
-	b, err := s.reading.Get(ctx)
+	b, err := f.pool().Get(ctx)
 	if err != nil {
 		return err
 	}

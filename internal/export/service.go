@@ -60,6 +60,7 @@ type Config struct {
 // How many pieces a node holds in memory for its clients.
 const (
 	readingPieces = 128 // being sent to clients
+	smallPieces   = 32  // the same, of small slices
 	aheadPieces   = 64  // fetched before a client needs them
 )
 
@@ -83,13 +84,13 @@ type Service struct {
 	supplier *supply.Supplier
 	replies  *replies
 
-	entitled       entitlements
-	activity       activity
-	downloads      sync.Map // has each *download that may be broken off
-	prefetcher     prefetcher
-	preparer       preparer
-	reading, ahead *piece.Pool
-	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
+	entitled              entitlements
+	activity              activity
+	downloads             sync.Map // has each *download that may be broken off
+	prefetcher            prefetcher
+	preparer              preparer
+	reading, small, ahead *piece.Pool
+	comparisons           *semaphore.Weighted // of a piece with a client's earlier copy
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
 	maxWait atomic.Pointer[time.Duration]
@@ -117,6 +118,7 @@ func New(cfg Config) (*Service, error) {
 		codec:       codec,
 		unpacker:    unpacker{codec: codec, memory: cfg.Memory},
 		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
+		small:       piece.NewPool(cfg.Memory.Bytes(smallPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
 		preparer:    preparer{changed: make(chan struct{}, 1)},
@@ -132,7 +134,7 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.layouts, s.preparer.following = s.supplier.Layouts(), semaphore.NewWeighted(cfg.Memory.Bytes(followingCalls))
+	s.layouts, s.preparer.following = s.supplier.Layouts(), semaphore.NewWeighted(followingCalls)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })

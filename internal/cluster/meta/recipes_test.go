@@ -8,8 +8,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func sliceWhere(column string, op schema.Operator, value string) schema.Slice {
-	return schema.Slice{Where: []schema.Condition{{Column: column, Op: op, Value: []byte(value)}}}
+func whereID(op schema.Operator, value string) schema.Slice {
+	return schema.Slice{Where: []schema.Condition{{Column: "id", Op: op, Value: []byte(value)}}}
 }
 
 func sliceClaim(id ExportID, snapshot string, slice schema.Slice) Claim {
@@ -33,7 +33,7 @@ func (r *rig) exportNamed(id ExportID) *Export {
 
 func TestExportsOfOneSliceShareAMeasurementWhileAnyIsActive(t *testing.T) {
 	r := newRig(t)
-	same, other := sliceWhere("id", "!=", "1"), sliceWhere("id", "!=", "2")
+	same, other := whereID("!=", "1"), whereID("!=", "2")
 	ts := r.pin(snapshot("s"), sliceClaim("a", "", same), sliceClaim("b", "", same), sliceClaim("other", "", other))
 	a := *r.exportNamed("a")
 	must.Equal(t, "preparing", a.Preparing(), true)
@@ -58,7 +58,7 @@ func TestExportsOfOneSliceShareAMeasurementWhileAnyIsActive(t *testing.T) {
 
 func TestASlicesProgressReleasesTheTablesSections(t *testing.T) {
 	r := newRig(t)
-	ts := r.pin(sliceClaim("a", "", sliceWhere("id", "!=", "1")))
+	ts := r.pin(sliceClaim("a", "", whereID("!=", "1")))
 	r.expect("", measurement(*r.exportNamed("a")))
 	for _, step := range []struct {
 		offset int64
@@ -71,7 +71,7 @@ func TestASlicesProgressReleasesTheTablesSections(t *testing.T) {
 
 func TestASliceHoldsNothingBeforeItsFirstKey(t *testing.T) {
 	r := newRig(t)
-	r.wantHeld(r.pin(sliceClaim("a", "", sliceWhere("id", ">", "0"))), "...#") // such keys begin with the byte 80
+	r.wantHeld(r.pin(sliceClaim("a", "", whereID(">", "0"))), "...#") // such keys begin with the byte 80
 }
 
 func TestASliceOfEverythingIsAWholeExport(t *testing.T) {

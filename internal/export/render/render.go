@@ -37,11 +37,12 @@ type Renderer struct {
 	pacer   *pace.Pacer
 	metrics *metrics.Set
 	scans   *semaphore.Weighted
+	short   *semaphore.Weighted // the same for short pieces of slices, so that those do not wait behind long ones
 }
 
 // New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
 func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale) *Renderer {
-	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale))}
+	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale)), semaphore.NewWeighted(Slots(scale))}
 }
 
 // mostSlots bounds the pieces that a node with many cores works on at once. Each takes up to 35 MB as columns.
@@ -91,7 +92,7 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 			return vacant, err
 		}
 	}
-	return n.inSlot(ctx, func() (res piece.Result, err error) {
+	return n.inSlot(ctx, req, func() (res piece.Result, err error) {
 		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
 		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
 			res, err = r.run(ctx, rows)
@@ -101,14 +102,21 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 	})
 }
 
-// inSlot calls render once a scan slot is free.
-func (n *Renderer) inSlot(ctx context.Context, render func() (piece.Result, error)) (piece.Result, error) {
+// shortBytes is the most text that a short piece has.
+const shortBytes = 1 << 20
+
+// inSlot calls render once a slot is free.
+func (n *Renderer) inSlot(ctx context.Context, req piece.Request, render func() (piece.Result, error)) (piece.Result, error) {
+	slots := n.scans
+	if req.Recipe != "" && req.Want.Size.Bytes <= shortBytes {
+		slots = n.short
+	}
 	resume := pace.Waiting(ctx)
-	err := n.scans.Acquire(ctx, 1)
+	err := slots.Acquire(ctx, 1)
 	if resume(); err != nil {
 		return piece.Result{}, err
 	}
-	defer n.scans.Release(1)
+	defer slots.Release(1)
 	res, err := render()
 	if errors.Is(err, errSurplus) {
 		n.metrics.Mismatches.Inc()

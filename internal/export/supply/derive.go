@@ -101,11 +101,11 @@ func (b batch) numbers(span base.Span) (first, end int64) {
 // batchesOf returns the batches that a request's rows are in. They leave out the pieces in which its
 // recipe selects no key. Otherwise they depend only on the section, so that different recipes share them.
 func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe, wanted []batch, _ error) {
-	defer pace.Waiting(ctx)()
 	recipe, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
 	if err != nil {
 		return nil, nil, err
 	}
+	defer pace.Waiting(ctx)()
 	pieces, err := s.layouts.Pieces(ctx, layout.Instant{TS: req.TS, Table: req.From.Table()}, sections.Extent(sections.Holding(req.From)))
 	if err != nil {
 		return nil, nil, err

@@ -41,7 +41,6 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 	}
 	ctx, end := s.outlast(ctx, piece.Request{TS: at.TS, Recipe: at.Recipe, Span: section.Span})
 	defer end()
-	defer pace.Waiting(ctx)()
 	_, sources, err := s.Sources(ctx, at.TS, at.Recipe, section.Span)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -51,6 +52,7 @@ func (s *Supplier) Recipe(v *meta.View, id base.RecipeID) (*Recipe, error) {
 
 // recipeAt returns a request's recipe, and the sections of its table. It refreshes the node's view if that is behind the asker's.
 func (s *Supplier) recipeAt(ctx context.Context, ts base.Timestamp, table base.TableID, id base.RecipeID) (r *Recipe, _ *layout.Tiling, _ error) {
+	defer pace.Waiting(ctx)()
 	v, err := s.source.View()
 	if err == nil {
 		r, err = s.Recipe(v, id)

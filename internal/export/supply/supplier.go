@@ -70,7 +70,7 @@ type Config struct {
 // one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
 	homePieces   = 48  // being sent to peers from their home
-	derivedParts = 128 // being taken from sorted copies for peers; most are a small part of a piece
+	derivedParts = 256 // being taken from sorted copies for peers; these are empty until they have had a lane, so they do not shrink with the memory
 	renderPieces = 16  // being rendered for peers
 )
 
@@ -121,7 +121,7 @@ func New(cfg Config) (*Supplier, error) {
 		lanes: newLanes(render.Slots(cfg.Memory)), measurements: measurements,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)
-	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(derivedParts)), s.derive))
+	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
