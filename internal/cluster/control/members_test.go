@@ -273,3 +273,18 @@ func TestADeletedTableIsNamedWhileItsRangeWaits(t *testing.T) {
 	r.apply(meta.Command{GiveUp: 4})
 	must.Equal(t, "the outages, once nothing can be done about it", r.usage().Outages, nil)
 }
+
+func TestCallsToANewRangeAreNotRefusedWhileItsReplicasStart(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	id := r.situation().ranges[1].Descriptor.ID
+	r.answers(2, meta.Load{})
+	r.answers(3, meta.Load{})
+	r.nodes[3].unconfirmed, r.nodes[4] = setOf([]base.RangeID{id}), &nodeReport{}
+	r.reportOf(id).known = time.Now().Add(time.Hour)
+	r.usage()
+	must.Equal(t, "the ranges that are refused", r.outages.Ranges, nil)
+	r.reportOf(id).known = time.Now().Add(-downAfter)
+	r.usage()
+	must.Equal(t, "the ranges that are refused later", r.outages.Ranges, []base.RangeID{id})
+}

@@ -72,6 +72,9 @@ func (l *Leader) reviewOutages(s situation, live placement.Liveness) []base.Desc
 	var list OutageList
 	out := l.unavailable(s.ranges[1:], live)
 	for _, d := range out {
+		if hasQuorum(d, live.Up) && time.Since(l.reportOf(d.ID).known) < downAfter {
+			continue // a new range's replicas are unconfirmed until they have started, and calls must wait for that
+		}
 		list.Ranges = append(list.Ranges, d.ID)
 		list.Hash += xxhash.Sum64(binary.BigEndian.AppendUint64(nil, uint64(d.ID)))
 	}
