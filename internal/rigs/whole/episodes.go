@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,7 @@ const scrubTime = time.Minute
 // Episodes are all that a random life may meet.
 var Episodes = []Episode{
 	{"storm", (*Life).storm},
+	{"comings-and-goings", (*Life).comingsAndGoings},
 	{"one-fault", (*Life).oneFault},
 	{"power-cut", (*Life).powerCut},
 	{"rolling-restart", (*Life).rollingRestart},
@@ -42,6 +44,36 @@ func (l *Life) successor(old *Machine) *Machine {
 }
 
 func (l *Life) storm() { l.Storm(4+l.Rand.IntN(12), l.Machines()) }
+
+// comingsAndGoings has storage nodes leave and return at about the pace at which the cluster changes its groups. One may return on an old disk.
+func (l *Life) comingsAndGoings() {
+	const steps = 7
+	old, putBackAt := l.Pick(l.Storage), l.Rand.IntN(2*steps)
+	image, away := old.Image(), []*Machine(nil)
+	for step := range steps {
+		switch m := l.Pick(l.Storage); {
+		case step == putBackAt:
+			old.PutBack(image)
+			old.Start()
+		case l.oneIn(8):
+			l.powerCut()
+		case slices.Contains(away, m):
+			m.Resume()
+			m.Start()
+			away = Without(away, m)
+		case l.oneIn(4):
+			l.End(m)
+			m.Start()
+		default:
+			oneOf(l.Cluster, func() { l.End(m) }, func() { l.End(m) }, m.Pause)
+			away = append(away, m)
+		}
+		if step < putBackAt && l.oneIn(3) {
+			image = old.Image()
+		}
+		oneOf(l.Cluster, func() { l.Linger(3 * time.Second) }, func() { time.Sleep(l.between(14*time.Second, 18*time.Second)) }, l.outlastOrNot)
+	}
+}
 
 // oneFault strikes one node, or one link. The cluster must serve for as long as that lasts.
 func (l *Life) oneFault() {
