@@ -46,6 +46,11 @@ func (p *planner) membersOf(r Range) (m members) {
 
 // repair returns the step that brings a range nearer to its proper members.
 func (p *planner) repair(r Range) (Move, bool) {
+	for _, member := range r.Descriptor.Replicas {
+		if node := member.ID.Node(); member.Learner && p.live.isExpelled(r.Descriptor, node) && !r.Descriptor.IsJoint() {
+			return Move{Remove: node}, true // it can never vote again, and its node needs the place for a new replica
+		}
+	}
 	if r.Descriptor.Voters() == 1 || r.Descriptor.IsJoint() {
 		return p.grow(r)
 	}

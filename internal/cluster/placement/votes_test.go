@@ -12,7 +12,7 @@ import (
 // sketch returns a cluster with one range, which node 1 leads. Each word describes a node, by its state and then by its replica.
 //
 // The states are Up, Down for a moment, Silent, dead (X), Lost, draining (R) and Choked. The replicas are a voter (v), an unconfirmed one (u),
-// an expelled one (e), a newcomer (n), a demoted one (d), and a demoted one that has caught up (c).
+// an expelled one (e), a newcomer (n), a demoted one (d), one that was expelled and then demoted (x), and a demoted one that has caught up (c).
 func sketch(t *testing.T, words string) *cluster {
 	c := newCluster(t, 0, 1)
 	r := &c.ranges[0]
@@ -27,11 +27,11 @@ func sketch(t *testing.T, words string) *cluster {
 			continue
 		}
 		id, kind := base.ReplicaID(n.ID), word[1:]
-		r.Descriptor.Replicas = append(r.Descriptor.Replicas, base.Replica{ID: id, Learner: strings.ContainsAny(kind, "ndc"), Demoted: strings.ContainsAny(kind, "dc")})
+		r.Descriptor.Replicas = append(r.Descriptor.Replicas, base.Replica{ID: id, Learner: strings.ContainsAny(kind, "ndcx"), Demoted: strings.ContainsAny(kind, "dcx")})
 		switch kind {
 		case "u":
 			c.live.Unconfirmed[n.ID] = map[base.RangeID]bool{r.Descriptor.ID: true, base.MetaRange: true}
-		case "e":
+		case "e", "x":
 			c.live.Expelled[base.Expulsion{Range: r.Descriptor.ID, Replica: id}] = true
 		case "c":
 			r.Ready = append(r.Ready, n.ID)
@@ -71,6 +71,8 @@ func TestVotesFollowTheNodes(t *testing.T) {
 		"Uv Se Sd U":    swap(4, 2),
 		"Uv Se Ud U":    swap(3, 2),
 		"Uv Ue Sd U":    swap(4, 2),
+		"Uv Uv Ux":      {{Remove: 3}}, // it will never catch up
+		"Uv Ux":         {{Remove: 2}},
 		"Uv Se Sd":      nil,
 		"Uv Le Sd":      {{Remove: 2}},
 		"Uv Ue Sd":      {{Remove: 2}},
