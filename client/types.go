@@ -95,6 +95,9 @@ type Export struct {
 	// Progress is set while the export is preparing, and runs from 0 to 1. Until then Rows, Bytes, Checksum and the URLs are not known.
 	Progress *float64 `json:"progress,omitempty"`
 
+	// Grant is what its owner's key confines it to. Only other keys are shown that, and not in lists or once it has ended.
+	Grant *Grant `json:"grant,omitempty"`
+
 	// Schema describes the exported columns, and Where is as the request gave it. Lists and ended exports leave them out.
 	Schema *Table      `json:"schema,omitempty"`
 	Where  []Condition `json:"where,omitempty"`

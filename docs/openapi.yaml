@@ -821,6 +821,15 @@ components:
         delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
         if_version: {$ref: "#/components/schemas/Timestamp"}
         allow_year_zero: {type: boolean, description: For a put that writes back a time in the year 0000.}
+    Grant:
+      type: object
+      description: The slice of a table to which a partner is confined. In an export, only an admin is shown it.
+      additionalProperties: false
+      required: [table]
+      properties:
+        table: {type: string}
+        columns: {$ref: "#/components/schemas/SliceColumns"}
+        where: {$ref: "#/components/schemas/Where"}
     SliceColumns:
       type: array
       description: The only columns to export. They must include the key's, and come out in the table's order.
@@ -870,6 +879,7 @@ components:
         limited_by: {type: string, enum: [link, cluster, disk], description: What holds its download back. Absent while there is none.}
         schema: {$ref: "#/components/schemas/Table"}
         where: {$ref: "#/components/schemas/Where"}
+        grant: {$ref: "#/components/schemas/Grant"}
     Snapshot:
       type: object
       additionalProperties: false
@@ -922,14 +932,7 @@ components:
         grants:
           type: array
           description: The tables of which a partner gets only a slice. Each must exist, and may not be in tables too.
-          items:
-            type: object
-            additionalProperties: false
-            required: [table]
-            properties:
-              table: {type: string}
-              columns: {$ref: "#/components/schemas/SliceColumns"}
-              where: {$ref: "#/components/schemas/Where"}
+          items: {$ref: "#/components/schemas/Grant"}
         max_exports: {type: integer, minimum: 0, description: Active at once; 64 for a partner if left out.}
         max_lease_s: {type: number, minimum: 1, description: "The longest lease_s or idle_s that a partner may ask for; 28800 if left out. Other roles have none."}
         key: {type: string, readOnly: true}

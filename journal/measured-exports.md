@@ -55,12 +55,20 @@ All processes shared three cores of a busy machine, so only the ratios within a 
 | The same, on a busier machine | 9.3 | 51.6 (5.6) | 34.7 (3.7) |
 | Counting sort, compression only where it gains a third, and at most 32 requests to a peer | 8.1 | 25.4 (3.1) | 26.1 (3.2) |
 | Long runs of one value parted into bins | 11.6 | 37.4 (3.2) | 36.9 (3.2) |
+| Each value in bins of its own; 8 million rows | 11.3 | 33.5 (3.0) | 31.0 (2.7) |
+| The same with 4 million, and small slices apart | 8.9 | 33.7 (3.8) | 34.5 (3.9) |
 
 In the first build, the comparison sort took a tenth of the time, and S2 a twelfth, on rows that hardly compress. A thousand requests at once overran the pool of idle connections, and spent another twelfth on handshakes.
 These three were changed together, so those shares are from the profile, and not from separate runs.
 
 **A wrong guess.** Slices read 4.2 times the sorted bytes, where twice is the least. I blamed the largest slices, which read all their rows of a copy for each piece. Parting their bins gave only 3.9.
 Most of the rest was the 450 smallest banks, each of which read a bin of a thousandth of the rows to find a ten-thousandth. Now each value has its own bin, unless there are over 2,048.
+
+## Small slices behind large ones
+
+Reading sorted copies had separate lanes for small and large reads from the start, and I took that to be enough. But with twelve large slices downloading, on nodes limited to 512 MiB,
+a small one took 1.6 to 5.7 s, against 0.08 s alone. It waited for a buffer behind the hundreds of pieces that the others had asked for, and then for a slot to render in.
+With buffers and slots of its own it takes 0.4 to 1.4 s, on cores that the large ones keep full. In the same rig, 560 slices came right through a killed and a paused export node, within 15 s and 410 MB a node.
 
 ## What is left
 

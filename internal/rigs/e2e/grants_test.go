@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -108,4 +111,43 @@ func TestAPartnerGetsOnlyItsGrant(t *testing.T) {
 	noError(t, f.client.DeleteTable(t.Context(), "entries"))
 	noError(t, f.client.CreateTable(t.Context(), def))
 	partner.post("/v1/exports", `{"table":"entries"}`).fails(403, "forbidden")
+}
+
+func TestAnAdminDoesNotGoOnWithAPartnersPull(t *testing.T) {
+	t.Parallel()
+	f, file := newEntriesFixture(t, 24_000), filepath.Join(t.TempDir(), "a.ndjson")
+	key, _ := f.run(t, 0, "keys", "create", "acme", "--role", "partner", "--tables", "entries", "--where", "bank=7")
+	cmd := command(t, f.cluster, "pull", "entries", "-o", file, "--limit-rate", "30kB", "--parallel", "1")
+	cmd.Env = append(cmd.Env, "TIDEMARK_KEY="+strings.TrimSpace(key))
+	startUntilSaved(t, cmd, file, 0)
+	killPull(t, cmd, file)
+	if result := f.pull(t, "-o", file); result.Rows != int64(len(f.entries)) {
+		t.Errorf("the admin got %d of the table's %d rows", result.Rows, len(f.entries))
+	}
+}
+
+func TestPartnersRecipesFetchAGrantedSlice(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	for tool, args := range partnersRecipes(t) {
+		for _, rows := range []int{0, 1500} {
+			t.Run(fmt.Sprint(tool, " ", rows), func(t *testing.T) {
+				t.Parallel()
+				for _, name := range []string{tool, "curl", "jq", "python3"} {
+					needTool(t, name)
+				}
+				grant := client.Grant{Table: "ledger", Where: []client.Condition{{Column: "id", Op: "<", Value: fmt.Append(nil, rows)}}}
+				key, err := f.client.CreateKey(t.Context(), client.Key{Name: fmt.Sprint(tool, rows), Role: "partner", Grants: []client.Grant{grant}})
+				noError(t, err)
+				cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+				cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "TIDEMARK_URL="+strings.Join(f.cluster.URLs(), ","), "TIDEMARK_KEY="+key.Key, "no_proxy=*")
+				out, err := cmd.CombinedOutput()
+				files, _ := filepath.Glob(filepath.Join(cmd.Dir, "*"))
+				if err != nil || len(files) != 1 {
+					t.Fatalf("%v, and it left %v\n%s", err, files, out)
+				}
+				wantFile(t, files[0], bytes.Join(f.rows[:rows], nil))
+			})
+		}
+	}
 }

@@ -188,6 +188,9 @@ func TestAKilledPullOfASliceGoesOn(t *testing.T) {
 	cmd = command(t, f.cluster, slowPull...)
 	startUntilSaved(t, cmd, file, 0)
 	killPull(t, cmd, file)
+	if state := readText(t, file+".part.json"); !strings.HasPrefix(state, `{"version":2,`) {
+		t.Errorf("an earlier release would go on with this state as that of the whole table: %.100s", state)
+	}
 	if other := f.pull(t, "-o", file, "--columns", "memo,id,amount", "--where", "bank=8"); other.Rows != 0 {
 		t.Errorf("a pull of another slice went on with the last one: %+v", other)
 	}

@@ -134,7 +134,9 @@ func (s *server) replyExport(c *call, status int, e *meta.Export) error {
 	}
 	described := s.describeExport(c, e, usage)
 	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
-		described.Where = e.Recipe.Asked.Where
+		if described.Where = e.Recipe.Asked.Where; e.Owner != c.key.ID && !e.Recipe.Granted.IsZero() {
+			described.Grant = new(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Granted}))
+		}
 	}
 	return c.reply(status, described)
 }

@@ -115,14 +115,18 @@ func (s *server) deleteKey(c *call) error {
 func describeKey(key meta.Key, secret string) client.Key {
 	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret}
 	for _, g := range key.Grants {
-		grant := client.Grant{Table: g.Table, Where: g.Slice.Where}
-		if len(g.Slice.Columns) > 0 {
-			grant.Columns = g.Slice.Columns
-		}
-		described.Grants = append(described.Grants, grant)
+		described.Grants = append(described.Grants, describeGrant(g))
 	}
 	if longest := key.LongestLease(); longest > 0 {
 		described.MaxLeaseSeconds = new(longest.Seconds())
+	}
+	return described
+}
+
+func describeGrant(g meta.Grant) client.Grant {
+	described := client.Grant{Table: g.Table, Where: g.Slice.Where}
+	if len(g.Slice.Columns) > 0 {
+		described.Columns = g.Slice.Columns
 	}
 	return described
 }

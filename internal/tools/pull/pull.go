@@ -177,7 +177,8 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 
 	saved := *r.state.Export
 	current, err := r.Client.Export(ctx, saved.ID)
-	if client.CodeOf(err) == client.ExportNotFound || (err == nil && current.SnapshotTS != saved.SnapshotTS) {
+	// An admin can see a partner's export, but must not take what that partner's grant leaves for the table.
+	if client.CodeOf(err) == client.ExportNotFound || (err == nil && (current.SnapshotTS != saved.SnapshotTS || current.Grant != nil)) {
 		r.state.Export = nil // not ours to release
 		return Result{}, unusable("the unfinished download is from another cluster or key")
 	} else if err != nil {

@@ -10,7 +10,8 @@ import (
 	"github.com/quarrytide/tidemark/client"
 )
 
-const stateVersion = 1
+// The state of a slice has a version of its own, since a release that knows no slices would take it for that of the whole table.
+const stateVersion, sliceVersion = 1, 2
 
 // state is what one run leaves for the next.
 type state struct {
@@ -57,7 +58,7 @@ func loadState(path string) (state, error) {
 	if json.Unmarshal(data, &s) != nil || s.Version == 0 {
 		return state{}, unusable(path + " is damaged")
 	}
-	if s.Version != stateVersion {
+	if s.Version != stateVersion && s.Version != sliceVersion {
 		return state{}, fmt.Errorf("%s was written by another release of tidemark: finish with that one, or delete the file", path)
 	}
 	return s, nil
@@ -67,6 +68,9 @@ func loadState(path string) (state, error) {
 // If it succeeds, any run that takes over later will find this state.
 func (r *run) save() error {
 	r.state.Version = stateVersion
+	if r.state.Request.Columns != nil || r.state.Request.Where != nil {
+		r.state.Version = sliceVersion
+	}
 	data, err := json.Marshal(r.state)
 	if err != nil {
 		return err
