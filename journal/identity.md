@@ -98,5 +98,7 @@ Longer limits would delay the recovery from a cut, since the kernel backs its SY
 - We first had an export node drop its observers when any storage node had gone back. One restored disk would have made every export node copy everything again.
 - We first let a node that had been put back take new members from any peer that it knew, or that served. A model-run test put all three storage nodes back on purpose, beside a fourth that had joined since.
   An export node passed that one on, or it still seemed to serve for 4 s. It was admitted, led ranges with the other history, and an export had torn transactions. Such a node now learns members only from its own storage nodes, unless they have all left.
+- We first dropped the count of a node's moves, and took a folder at an old address for one more old image. A model-run test moved three nodes one at a time, and then started the three old machines while the new ones were down.
+  They made a cluster of old rows, and the real nodes exited for them. The count is back, but is now saved only as a run begins, so a copy that never ran leaves no trace.
 - We first took only the meta group's sole voter to be alone. An image from the middle of a growth, when the tables still had one voter, served old rows in a healthy cluster. The rule now holds for the only voter of any range.
 - We thought that a node which knows its own log to be short could simply catch up. Three logs that were all cut short then make a quorum. It catches up only beside whole ones.

@@ -285,9 +285,9 @@ func (z *Mover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 22
+	// map header, size 23
 	// string "Cluster"
-	o = append(o, 0xde, 0x0, 0x16, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x17, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
@@ -342,6 +342,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Join {
 		o = msgp.AppendString(o, z.Join[za0002])
 	}
+	// string "Moves"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+	o = msgp.AppendUint32(o, z.Moves)
 	// string "Moving"
 	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Moving)
@@ -496,6 +499,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Moves":
+			z.Moves, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
 		case "Moving":
 			z.Moving, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -603,7 +612,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Join {
 		s += msgp.StringPrefixSize + len(z.Join[za0002])
 	}
-	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	s += 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Waiting {
 		s += msgp.StringPrefixSize + len(z.Waiting[za0003])
 	}

@@ -35,6 +35,7 @@ type Report struct {
 	Process uint64   // random
 	Addr    string   // its --advertise
 	Join    []string // its --join
+	Moves   uint32   // how often its node had changed its address when its folder last ran
 	Moving  bool     // its folder last ran at another address
 	Reached bool     // a peer has called it at Addr
 	Running bool     // it acts as a member
@@ -127,6 +128,8 @@ type Verdict struct {
 	Roster  *Roster // the node's own from now on, unless it is nil
 	// Floor is the number that a new run, and the log's Seq, must exceed.
 	Floor uint64
+	// Moves is the most that the node is known to have made. A run at a new address makes one more.
+	Moves uint32
 	// Leads are further addresses to ask in the next round.
 	Leads []string
 	// Pardoned are storage nodes that went back and that the cluster has taken back. Their Seqs become the node's marks.
@@ -163,7 +166,7 @@ func (s Self) others(answers Answers) (all group) {
 
 // isKin reports whether a peer is another member in the same history, as far as the two rosters show.
 func (s Self) isKin(p heard) bool {
-	return p.Lineage.Name == s.Lineage.Name && p.Node != s.Node && s.Roster.agreesWith(p.Roster) && !s.Roster.Excludes(p.Node, p.Token)
+	return p.Lineage.Name == s.Lineage.Name && p.Node != s.Node && s.Roster.agreesWith(p.Roster) && !s.Roster.Excludes(p.Node, p.Token) && !s.Roster.leavesBehind(p.Report)
 }
 
 func (g group) where(holds func(heard) bool) group {

@@ -18,6 +18,21 @@ func (r Roster) hasAt(token, addr string) bool {
 	return slices.ContainsFunc(r.Members, func(m meta.Node) bool { return m.Token == token && m.Addr == addr })
 }
 
+// entry returns the member with a token, or the zero value.
+func (r Roster) entry(token string) meta.Node {
+	if i := slices.IndexFunc(r.Members, func(m meta.Node) bool { return m.Token == token }); i >= 0 {
+		return r.Members[i]
+	}
+	return meta.Node{}
+}
+
+// leavesBehind reports whether a process is on a folder that stayed where it was when its node moved.
+// Such folders pile up as a cluster moves node by node, and together they would be a cluster that has gone back.
+func (r Roster) leavesBehind(p Report) bool {
+	m := r.entry(p.Token)
+	return !p.Moving && m.Addr != p.Addr && m.Moves > p.Moves
+}
+
 // Excludes reports whether a store is known to be no member: its id has left, or is another store's.
 func (r Roster) Excludes(node base.NodeID, token string) bool {
 	return !r.Has(token) && node <= r.highest()

@@ -39,7 +39,7 @@ func (r round) decide(rules ...func() *Verdict) Verdict {
 	}
 	v.Dismisser = r.dismisser()
 	for _, p := range r.kin {
-		v.Floor = max(v.Floor, p.Seen, p.Run.Number)
+		v.Floor, v.Moves = max(v.Floor, p.Seen, p.Run.Number), max(v.Moves, p.Roster.entry(r.Token).Moves)
 		if r.Moving {
 			v.Leads = append(v.Leads, p.Waiting...)
 		}
@@ -56,7 +56,7 @@ func (r round) decide(rules ...func() *Verdict) Verdict {
 // Start decides whether a member's process may begin a run. An ordinary restart needs no answer at all.
 func Start(self Self, answers Answers) Verdict {
 	r := newRound(self, answers)
-	return r.decide(r.followMove, r.yieldToTwin, r.awaitCall, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
+	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
 }
 
 // roster returns the node's own, with the later members that it may take from its kin.
@@ -104,10 +104,24 @@ func describe(nodes []meta.Node) (text string) {
 	return text
 }
 
+// yieldToSuccessor ends a process whose node has moved on without its folder.
+func (r round) yieldToSuccessor() *Verdict {
+	for _, p := range r.others {
+		if p.Lineage.Name == r.Lineage.Name && r.Roster.agreesWith(p.Roster) && p.Roster.leavesBehind(r.Report) && !r.Serving {
+			return movedTo(r.Node, p.Roster.entry(r.Token).Addr)
+		}
+	}
+	return nil
+}
+
+func movedTo(node base.NodeID, addr string) *Verdict {
+	return &Verdict{Action: Exit, Why: fmt.Sprintf("node %d has moved to %s, and this folder is from before that: keep it stopped, or empty it if the folder that was moved is gone", node, addr)}
+}
+
 // yieldToTwin keeps a second process of a node from beginning a run, which would end the first one's.
 func (r round) yieldToTwin() *Verdict {
 	for _, p := range r.others {
-		if p.Token != r.Token || p.Lineage.Name != r.Lineage.Name {
+		if p.Token != r.Token || p.Lineage.Name != r.Lineage.Name || !p.Moving && p.Moves < r.Moves {
 			continue
 		}
 		switch {
@@ -117,7 +131,7 @@ func (r round) yieldToTwin() *Verdict {
 		case r.Moving && (!p.Moving || p.Process < r.Process):
 			return &Verdict{Action: Exit, Why: fmt.Sprintf("node %d is running at %s too, so one of the two folders is a copy: run only one of them", r.Node, p.Addr)}
 		case p.Running:
-			return &Verdict{Action: Exit, Why: fmt.Sprintf("node %d has moved to %s, and this folder is from before that: keep this one stopped", r.Node, p.Addr)}
+			return movedTo(r.Node, p.Addr)
 		}
 	}
 	for _, p := range r.kin {

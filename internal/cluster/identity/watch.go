@@ -18,7 +18,7 @@ func Watch(self Self, run base.Run, answers Answers) Verdict {
 			return nil
 		}
 	}
-	return r.decide(r.heedWitness, restart(r.followMove), restart(r.followRollback), func() *Verdict { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
+	return r.decide(r.heedWitness, r.yieldToSuccessor, restart(r.followMove), restart(r.followRollback), func() *Verdict { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
 }
 
 // yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.
@@ -64,7 +64,7 @@ func (r round) catchUp() *Verdict {
 }
 
 func (r round) refuses(p heard) bool {
-	return r.Roster.Has(p.Token) && Admit(r.Role, r.Roster, r.Marks[p.Node], p.Node, p.Token, p.Skipped) != nil
+	return r.Roster.Has(p.Token) && Admit(r.Role, r.Roster, r.Marks[p.Node], p.Report) != nil
 }
 
 // explainAbsence says why a node does not serve beside a peer that does, if a report shows that.

@@ -106,6 +106,22 @@ func TestAFounderThatStillVotesAloneInSomeRangeLearnsOfTheOthers(t *testing.T) {
 	must.Equal(t, "its members", Watch(self, base.Run{}, answersOf(starting(2, three))).Roster.Members, three.Members)
 }
 
+func TestAFolderThatStayedBehindGivesWayToTheOneThatMoved(t *testing.T) {
+	after := rosterOf(1, 2, 3)
+	after.Members[0].Addr, after.Members[0].Moves = newAddr(1), 1
+	stale := with(starting(1, three), func(r *Report) { r.Running = true })
+	current := with(starting(1, after), func(r *Report) { r.Addr, r.Moves, r.Process = newAddr(1), 1, 50 })
+	gone := ruling{want: Exit, why: "has moved to new1"}
+	gone.check(t, Start(selfOf(starting(1, three)), answersOf(starting(2, after))))
+	gone.check(t, Watch(selfOf(stale), base.Run{}, answersOf(starting(2, after))))
+	ruling{want: Run}.check(t, Start(selfOf(current), answersOf(stale)))
+	must.Equal(t, "the refusal", fmt.Sprint(Admit(meta.StorageNode, after, 0, stale)), "node 1 has moved to new1, so the folder at old1 is out of date")
+	must.Do(Admit(meta.StorageNode, three, 0, current))
+
+	v := Start(selfOf(moved(starting(1, three))), answersOf(serving(2, after)))
+	must.Equal(t, "the moves that an old image must exceed at the new address", [2]uint32{uint32(v.Action), v.Moves}, [2]uint32{uint32(Run), 1})
+}
+
 func TestARunThatIsOverStartsAgain(t *testing.T) {
 	self, run := selfOf(with(starting(2, three), func(r *Report) { r.Running = true })), base.Run{Number: 100, Process: 2}
 	for known, want := range map[base.Run]Action{run: Run, {Number: 99, Process: 3}: Run, {Number: 100, Process: 3}: Restart, {Number: 101}: Restart} {
@@ -152,7 +168,7 @@ func TestWhomAMemberAdmits(t *testing.T) {
 		{meta.StorageNode, 3, "token3", base.Skipped{}, "that store is not the cluster's node 3, or is no longer"},
 		{meta.StorageNode, 5, "token5", base.Skipped{}, "node 5 is not known to be a member yet"},
 	} {
-		must.Equal(t, "the refusal", fmt.Sprint(Admit(c.role, roster, 50, c.node, c.token, c.skipped)), c.want)
+		must.Equal(t, "the refusal", fmt.Sprint(Admit(c.role, roster, 50, Report{Node: c.node, Token: c.token, Skipped: c.skipped})), c.want)
 	}
 }
 

@@ -50,7 +50,7 @@ func TestCallsGoRoundACutLink(t *testing.T) {
 
 func TestNoCallGoesRoundARefusal(t *testing.T) {
 	t.Parallel()
-	a := startAs(t, Identity{Cluster: "ours", Node: 1}, func(id Identity) error {
+	a := startAs(t, Identity{Cluster: "ours", Node: 1}, func(id Identity, _ string) error {
 		if id.Node == 2 {
 			return errors.New("it has gone back")
 		}

@@ -15,20 +15,21 @@ type Identity struct {
 	Lineage uint32 // tells a cluster from its clones
 	Node    base.NodeID
 	Token   string // names the store, since a cluster that has gone back gives its ids out again
+	Moves   uint32 // how often the node has changed its address
 	Run     uint64 // the number of this process's [base.Run]
 	Skipped base.Skipped
 }
 
 type membership struct {
 	Identity
-	admit func(Identity) error
+	admit func(peer Identity, addr string) error
 }
 
 var errNoMember = errors.New("this node is not acting as a member of a cluster yet")
 
 // Identify makes this node a member of a cluster. Until then it can use, and be asked, only the [Open] methods.
 // Unless admit is nil, it says why a node of the same cluster and lineage is refused, if it is.
-func (t *Transport) Identify(self Identity, admit func(Identity) error) {
+func (t *Transport) Identify(self Identity, admit func(peer Identity, addr string) error) {
 	t.runs.learning.Lock()
 	defer t.runs.learning.Unlock()
 	t.runs.learn(self.Node, base.Run{Number: self.Run, Process: t.incarnation, Addr: t.addr})
@@ -99,7 +100,7 @@ func (t *Transport) objectTo(ours, theirs hello) error {
 		return fmt.Errorf("the nodes at %s and %s both claim to be node %d", ours.from, theirs.from, ours.Node)
 	}
 	if admit := t.member.Load().admit; admit != nil {
-		if err := admit(theirs.Identity); err != nil {
+		if err := admit(theirs.Identity, theirs.from); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 const methodGreet = Open | 1
 
 // startAs starts a node with an identity, unless that names no cluster. It answers an open method and bulk requests too.
-func startAs(t *testing.T, id Identity, admit func(Identity) error) *node {
+func startAs(t *testing.T, id Identity, admit func(Identity, string) error) *node {
 	l := listen()
 	n := startOutsider(t, l, l.Addr().String(), testSecret)
 	n.Handle(methodGreet, func(body []byte, reply func([]byte, error)) { reply(body, nil) })
@@ -27,13 +27,13 @@ func startAs(t *testing.T, id Identity, admit func(Identity) error) *node {
 func TestOnlyOpenMethodsPassBetweenNodesThatAreNotFellowMembers(t *testing.T) {
 	for want, c := range map[string]struct {
 		id    Identity
-		admit func(Identity) error
+		admit func(Identity, string) error
 	}{
 		"belong to different clusters": {Identity{Cluster: "theirs", Node: 2}, nil},
 		"not acting as a member":       {},
 		"was moved or copied":          {Identity{Cluster: "ours", Node: 2, Lineage: 1}, nil},
 		"both claim to be node 1":      {Identity{Cluster: "ours", Node: 1}, nil},
-		"node 1 is elsewhere":          {Identity{Cluster: "ours", Node: 2}, func(id Identity) error { return fmt.Errorf("node %d is elsewhere", id.Node) }},
+		"node 1 is elsewhere":          {Identity{Cluster: "ours", Node: 2}, func(id Identity, _ string) error { return fmt.Errorf("node %d is elsewhere", id.Node) }},
 	} {
 		t.Run(want, func(t *testing.T) {
 			a, b := startAs(t, Identity{Cluster: "ours", Node: 1}, nil), startAs(t, c.id, c.admit)

@@ -66,6 +66,7 @@ func (h hello) encode() []byte {
 	b = binary.LittleEndian.AppendUint64(b, h.Run)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
 	b = binary.LittleEndian.AppendUint32(b, h.Lineage)
+	b = binary.LittleEndian.AppendUint32(b, h.Moves)
 	for _, text := range []string{h.Cluster, h.Token, h.from, h.to} {
 		b = appendText(b, text)
 	}
@@ -79,12 +80,13 @@ func (h hello) encode() []byte {
 }
 
 func readHello(r io.Reader) (h hello, err error) {
-	var b [24]byte
+	var b [28]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return hello{}, err
 	}
 	h.incarnation, h.Run = binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])
 	h.Node, h.Lineage = base.NodeID(binary.LittleEndian.Uint32(b[16:])), binary.LittleEndian.Uint32(b[20:])
+	h.Moves = binary.LittleEndian.Uint32(b[24:])
 	for _, text := range []*string{&h.Cluster, &h.Token, &h.from, &h.to} {
 		if *text, err = readText(r); err != nil {
 			return hello{}, err

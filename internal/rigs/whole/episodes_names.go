@@ -104,7 +104,11 @@ func (l *Life) twin() {
 	l.Clients.Read()
 	kept := []*Machine{original, twin}[l.Rand.IntN(2)]
 	l.Retire(Without([]*Machine{original, twin}, kept)[0])
-	kept.TakeName(kept.Name())
+	if kept.Name() != twin.Name() { // a folder that its node has moved away from runs only at a new address
+		kept.Kill()
+	}
+	kept.TakeName(twin.Name())
+	l.Publish()
 }
 
 // drain adds a storage node and removes another, in a storm.

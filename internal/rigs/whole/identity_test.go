@@ -134,7 +134,7 @@ func TestACopyAndItsOriginalNeverBothCount(t *testing.T) {
 				c.Cut(a, b)
 				time.Sleep(20 * time.Second)
 				c.Clients.Read()
-				c.Retire(twin)
+				c.Retire(original)
 			})
 		})
 	}
@@ -284,4 +284,34 @@ func TestALeftoverOfARollbackIsNeverAdmitted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFoldersLeftBehindByMovesOfSingleNodesMakeNoCluster(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		stale := slices.Clone(c.Storage)
+		var join []string
+		for _, old := range stale {
+			join = append(join, addrOf(old.Name()))
+			old.Stop()
+			old.Harmed, old.Tune = true, func(cfg *node.Config) { cfg.Join = join }
+			moved := c.Add(meta.StorageNode)
+			moved.PutBack(old.Image())
+			c.unlist(old)
+			moved.Start()
+			c.AwaitWhole()
+		}
+		for _, m := range c.Storage {
+			m.PowerOff()
+		}
+		for _, old := range stale {
+			old.Start()
+			time.Sleep(3 * time.Second)
+		}
+		if Await(20*time.Second, func() bool { return stale[0].Call(http.MethodGet, "/healthz", "", nil) == nil }) {
+			c.Fatalf("the folders that were left behind serve")
+		}
+		c.Mend()
+		c.AwaitWhole()
+		c.keepsServing(5*time.Second, c.Storage...)
+	})
 }

@@ -31,6 +31,8 @@ type Identity struct {
 	// Addr is where the node last ran. Moving is set in a folder of format 3 that was started there, and did not get to run.
 	Addr   string `json:"addr,omitempty"`
 	Moving bool   `json:"moving,omitempty"`
+	// Moves is how often Addr has changed, or more.
+	Moves uint32 `json:"moves,omitempty"`
 	// These are an [identity.Lineage].
 	LineageName uint32           `json:"lineage,omitempty"`
 	Ancestors   []uint32         `json:"ancestors,omitempty"`

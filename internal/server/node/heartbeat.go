@@ -209,7 +209,7 @@ func (n *Node) remember(view *meta.View) error {
 	id, boot := n.folder.Identity(), n.clock.boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
 		self := n.self()
-		self.Moves = me.Moves + 1
+		self.Moves = max(me.Moves, n.moves())
 		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: &self}}); err != nil {
 			return err
 		}

@@ -37,13 +37,24 @@ func (n *Node) roster() identity.Roster {
 	return n.folder.Identity().Roster()
 }
 
+// moves returns how often the node had changed its address when it last ran. A move of the whole cluster is counted only in the roster.
+func (n *Node) moves() uint32 {
+	id := n.folder.Identity()
+	for _, m := range n.roster().Members {
+		if m.ID == id.Node && m.Addr == id.Home() {
+			return max(id.Moves, m.Moves)
+		}
+	}
+	return id.Moves
+}
+
 // report returns what this process says of itself to anybody.
 func (n *Node) report() identity.Report {
 	id := n.folder.Identity()
 	_, stale := n.View()
 	r := identity.Report{
 		Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: n.folder.Role(), Roster: n.roster(), Empty: id.Empty,
-		Process: n.transport.Process(), Addr: n.Addr, Join: n.Join, Moving: id.Node != 0 && id.Home() != n.Addr,
+		Process: n.transport.Process(), Addr: n.Addr, Join: n.Join, Moves: n.moves(), Moving: id.Node != 0 && id.Home() != n.Addr,
 		Reached: n.reached.Load(), Running: n.members.Load() != nil, Serving: stale == nil, Waiting: n.movers.addresses(), Skipped: id.Skipped(),
 	}
 	if log := n.log.Load(); log != nil {

@@ -45,6 +45,7 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, _ error) {
 	began := time.Now()
 	explained := began
 	var leads []string
+	var moves uint32
 	for {
 		self := n.facts()
 		members := self.Roster.Members
@@ -60,13 +61,14 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, _ error) {
 		}
 		self.Listened = time.Since(began) >= listenTime
 		v := identity.Start(self, answers)
+		moves = max(moves, v.Moves)
 		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
 		if err := n.askAboutDismissal(ctx, v, answers); err != nil {
 			return 0, err
 		}
 		switch v.Action {
 		case identity.Run:
-			return floor, nil
+			return floor, n.settleIn(max(moves, self.Moves))
 		case identity.Exit, identity.Restart:
 			return 0, errors.New(v.Why)
 		case identity.Rebuild:
@@ -105,14 +107,23 @@ func (n *Node) clearObservers(roster identity.Roster) error {
 	return errors.Join(n.folder.Update(func(id *folder.Identity) { id.SetRoster(roster); id.Runs = nil }), n.openLog())
 }
 
+// settleIn saves the address of a process that is about to run. If it is a new one, that is one more move than any known.
+func (n *Node) settleIn(moves uint32) error {
+	id := n.folder.Identity()
+	if id.Home() != n.Addr {
+		moves++
+	} else if moves = id.Moves; id.Addr == n.Addr && !id.Moving {
+		return nil
+	}
+	return n.folder.Update(func(id *folder.Identity) { id.Addr, id.Moving, id.Moves = n.Addr, false, moves })
+}
+
 // beginRun moves the log's Seq above every run of the node that it has heard of, and up to the time of day, and records the gap.
 // That Seq is the run's number. Any run that the log has forgotten lies in the gap. A full disk must not keep the node from starting.
 func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
 	id, log, alone := n.folder.Identity(), n.log.Load(), n.votesAlone() || !n.folder.IsMigrated()
-	if id.Home() != n.Addr || !n.folder.IsMigrated() {
-		if err := errors.Join(n.folder.Migrate(), n.folder.Update(func(id *folder.Identity) { id.Addr, id.Moving = n.Addr, false })); err != nil {
-			return 0, err
-		}
+	if err := n.folder.Migrate(); err != nil {
+		return 0, err
 	}
 	before := log.Seq()
 	number = max(max(before, floor, id.Reached)+1, uint64(max(n.Clock.Wall().UnixMicro(), 0)))
@@ -133,16 +144,17 @@ func (n *Node) identify() {
 	n.members.Store(new(id.Roster()))
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
 	n.transport.Learn(id.Runs)
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Run: n.run, Skipped: id.Skipped()}, n.admit)
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Moves: n.moves(), Run: n.run, Skipped: id.Skipped()}, n.admit)
 }
 
 // admit is asked before any frame of a peer's can raise the mark that would show it to have gone back.
-func (n *Node) admit(peer transport.Identity) error {
+func (n *Node) admit(peer transport.Identity, addr string) error {
 	roster := n.roster()
 	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
 		n.briefing.request() // it may just have joined
 	}
-	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node), peer.Node, peer.Token, peer.Skipped)
+	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node),
+		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})
 }
 
 // runsOf returns the latest runs of the other members.

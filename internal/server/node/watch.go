@@ -93,6 +93,8 @@ func (n *Node) obey(v identity.Verdict, answers identity.Answers, last *complain
 		}
 	case err != nil:
 		n.fail(err)
+	case v.Action == identity.Exit:
+		n.fail(errors.New(v.Why))
 	case v.Action == identity.Restart:
 		n.Logger.Warn("starting again", "reason", v.Why)
 		n.restartIf(true)
