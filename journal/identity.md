@@ -46,8 +46,11 @@ These are the crash vectors of diskless crash recovery, kept by the transport, s
 Each of those answers followed the news of the clone's run on some connection, so none of those nodes hears the original any more. A writer compares one number for each batch, and a restart costs about 50 bytes on each connection that is in use.
 
 A run's number is above the log's own Seq, above all that the peers report, and at least the time of day in microseconds. A run that turns out to be too low is refused, and its process starts again with a higher one.
-So a wrong clock costs a restart. Nodes save the runs within about 0.1 s, and do not wait for that, since a full disk must not keep peers out.
-One case is left: the clone is made from an older image, its clock is behind the original's start, and every node that knew the original's run has crashed before saving it, while the original lives on unheard.
+So a wrong clock costs a restart.
+
+Peers must not forget a run that was confirmed. Otherwise a clone with a lower number could be confirmed too, and the original would outrank it when it woke. We first saved runs only in the identity, within about 0.1 s, which left that case to a wrong clock and two crashes.
+Syncing the identity in each handshake would have kept peers from a node with a full disk. Instead the number goes into the Raft log's next record, at no cost. A run is confirmed by an entry that a majority has logged since, and every larger quorum has a member of that majority other than the node itself.
+The log has no room for the random half of a run, so a number that does not come from the clock skips up to a million at random.
 
 ### Moves and clones
 

@@ -25,7 +25,7 @@ func Watch(self Self, run base.Run, answers Answers) Verdict {
 func (r round) yieldToLaterRun(run base.Run) *Verdict {
 	for _, p := range r.kin {
 		if !r.Serving && r.Roster.Has(p.Token) && p.Roster.Has(r.Token) && p.Run.After(run) {
-			return &Verdict{Action: Restart, Why: fmt.Sprintf("node %d knows a later run of this node, at %s", p.Node, p.Run.Addr)}
+			return &Verdict{Action: Restart, Why: fmt.Sprintf("node %d knows a later run of this node", p.Node)}
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -62,6 +63,9 @@ func (t *Transport) Learn(runs map[base.NodeID]base.Run) {
 	self, news := t.helloTo("").Node, false
 	for node, run := range runs {
 		if node != self && run.After(t.Run(node)) {
+			if t.learning != nil {
+				t.learning(node, run)
+			}
 			t.runs.learn(node, run)
 			news = true
 		}
@@ -100,7 +104,7 @@ func (t *Transport) Twin(node base.NodeID, process uint64) (addr string) {
 // objectToRun refuses a run that is over. It also refuses a new one while the last still answers, so that a clone does not push its original out.
 func (t *Transport) objectToRun(node base.NodeID, run base.Run) error {
 	if latest := t.Run(node); latest.After(run) {
-		return fmt.Errorf("a later run of node %d has begun, at %s", node, latest.Addr)
+		return fmt.Errorf("a later run of node %d has begun, at %s", node, cmp.Or(latest.Addr, "some address"))
 	}
 	if addr := t.Twin(node, run.Process); addr != "" {
 		return fmt.Errorf("another process may still be running as node %d, at %s", node, addr)

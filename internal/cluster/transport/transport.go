@@ -29,6 +29,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -83,8 +84,9 @@ type Config struct {
 	Memory memory.Scale // bounds the messages that wait for one peer
 	// Refused, if it is set, is told of each member of any cluster that this node refuses. It must not block.
 	Refused func(id Identity, addr string)
-	// Learned, if it is set, is called whenever a node's latest run has changed. It must not block.
-	Learned func()
+	// Learning, if it is set, is told of a node's new run before any frame can follow from that, and Learned is called afterwards. Neither may block.
+	Learning func(base.NodeID, base.Run)
+	Learned  func()
 }
 
 // Stats counts live traffic since the start. Bulk traffic is not included.
@@ -109,6 +111,7 @@ type Transport struct {
 	tls         *tls.Config
 	log         *slog.Logger
 	refused     func(Identity, string)
+	learning    func(base.NodeID, base.Run)
 	learned     func()
 	started     time.Time
 	messageRoom int // of each lane
@@ -153,6 +156,7 @@ func New(cfg Config) (*Transport, error) {
 		tls:         tlsConfig,
 		log:         cfg.Logger,
 		refused:     cfg.Refused,
+		learning:    cfg.Learning,
 		learned:     cfg.Learned,
 		started:     time.Now(),
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),

@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -313,5 +316,43 @@ func TestFoldersLeftBehindByMovesOfSingleNodesMakeNoCluster(t *testing.T) {
 		c.Mend()
 		c.AwaitWhole()
 		c.keepsServing(5*time.Second, c.Storage...)
+	})
+}
+
+// The copy is from an older image, and its clock is behind. Its peers have lost power before they saved the original's run in their identities.
+func TestARunThatWasConfirmedOutranksAnEarlierNumberForGood(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		original := c.Storage[0]
+		if c.ID(original) == 1 { // an early image of the founder is of a lone voter, which waits for another reason
+			original = c.Storage[1]
+		}
+		peers := Without(c.Storage, original)
+		const identity = Dir + "/data/identity.json"
+		image, saved := original.Image(), map[*Machine]Image{}
+		for _, m := range peers {
+			saved[m] = m.Image()
+		}
+		original.Restart()
+		c.AwaitWhole()
+		twin := c.Add(meta.StorageNode)
+		twin.PutBack(image)
+		twin.SetSkew(-time.Hour)
+		twin.TakeName(original.Name())
+		c.Isolate(original)
+		c.Isolate(twin) // so that nobody tells it how high to number its run
+		original.Harmed = true
+		for _, m := range peers {
+			m.EditDisk(func(fs vfs.FS) { must.Do(vfs.CopyAcrossFS(newDisk(saved[m]), identity, fs, identity)) })
+			m.Start()
+		}
+		twin.Start()
+		time.Sleep(5 * time.Second)
+		c.Heal()
+		c.Isolate(original)
+		c.awaitLogged("starting again")
+		c.unlist(original)
+		c.AwaitWhole()
+		c.Heal()
+		c.keepsServing(10*time.Second, c.Storage...)
 	})
 }

@@ -221,7 +221,7 @@ func (n *Node) assemble() (err error) {
 	n.callers.called, n.unsaved = make(chan struct{}, 1), make(chan struct{}, 1)
 	if n.transport, err = transport.New(transport.Config{
 		Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale,
-		Refused: n.noteCaller, Learned: func() { wait.Signal(n.unsaved) },
+		Refused: n.noteCaller, Learning: n.noteRun, Learned: func() { wait.Signal(n.unsaved) },
 	}); err != nil {
 		return err
 	}

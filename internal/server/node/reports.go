@@ -114,7 +114,7 @@ func (n *Node) serveReport(body []byte, reply func([]byte, error)) {
 		}
 		r.Misled = n.misled.Load() == asker.Process
 		if r.Run = n.transport.Run(asker.Node); !r.Running {
-			r.Run = n.folder.Identity().Runs[asker.Node]
+			r.Run = savedRun(n.folder.Identity(), log, asker.Node)
 		}
 		if asker.Process != r.Process && (!r.Running || n.votesAlone() && n.transport.Occupant(asker.Addr) != asker.Node) {
 			n.noteCaller(transport.Identity{Cluster: asker.Cluster}, asker.Addr)

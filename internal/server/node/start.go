@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -21,6 +23,8 @@ const (
 	listenTime = 3 * watchEvery / 2
 	// explainEvery is how often a node that waits says why. It is over listenTime.
 	explainEvery = 2 * listenTime
+	// runSpread keeps two copies of a folder whose clocks are behind from giving their runs one number. It is about a second of the clock's numbers.
+	runSpread = 1 << 20
 	// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
 	firstFormatWithOwnMarks = 3
 )
@@ -126,7 +130,7 @@ func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
 		return 0, err
 	}
 	before := log.Seq()
-	number = max(max(before, floor, id.Reached)+1, uint64(max(n.Clock.Wall().UnixMicro(), 0)))
+	number = max(max(before, floor, id.Reached)+1+rand.Uint64N(runSpread), uint64(max(n.Clock.Wall().UnixMicro(), 0)))
 	err := errors.Join(log.Migrate(), log.Skip(number))
 	if log.Seq() == number {
 		err = errors.Join(err, n.folder.Update(func(id *folder.Identity) { id.NoteGap(before, number, alone) }))
@@ -143,7 +147,13 @@ func (n *Node) identify() {
 	n.refusal.lift()
 	n.members.Store(new(id.Roster()))
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
-	n.transport.Learn(id.Runs)
+	runs := map[base.NodeID]base.Run{}
+	for _, m := range id.Members {
+		if m.ID != id.Node {
+			runs[m.ID] = savedRun(id, n.log.Load(), m.ID)
+		}
+	}
+	n.transport.Learn(runs)
 	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Moves: n.moves(), Run: n.run, Skipped: id.Skipped()}, n.admit)
 }
 
@@ -155,6 +165,17 @@ func (n *Node) admit(peer transport.Identity, addr string) error {
 	}
 	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node),
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})
+}
+
+// noteRun puts a peer's run in the log. A run is confirmed only by an entry that a majority has logged since, so that majority never forgets it.
+func (n *Node) noteRun(node base.NodeID, run base.Run) { n.log.Load().NoteRun(node, run.Number) }
+
+// savedRun returns a peer's latest run that the folder knows of. The identity may lag, and the log has only the number.
+func savedRun(id folder.Identity, log *raftlog.Log, node base.NodeID) base.Run {
+	if noted := log.NotedRun(node); noted > id.Runs[node].Number {
+		return base.Run{Number: noted}
+	}
+	return id.Runs[node]
 }
 
 // runsOf returns the latest runs of the other members.

@@ -26,6 +26,15 @@ func (l *Log) Witnessed(node base.NodeID) uint64 {
 	return l.marks.highest[node]
 }
 
+// runMark is added to a node's id for the mark that has the number of its latest run. No node has so high an id.
+const runMark base.NodeID = 1 << 31
+
+// NoteRun notes the number of a peer's run. The next Append stores it, so no entry that comes later is durable without it.
+func (l *Log) NoteRun(node base.NodeID, number uint64) { l.Witness(runMark|node, number) }
+
+// NotedRun returns the highest number that [Log.NoteRun] has been given for a peer, or zero.
+func (l *Log) NotedRun(node base.NodeID) uint64 { return l.Witnessed(runMark | node) }
+
 // OutrunForeignMarks mends the log of a node whose peers have taken another cluster's Seqs for its own, as those of disk formats 1 and 2 could.
 // Marks spread to every node, so the proof is a mark of this node itself that its Seq has not reached: no rollback leaves that.
 // The Seq then jumps beyond any such mark, and the node is not taken to have gone back.
