@@ -25,18 +25,19 @@ const (
 	// measuringWindow is how many sections a node has measured at once for the measurements that scan, shared out among them.
 	measuringWindow = 32
 	// followingCalls bounds the requests of the other measurements, which mostly read what those have sorted.
-	followingCalls = 24
+	// Those whose last answer was slow work wait in a line of their own, so that small slices pass them.
+	followingCalls = 16
 	// quietRounds is how often a measurement fails before that is logged.
 	quietRounds = 8
 )
 
 // preparer has the measurements that a node leads.
 type preparer struct {
-	mu        sync.Mutex
-	running   map[layout.Instant]*measuring
-	following *semaphore.Weighted
-	changed   chan struct{} // has a token if there is a new view
-	ended     sync.WaitGroup
+	mu          sync.Mutex
+	running     map[layout.Instant]*measuring
+	quick, slow *semaphore.Weighted
+	changed     chan struct{} // has a token if there is a new view
+	ended       sync.WaitGroup
 }
 
 // measuring is one measurement in progress.
@@ -129,21 +130,26 @@ func (s *Service) measure(ctx context.Context, m *measuring) error {
 		return err
 	}
 	sections, done := layout.JoinSections(recipe.Keys), 0
-	ask := func(ctx context.Context, req piece.Request) (runs []piece.Run, err error) {
+	var line atomic.Pointer[semaphore.Weighted] // nil at first, since the line depends on the last answer
+	ask := func(ctx context.Context, req piece.Request) (got piece.Result, err error) {
 		err = s.persist(ctx, m, func(round int) (err error) {
-			if req.Round = round; m.window.Load() == 0 {
-				if err := s.preparer.following.Acquire(ctx, 1); err != nil {
+			if line := line.Load(); line != nil && m.window.Load() == 0 {
+				if err := line.Acquire(ctx, 1); err != nil {
 					return err
 				}
-				defer s.preparer.following.Release(1)
+				defer line.Release(1)
 			}
-			runs, err = s.supplier.Measure(ctx, req)
+			req.Round = round
+			got, err = s.supplier.Measure(ctx, req)
 			return err
 		})
-		return runs, err
+		return got, err
 	}
-	err = pace.InOrder(ctx, sources, func() int { return int(m.window.Load()) }, ask, func(runs []piece.Run) error {
-		sections.Add(runs)
+	err = pace.InOrder(ctx, sources, func() int { return int(m.window.Load()) }, ask, func(got piece.Result) error {
+		if line.Store(s.preparer.quick); got.Slow {
+			line.Store(s.preparer.slow)
+		}
+		sections.Add(got.Measured)
 		done++
 		m.percent.Store(int32(min(99, 100*done/len(sources))))
 		return nil

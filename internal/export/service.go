@@ -121,7 +121,7 @@ func New(cfg Config) (*Service, error) {
 		small:       piece.NewPool(cfg.Memory.Bytes(smallPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
-		preparer:    preparer{changed: make(chan struct{}, 1)},
+		preparer:    preparer{changed: make(chan struct{}, 1), quick: semaphore.NewWeighted(followingCalls), slow: semaphore.NewWeighted(followingCalls)},
 	}
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
@@ -134,7 +134,7 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.layouts, s.preparer.following = s.supplier.Layouts(), semaphore.NewWeighted(followingCalls)
+	s.layouts = s.supplier.Layouts()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })

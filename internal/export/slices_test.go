@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -147,4 +148,16 @@ func TestASmallSliceDoesNotWaitForTheRoomOfLargeExports(t *testing.T) {
 	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
 	c.Nodes[0].SetReadingPieces(0) // as if they had it all
 	wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, share(3, 20))), share(3, 20))
+}
+
+func TestASmallSliceIsPreparedWhileManyOthersWaitForScans(t *testing.T) {
+	t.Parallel()
+	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
+	prepare(t, c, share(0, 20))
+	c.Nodes[0].ScanDelay.Store(int64(time.Hour))
+	for i := range 64 { // these need copies in another order
+		c.Slice(base.NDJSON, schema.Slice{Where: []schema.Condition{{Column: "memo", Op: schema.Greater, Value: fmt.Appendf(nil, `"%d"`, i)}}})
+	}
+	eventually(t, "they wait for the scan", func() bool { return c.Nodes[0].Fillers() >= 16 })
+	prepare(t, c, share(1, 20))
 }

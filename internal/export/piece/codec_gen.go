@@ -580,8 +580,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -647,6 +647,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Measured[za0004].Cut)
 	}
+	o = msgp.AppendBool(o, z.Slow)
 	return
 }
 
@@ -917,6 +918,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Slow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -931,7 +940,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + z.Holds.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Failure) + z.End.Msgsize() + 1 + msgp.Int64Size + z.Tally.Size.Msgsize() + z.Holds.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Edits {
 		s += z.Edits[za0001].Msgsize()
 	}
@@ -947,6 +956,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0004 := range z.Measured {
 		s += 1 + z.Measured[za0004].Start.Msgsize() + z.Measured[za0004].Totals.Msgsize() + msgp.BoolSize
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -102,6 +102,7 @@ type Result struct {
 
 	// Measured answers a request to measure, as far as End.
 	Measured []Run
+	Slow     bool // that took a scan, or more reading than a small slice does
 }
 
 // Run is consecutive rows of a measured export.

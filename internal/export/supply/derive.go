@@ -56,7 +56,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 			res.End = batch.Span.Start
 			break
 		}
-		if err := s.sift(ctx, req, recipe, batch, take); err != nil {
+		if err := s.sift(ctx, req, recipe, batch, &res.Slow, take); err != nil {
 			return piece.Result{}, err
 		}
 	}

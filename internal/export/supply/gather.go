@@ -22,16 +22,16 @@ import (
 // gatherWindow is how many sections are asked at once for one piece, or for one list of pieces.
 func gatherWindow() int { return 8 }
 
-// Measure returns the runs that a recipe's rows make in one section. The request is one of [Supplier.Sources].
-func (s *Supplier) Measure(ctx context.Context, req piece.Request) (runs []piece.Run, _ error) {
+// Measure returns the runs that a recipe's rows make in one section, and whether that was slow work. The request is one of [Supplier.Sources].
+func (s *Supplier) Measure(ctx context.Context, req piece.Request) (all piece.Result, _ error) {
 	for req.Measure = true; req.From < req.Span.End; {
 		got, err := s.askSection(ctx, req)
 		if err != nil {
-			return nil, err
+			return piece.Result{}, err
 		}
-		runs, req.From = append(runs, got.Measured...), got.End
+		all.Measured, all.Slow, req.From = append(all.Measured, got.Measured...), all.Slow || got.Slow, got.End
 	}
-	return runs, nil
+	return all, nil
 }
 
 // measuredPieces lists the pieces of one section of a measured export.
@@ -46,8 +46,8 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 		return nil, err
 	}
 	pieces := layout.JoinPieces(section.Span)
-	err = pace.InOrder(ctx, sources, gatherWindow, s.Measure, func(runs []piece.Run) error {
-		pieces.Add(runs)
+	err = pace.InOrder(ctx, sources, gatherWindow, s.Measure, func(got piece.Result) error {
+		pieces.Add(got.Measured)
 		return nil
 	})
 	return pieces.Extents(), err

@@ -53,14 +53,17 @@ var (
 )
 
 // sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
-func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, yield func(schema.Row) error) error {
+// It sets slow unless it could do so in the light lane.
+func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slow *bool, yield func(schema.Row) error) error {
 	var slot place
 	defer slot.leave()
 	b := new(piece.Buffer)
 	defer func() { piece.SpareFrames.Put(b.Frames) }()
-	if err := s.loadBins(ctx, req, recipe, from, &slot, b); err != nil {
+	cached, err := s.loadBins(ctx, req, recipe, from, &slot, b)
+	if err != nil {
 		return err
 	}
+	*slow = *slow || !cached || slot.lane != s.lanes.light
 	reader := spareReaders.Get().(*sorted.Reader)
 	defer spareReaders.Put(reader)
 	sieve, sifting, asked := recipe.NewSieve(), s.pacer.NewMeter(pace.Sifting), req.Rest()
@@ -79,8 +82,8 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 	return sifting.Finish(ctx)
 }
 
-// loadBins puts into b those bins of a batch's sorted copy that may have a request's rows, and perhaps others. It makes the copy if the cache lacks it.
-func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slot *place, b *piece.Buffer) error {
+// loadBins puts into b those bins of a batch's sorted copy that may have a request's rows, and perhaps others. It reports whether the cache had the copy, and otherwise makes it.
+func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slot *place, b *piece.Buffer) (cached bool, _ error) {
 	spans := recipe.sortKeys
 	if recipe.order == nil {
 		for _, keys := range recipe.within(overlap(req.Rest(), from.Span)) {
@@ -107,16 +110,16 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		return nil, err
 	}
 	whole := piece.Request{TS: req.TS, Span: from.Span, SortedBy: fmt.Sprint(recipe.order)}
-	for !made {
+	for cached = true; !made; cached = false {
 		if found, err := s.cache.Select(ctx, whole, b, pick); found || err != nil {
-			return err
+			return cached, err
 		}
 		slot.leave()
 		if _, err := s.cache.FillInTurn(ctx, s.lasting(fill), whole, b); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // sortBatch appends to b a batch's sorted copy, in a recipe's order.

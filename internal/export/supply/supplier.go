@@ -69,9 +69,9 @@ type Config struct {
 // These say how many pieces a node holds in memory for its peers, by purpose. The holder of a buffer only ever waits for
 // one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
-	homePieces   = 48  // being sent to peers from their home
-	derivedParts = 256 // being taken from sorted copies for peers; these are empty until they have had a lane, so they do not shrink with the memory
-	renderPieces = 16  // being rendered for peers
+	homePieces   = 48   // being sent to peers from their home
+	derivedParts = 4096 // being taken from sorted copies for peers; these are empty until they have had a lane, so they do not shrink with the memory
+	renderPieces = 16   // being rendered for peers
 )
 
 // maxBorrowedBytes bounds the cache of other homes' pieces, which are few and short-lived.

@@ -67,8 +67,8 @@ func loadState(path string) (state, error) {
 // save replaces the state durably. Only its owner may read it: it holds the signed URL.
 // If it succeeds, any run that takes over later will find this state.
 func (r *run) save() error {
-	r.state.Version = stateVersion
-	if r.state.Request.Columns != nil || r.state.Request.Where != nil {
+	r.state.Version = max(r.state.Version, stateVersion)
+	if s := r.state; s.Request.Columns != nil || s.Request.Where != nil || s.Export != nil && s.Export.Preparing() {
 		r.state.Version = sliceVersion
 	}
 	data, err := json.Marshal(r.state)
