@@ -142,6 +142,9 @@ func (c *Cluster) tell(story func(*Cluster)) (o Outcome) {
 		o.Err = errors.Join(o.Err, err)
 	}
 	o.Logged = c.log.tally()
+	if o.Logged.Of("has lost entries") > 0 && !slices.ContainsFunc(c.all, func(m *Machine) bool { return m.Harmed }) {
+		o.Err = errors.Join(o.Err, errors.New("a leader has said that a follower lost entries, though no disk was harmed"))
+	}
 	for _, m := range c.all {
 		if m.PowerOff(); !m.Harmed && c.log.alarm(m.label) != "" {
 			o.Err = errors.Join(o.Err, fmt.Errorf("a sound node has raised an alarm: %s", c.log.alarm(m.label)))

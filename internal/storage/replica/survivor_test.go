@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"log/slog"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -117,6 +121,28 @@ func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
 		r.expel(1, 2, 3)
 		r.await("a write", func() bool { return propose(r.leader("k", 2, 3), "k 2") == nil })
 		r.awaitValue(3, "k", "12")
+	})
+}
+
+// The survivor has answered Raft in its partner's name. That partner has lost nothing if it turns out to lack those entries.
+func TestAnExpelledPartnerThatReturnsIsNotSaidToHaveLostEntries(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		var warnings atomic.Int32
+		leader := r.leader("k", 1)
+		r.start(3)
+		r.await("node 3", func() bool { return len(leader.CaughtUp()) == 3 })
+		synctest.Wait()
+		leader.host.Logger = slog.New(slog.NewTextHandler(base.WriterFunc(func(line []byte) (int, error) {
+			warnings.Add(int32(bytes.Count(line, []byte("has lost entries"))))
+			return len(line), nil
+		}), nil))
+		r.crash(2)
+		_ = leader.beginJoint(t.Context(), leader.Descriptor(), promotion(base.NewReplicaID(base.FirstGeneration, 3))) // it cannot commit yet
+		r.expel(2, 1, 3)
+		r.await("a write", func() bool { return propose(r.leader("k", 1), "k 2") == nil })
+		r.start(2)
+		r.awaitValue(2, "k", "12")
+		must.Equal(t, "the warnings", warnings.Load(), 0)
 	})
 }
 
