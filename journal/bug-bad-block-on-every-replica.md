@@ -1,6 +1,6 @@
 # Bad blocks on every node of a range stopped its exports, or ended it
 
-Narrowed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for most of the rest. [Two cases](#what-the-proofs-leave-open) are open.
+Narrowed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for most of the rest. [The meta group](#the-meta-group) is left out by choice.
 
 ## Exports
 
@@ -85,7 +85,6 @@ and those in the replica's own bad block now exist only as they were afterwards.
 Telling a file's age from Pebble's sequence numbers was rejected too, since nothing durable ties those to entries, and a compaction can erase them.
 
 A bad block among the replicas' own saved states [is mended at the start](bug-pair-state-block.md), unless it had the only copy of a state that the log cannot bring back. `replica.TestAStateThatNoPeerHasHoldsUpNoOtherRangeAndLeavesItsRowsForARecovery` shows that.
-Two nodes that have both lost states do not answer each other, so they wait for a third.
 
 A last model-run test flipped two bits on each node of a pair under load, mostly in the first blocks of files. It left 14 of 16 runs stalled, against 15 of 16 before [the last fix](bug-bad-block-blinds-earlier-rows.md), and none gave a wrong row. So damage on every copy was still often fatal for a range.
 
@@ -109,11 +108,32 @@ Then lose A and B. C and its observer are the same in both, so no rule can resto
 and so change other rows, on which further entries depend. So a copy that is stuck counts only up to that entry. No acknowledged write is lost by that unless the replica that applied and answered it is lost too, which is the second case.
 
 This does not prove that mending saves all that could be saved. Where a rule could do more, as in the two tests above, the price is now an operator's command and the rows that it names, and no longer the table.
-The meta group is not recovered: if no node can read its saved state, or the nodes that would supply it have all lost states of their own, the cluster needs a backup.
 
-## What the proofs leave open
+The three proofs had an independent, model-run check, and hold. It found two ways to lose a cluster that they do not cover, which follow.
 
-The three proofs had an independent, model-run check, and hold. They cover what no copy can read. They do not cover two ways to lose a cluster whose records can all still be read somewhere, so those stay a known issue:
+## Nodes that waited for each other
 
-- The meta group's replicas can fail to mend each other as any range's can, and no command recovers that group.
-- A node with a bad block among its replicas' states answers nobody until a peer has supplied them. If every storage node that is left has such a block, none starts, though each may have what the others lack. `replica.TestTwoNodesSupplyEachOthersLostStates` shows that, and is expected to fail.
+**How it showed.** A node with a bad block among its replicas' states answered nobody until a peer had supplied them. If every storage node that was left had such a block, none started, though each had what the others lacked. So `ranges recover` could not run either.
+
+**Fix.** A start takes what the peers offer at that moment, and waits for none that is silent. The node runs the replicas that it has, and goes on asking beside them (`replica/resupply.go`).
+A missing replica keeps its log and its vote, and its rows stay in `before-salvage`. When a peer has a state from which that log goes on, the node copies the range and replays the log, so writes that only this node had logged come back.
+The store's mark of an unfinished salvage stays until then, so a restart or a crash in the middle of a copy takes the work up again.
+
+A state from before a split must displace the parts. If those are running, the node restarts itself, and takes that state before any replica runs.
+
+| Design | Why not |
+|---|---|
+| Lend saved states while still waiting to start | The lender may have to apply its log first, and to split. And a node whose peers are gone for good would still never start. |
+| Start, and leave the rest to Raft's snapshots | A range whose majority includes the missing replica has no leader to send one, and a learner never sends any. |
+| Restart for every late offer | Two nodes would restart together, and miss each other again. |
+| Displace running parts in place | Their logs could be cut between the check and the replay, which would lose them. |
+
+**Test.** `replica.TestTwoNodesSupplyEachOthersLostStates` and the rest of `resupply_test.go`.
+
+**Cost.** A range that is supplied late is copied whole and unpaced, where a start copies only the differences, and the node installs no snapshot meanwhile.
+The parts of a split go on while their parent is missing. If their logs are cut before a peer with only the older state returns, that state is of no use, and the parent needs a recovery.
+
+## The meta group
+
+The meta group's replicas mend each other as any range's do, and can fail to [in the same ways](#what-mending-leaves). No command recovers that group, so the cluster then needs a backup.
+Where no copy can read some record, the first proof applies. Where each record can still be read somewhere, a rule could do more, so that part of the limit is a choice and has no proof.

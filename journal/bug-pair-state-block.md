@@ -21,6 +21,8 @@ A range that nobody can supply is left without a replica, and the others serve. 
 Pebble reads a file to place another that lies wholly within its bounds. So a damaged store imports one file for each kind of record, which begins with a deletion of a key before all others.
 The search for deleted records could hold the lock that imports need, and now stops at a bad block.
 
+The node used to wait for silent peers. It now [starts without them](bug-bad-block-on-every-replica.md#nodes-that-waited-for-each-other).
+
 **A wrong guess.** A deletion of all the records was thought to hide the bad block for good. A later deletion inside it cuts it in pieces, and a scan then seeks the end of each piece in the old file. The old files are now excised.
 
 **What was weighed.** Starting on an empty store with the old log would need learners to offer snapshots, and gives up the rows before it is known that a peer has them. Saving each state twice would cost every sound node.

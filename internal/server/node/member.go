@@ -55,7 +55,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		TrustDisks: n.TrustDisks, Heritage: n.heritage, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
-		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
+		Restart: func() { n.restartIf(true) },
+		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
 	})
 	if err != nil {
 		n.fail(err)

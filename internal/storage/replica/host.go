@@ -88,6 +88,8 @@ type Config struct {
 	Alone func()
 	// Synced, if set, is told how long each write to the log took.
 	Synced func(time.Duration)
+	// Restart asks for the node to be started again, when only that can restore a lost state.
+	Restart func()
 	// Fail is called when the node must not go on. It must not return.
 	Fail func(error)
 }

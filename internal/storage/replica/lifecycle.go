@@ -23,7 +23,8 @@ var origin = raftlog.Position{Index: 1, Term: 1}
 
 // load starts the replicas that the store holds.
 func (h *Host) load() error {
-	if err := h.salvageIfNeeded(); err != nil {
+	salvaged, err := h.salvageIfNeeded()
+	if err != nil {
 		return err
 	}
 	stored := map[base.RangeID]bool{}
@@ -47,7 +48,10 @@ func (h *Host) load() error {
 	for _, r := range h.Replicas() {
 		r.start(0)
 	}
-	if h.Damaged {
+	if salvaged {
+		h.running.Go(h.resupply)
+	}
+	if h.Damaged || salvaged {
 		h.running.Go(h.dropKeepsake)
 	}
 	return nil

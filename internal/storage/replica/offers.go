@@ -3,7 +3,7 @@ package replica
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +18,11 @@ type offer struct {
 	base.Descriptor
 	peer     base.NodeID
 	founding *record
+}
+
+// sortOffers puts the newest first.
+func sortOffers(offers []offer) {
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Generation, a.Generation) })
 }
 
 // roster answers a node that has lost some state, with the descriptors of the replicas here that count it as a member.
@@ -58,8 +63,8 @@ func (r *Replica) catchUpTo(committed raftlog.Position) bool {
 	return true
 }
 
-// askPeers returns their offers, an error for each that has not answered, and whether some will soon have more to offer.
-func (s *salvage) askPeers() (offers []offer, silent []error, catchingUp bool) {
+// askPeers returns their offers, how many have not answered, and whether some will soon have more to offer.
+func (s *salvage) askPeers() (offers []offer, silent int, catchingUp bool) {
 	var q raftpb.Message
 	for _, id := range s.Log.Groups() {
 		first, _ := s.Log.Group(id).FirstIndex()
@@ -74,7 +79,7 @@ func (s *salvage) askPeers() (offers []offer, silent []error, catchingUp bool) {
 			mu.Lock()
 			defer mu.Unlock()
 			if offers, catchingUp = append(offers, theirs...), catchingUp || behind; err != nil {
-				silent = append(silent, fmt.Errorf("node %d: %w", peer, err))
+				silent++
 			}
 		})
 	}

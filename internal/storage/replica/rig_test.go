@@ -130,6 +130,8 @@ type rig struct {
 	heritage  Heritage // for the nodes that start from now on
 	trusted   bool     // the disks, by the nodes that start from now on
 
+	restartsAsked atomic.Int32
+
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
 	loses func(from, to base.NodeID, m *message) bool
@@ -200,6 +202,7 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
 		LogBytes: r.logBytes, TrustDisks: r.trusted, Heritage: r.heritage, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
+		Restart: func() { r.restartsAsked.Add(1) },
 	})
 	r.check(err)
 	r.mu.Lock()

@@ -13,19 +13,25 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// salvage runs before any replica does, on a store with a bad block among the replicas' own records. Without it, a range
+// salvage begins before any replica runs, on a store with a bad block among the replicas' own records. Without it, a range
 // that has no other voter would be down for good. The log still says which replicas there are. Those whose records can be read stay.
 // Each other one takes an [offer] from which its log goes on, and then applies its log again. One that gets none is missing,
-// but its log and its vote are not, as after a crash in [Host.install].
+// but its log and its vote are not, as after a crash in [Host.install]. The others start without it, and [Host.resupply] keeps asking.
 //
 // It commits as it goes. A replica's record is in the store only while all of its other records are, so it can begin again at any point.
 type salvage struct {
 	*Host
 	placed map[base.RangeID]snapshot // the replicas that have a record, without their states
+	// patient says to fail, and so be run again, if a peer that answers may soon supply more. That saves copying the rows that are here.
+	patient bool
+	late    bool // the replicas are running
 }
 
 // salvageKey has a value until a salvage has ended. It comes before every replica's record.
 const salvageKey = statemachine.StateSpace + "\x00"
+
+// patientTries is how often a start is put off for a peer that answers.
+const patientTries = 3
 
 // replicaSpaces are the kinds of record that lie in the intervals of some machine.
 var replicaSpaces = []string{statemachine.RowSpace, statemachine.HistorySpace, statemachine.RepeatSpace, statemachine.MetaSpace, statemachine.PieceSpace}
@@ -34,36 +40,33 @@ func wholeSpace(space string) statemachine.Interval {
 	return statemachine.Interval{Start: space, End: string(space[0] + 1)}
 }
 
-// salvageIfNeeded returns once the replicas' records can be read.
-func (h *Host) salvageIfNeeded() error {
+// salvageIfNeeded returns once the replicas' records can be read, and reports whether it had to salvage them.
+func (h *Host) salvageIfNeeded() (salvaged bool, _ error) {
 	view, all, unfinished := h.Store.View(), wholeSpace(statemachine.StateSpace), false
 	bad := view.TryScan(all.Start, all.End, func(key, _ []byte) bool {
 		unfinished = unfinished || string(key) == salvageKey
 		return h.Damaged
 	})
 	if view.Close(); bad == nil && !unfinished {
-		return nil
+		return false, nil
 	}
-	for {
-		err := (&salvage{h, map[base.RangeID]snapshot{}}).run()
+	for try := 0; ; try++ {
+		err := (&salvage{Host: h, placed: map[base.RangeID]snapshot{}, patient: try < patientTries}).run()
 		if err == nil || errors.Is(err, errNoMetaState) {
-			return err
+			return true, err
 		}
-		h.Logger.Error("the state of some replicas is in a bad block, and the peers have yet to supply it", "error", err)
+		h.Logger.Error("the state of some replicas is in a bad block, and has yet to be restored", "error", err)
 		if err := wait.For(h.ctx, longestMendPause); err != nil {
-			return err
+			return true, err
 		}
 	}
 }
 
 var errNoMetaState = errors.New("the meta group's state is in a bad block, and there is no peer to supply it. The store's files are kept as they were in its folder before-salvage")
 
-// run changes nothing until a peer answers, if there is any.
+// run takes what the peers offer now. It waits for none that is silent, since that one may be waiting for this node.
 func (s *salvage) run() error {
-	offers, silent, catchingUp := s.askPeers()
-	if len(s.Peers) > 0 && len(silent) == len(s.Peers) {
-		return errors.Join(append(silent, errors.New("no peer answers"))...)
-	}
+	offers, _, catchingUp := s.askPeers()
 	if err := s.Store.MakeKeepsake(); err != nil {
 		return fmt.Errorf("keep the store as it was: %w", err)
 	}
@@ -71,30 +74,32 @@ func (s *salvage) run() error {
 		return err
 	}
 	offers = append(offers, s.foundings()...) // no sooner, since opening a machine reads among the records
-	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Generation, a.Generation) })
+	sortOffers(offers)
 	for _, o := range offers {
-		if err := s.take(o); errors.Is(err, errUnreadable) {
-			s.Logger.Warn("a peer has a bad block in a range whose state is lost here", "range", o.ID, "node", o.peer)
-		} else if err != nil {
+		if err := s.take(o); err != nil && s.patient && !errors.Is(err, errUnreadable) {
 			return fmt.Errorf("range %d on node %d: %w", o.ID, o.peer, err)
+		} else if err != nil {
+			s.Logger.Warn("a peer cannot supply a range whose state is lost here", "range", o.ID, "node", o.peer, "error", err)
 		}
 	}
-	missing := s.logsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
+	missing := s.missing()
 	if len(s.Peers) == 0 && slices.Contains(missing, base.MetaRange) {
 		return errNoMetaState
 	}
-	if len(missing) > 0 && catchingUp {
+	if len(missing) > 0 && catchingUp && s.patient {
 		return fmt.Errorf("a peer is still applying its log, and may then have the ranges %v", missing)
 	}
-	if len(missing) > 0 && !s.canDoWithout(len(silent)) {
-		return errors.Join(append(silent, fmt.Errorf("no peer that answers can supply the ranges %v", missing))...)
-	}
 	if len(missing) > 0 {
-		s.Logger.Warn("no peer could supply some replicas, which stay missing until a split, a snapshot or a recovery brings them back", "ranges", missing)
+		s.Logger.Warn("no peer has supplied some replicas, which stay missing until a peer, a split or a recovery brings them back", "ranges", missing)
+	} else {
+		s.Logger.Info("took the state that was lost from the peers")
 	}
-	s.finish()
-	s.Logger.Info("took the state that was lost from the peers")
+	s.deleteRest()
 	return nil
+}
+
+func (s *salvage) missing() []base.RangeID {
+	return s.logsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
 }
 
 // dropKeepsake deletes the files that a salvage has kept, once no replica is missing.
@@ -109,13 +114,14 @@ func (h *Host) dropKeepsake() {
 	}
 }
 
-// canDoWithout reports whether to go on although some peers are silent. A voter among those sends what it has when it returns. A learner never would.
-func (s *salvage) canDoWithout(silent int) bool {
+// hasAll reports whether the salvage may end although some peers are silent. Those may have a range that has split off only there.
+// A voter sends that when it returns. A learner never would.
+func (s *salvage) hasAll(silent int) bool {
 	loneVoters := len(s.placed) == 0
 	for _, part := range s.placed {
 		loneVoters = loneVoters || part.descriptor.Voters() == 1
 	}
-	return silent == 0 || silent <= len(s.Peers)/2 && !loneVoters
+	return len(s.missing()) == 0 && (silent == 0 || silent <= len(s.Peers)/2 && !loneVoters)
 }
 
 // keepReadable replaces the replicas' records with those that can be read.
@@ -207,6 +213,9 @@ func (s *salvage) replace(p *patch, part snapshot, fill func(statemachine.Interv
 			}
 		}
 	}
+	if len(displaced) > 0 && s.late {
+		return errInTheWay
+	}
 	for _, id := range displaced {
 		in := recordInterval(id)
 		p.changes.DeleteRange(in.Start, in.End)
@@ -215,6 +224,9 @@ func (s *salvage) replace(p *patch, part snapshot, fill func(statemachine.Interv
 	p.changes.Commit()
 	for _, in := range part.intervals {
 		if err := fill(in); err != nil {
+			if s.late { // a snapshot may come before the next try
+				s.deleteRecords(part.intervals)
+			}
 			return err
 		}
 	}
@@ -244,8 +256,8 @@ func (p *patch) overwrite(m *mosaic, in statemachine.Interval) error {
 	return nil
 }
 
-// finish deletes the records that belong to no replica, since a snapshot would add its own to them.
-func (s *salvage) finish() {
+// deleteRest deletes the records that belong to no replica, since a snapshot would add its own to them.
+func (s *salvage) deleteRest() {
 	var all, owned []statemachine.Interval
 	for _, space := range replicaSpaces {
 		all = append(all, wholeSpace(space))
@@ -253,10 +265,21 @@ func (s *salvage) finish() {
 	for _, part := range s.placed {
 		owned = append(owned, part.intervals...)
 	}
+	s.deleteRecords(statemachine.Without(all, owned))
+	s.Store.Flush()
+}
+
+func (s *salvage) deleteRecords(intervals []statemachine.Interval) {
 	changes := s.Store.NewBuffer()
-	for _, in := range statemachine.Without(all, owned) {
+	for _, in := range intervals {
 		changes.DeleteRange(in.Start, in.End)
 	}
+	changes.Commit()
+}
+
+// end keeps later starts from taking the salvage up again.
+func (s *salvage) end() {
+	changes := s.Store.NewBuffer()
 	changes.Delete(salvageKey)
 	changes.Commit()
 	s.Store.Flush()

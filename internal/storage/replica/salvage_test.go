@@ -254,7 +254,7 @@ func TestASalvageThatIsCutShortIsTakenUpAgain(t *testing.T) {
 		h := &Host{ctx: r.t.Context(), Config: Config{
 			Node: 1, Log: log, Store: db, Network: port{r, 1}, Peers: r.peersOf(1), Open: openNotebook, Logger: r.host(2).Logger,
 		}}
-		if err := (&salvage{h, map[base.RangeID]snapshot{}}).run(); err == nil {
+		if err := (&salvage{Host: h, placed: map[base.RangeID]snapshot{}, patient: true}).run(); err == nil {
 			r.t.Fatal("it ended without the last rows")
 		}
 		must.Equal(r.t, "whether two tiles are in the store", db.Written() > tileBytes*3/2, true)

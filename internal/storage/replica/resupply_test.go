@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// The third is gone. Each of the two can read the state that the other has lost, and no log goes back to a founding.
+func TestTwoNodesSupplyEachOthersLostStates(t *testing.T) {
+	withLogOf(t, 64<<20, 3, 3, func(t *testing.T, r *rig) {
+		r.write("b", "b 1", "x 1", "split m")
+		lost := map[base.NodeID]base.Key{1: "b", 2: "x"}
+		for _, key := range lost {
+			r.write(key, "keep "+stateText(key))
+		}
+		time.Sleep(time.Second)
+		r.crash(3)
+		r.host(1).Checkpoint()
+		r.cutLog(firstRange)
+		var starts sync.WaitGroup
+		r.damaged = []base.NodeID{1, 2}
+		for id, key := range lost {
+			r.host(id).Checkpoint()
+			r.crash(id)
+			flip(r.t, r.disks[id], stateText(key)[1000:1016])
+		}
+		r.lose(func(_, _ base.NodeID, _ *message) bool { return true })
+		for id := range lost {
+			starts.Go(func() { r.start(id) })
+		}
+		time.Sleep(10 * longestMendPause)
+		if r.host(1) == nil || r.host(2) == nil {
+			r.heal()
+			r.start(3) // so that the starts end
+			starts.Wait()
+			t.Fatal("the nodes do not start")
+		}
+		for id, key := range lost {
+			must.Equal(t, "whether a lost state has a replica", r.host(id).Holding(key) != nil, false)
+		}
+		r.heal()
+		for id, key := range lost {
+			r.awaitValue(id, key, "1")
+		}
+		r.vouch(1, 2)
+		for _, key := range lost {
+			r.check(propose(r.leader(key, 1, 2), string(key)+" 2"))
+			r.awaitValue(1, key, "12")
+			r.awaitValue(2, key, "12")
+		}
+		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+	})
+}
+
+// Only the voter's log has the last write. The node is started twice while its learner is away.
+func TestALoneVoterServesWhatItCanReadUntilItsLearnerReturns(t *testing.T) {
+	withPair(t, []string{"b 1", "x 1", "split m"}, func(r *rig) {
+		r.host(2).Checkpoint()
+		r.crash(2)
+		r.write("b", "keep "+stateText("b"))
+		r.write("x", "x 2", "keep "+stateText("x"))
+		r.cutLog(firstRange)
+		r.loseState("x")
+		r.servesAfterRestarts(map[base.Key]string{"b": "1"})
+		must.Equal(r.t, "whether the range has a replica", r.host(1).Holding("x") != nil, false)
+		r.start(2)
+		r.reads(r.leader("x", 1), "x", "12")
+		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+		r.servesAfterRestarts(map[base.Key]string{"b": "1", "x": "12"})
+		must.Equal(r.t, "the mark of a salvage", string(r.host(1).Store.NewBuffer().Get(salvageKey)), "")
+		must.Equal(r.t, "restarts", r.restartsAsked.Load(), 0)
+	})
+}
+
+// The part that has split off goes on taking writes meanwhile.
+func TestALateStateFromBeforeASplitIsTakenAtARestart(t *testing.T) {
+	withLogOf(t, 64<<20, 2, 1, func(t *testing.T, r *rig) {
+		r.check(addVoter(r.leader("b", 1), 2))
+		r.write("b", "b 1", "x 1")
+		time.Sleep(time.Second)
+		r.host(2).Checkpoint()
+		r.crash(2)
+		r.cutLog(firstRange)
+		r.crash(1)
+		r.start(1)
+		r.write("b", "split m", "b 2", "keep "+stateText("b"))
+		r.write("x", "keep "+stateText("x"))
+		r.loseState("b")
+		r.start(1)
+		r.write("x", "x 2")
+		r.start(2)
+		r.await("a restart", func() bool { return r.restartsAsked.Load() == 1 })
+		r.servesAfterRestarts(map[base.Key]string{"b": "12", "x": "12"})
+		must.Equal(t, "restarts", r.restartsAsked.Load(), 1)
+	})
+}
+
+func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
+	var rows []string
+	for i := range wideRows + 1 {
+		key, value := wideRow(i)
+		rows = append(rows, string(key)+" "+value)
+	}
+	withPair(t, rows, func(r *rig) {
+		r.host(2).Checkpoint()
+		r.crash(2)
+		r.cutLog(firstRange)
+		r.crash(1)
+		r.start(1)
+		r.write("b", "keep "+stateText("b"))
+		r.loseState("b")
+		r.start(1)
+		tiles := 0
+		r.lose(func(_, _ base.NodeID, m *message) bool {
+			if m.kind == tile {
+				tiles++
+			}
+			return tiles > 1
+		})
+		r.start(2)
+		first, _ := wideRow(0)
+		hasRow := func() bool { return r.host(1).Store.NewBuffer().Get(statemachine.RowSpace+string(first)) != nil }
+		r.await("the first rows", hasRow)
+		r.await("them to go", func() bool { return !hasRow() })
+		r.heal()
+		r.leader("b", 1)
+		r.awaitRows(1, nil)
+	})
+}
