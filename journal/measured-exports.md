@@ -58,6 +58,7 @@ All processes shared three cores of a busy machine, so only the ratios within a 
 | Each value in bins of its own; 8 million rows | 11.3 | 33.5 (3.0) | 31.0 (2.7) |
 | The same with 4 million, and small slices apart | 8.9 | 33.7 (3.8) | 34.5 (3.9) |
 | The same build again | 11.3 | 36.8 (3.3) | 33.3 (3.0) |
+| With two lines for measuring | 9.6 | 32.8 (3.4) | 30.8 (3.2) |
 
 In the first build, the comparison sort took a tenth of the time, and S2 a twelfth, on rows that hardly compress. A thousand requests at once overran the pool of idle connections, and spent another twelfth on handshakes.
 These three were changed together, so those shares are from the profile, and not from separate runs.
@@ -69,14 +70,14 @@ Most of the rest was the 450 smallest banks, each of which read a bin of a thous
 
 Reading sorted copies had separate lanes for small and large reads from the start, and I took that to be enough. But with twelve large slices downloading, on nodes limited to 512 MiB,
 a small one took 1.6 to 5.7 s, against 0.08 s alone. It waited for a buffer behind the hundreds of pieces that the others had asked for, and then for a slot to render in.
-With buffers and slots of its own it takes 0.4 to 1.4 s, on cores that the large ones keep full. In the same rig, 560 slices came right through a killed and a paused export node, within 15 s and 410 MB a node.
+With buffers and slots of its own it takes 0.4 to 1.4 s, on cores that the large ones keep full. In the same rig, 560 slices came right through a killed and a paused export node, within 16 s and 415 MB a node.
 
 Preparing had the same fault one step earlier: all measurements shared one line for their requests, so a small slice took 10 to 20 s behind 64 large ones, against 0.03 s alone.
 Each answer now says whether it was slow work, and that chooses the line for the next request. The same slice takes 0.1 to 0.3 s.
 
 ## What is left
 
-- The target is not clearly met: the last three runs gave 2.7 to 3.9 times, on a noisy machine and small tables. The floor of this design is about 2.2 times: the scan with its check, the text for the measurement, and the rendering. Keeping the measurement's text would save a fifth, at the price of small frames.
+- The target is narrowly missed: the last four runs gave 2.7 to 3.9 times, on a noisy machine and small tables. The floor of this design is about 2.2 times: the scan with its check, the text for the measurement, and the rendering. Keeping the measurement's text would save a fifth, at the price of small frames.
 - Partners that test different sets of columns each make their own copies. A grant on `bank` that a partner narrows by `kind` could use the copy for `bank`.
 - A small slice whose copies have been lost must scan its whole span before its first byte, and its client gets 503 meanwhile.
 - Admission forecasts an export by its size, so it counts a slice only once that is measured.
