@@ -128,7 +128,10 @@ A state from before a split must displace the parts. If those are running, the n
 | Restart for every late offer | Two nodes would restart together, and miss each other again. |
 | Displace running parts in place | Their logs could be cut between the check and the replay, which would lose them. |
 
-**Test.** `replica.TestTwoNodesSupplyEachOthersLostStates` and the rest of `resupply_test.go`.
+**What the test of whole nodes found.** Small states share a block, so two nodes often lose the same ones, and a range that has split off then needs a recovery. In 4 of 8 runs, repeats after that were applied again.
+The outcomes were readable in `before-salvage`, but only the lost state listed their epochs. The node now finds the epochs among the keys. The state's locks and decisions stay lost, so the test lets nothing be in flight when the nodes stop.
+
+**Test.** `replica.TestTwoNodesSupplyEachOthersLostStates` and the rest of `resupply_test.go`, `ranges.TestARangeWhoseStateIsLostKeepsTheOutcomesOfEveryEpoch`, `whole.TestNodesThatHaveAllLostStatesStart` and `whole.TestALoneVoterTakesItsLostStatesFromALearnerThatComesLate`.
 
 **Cost.** A range that is supplied late is copied whole and unpaced, where a start copies only the differences, and the node installs no snapshot meanwhile.
 The parts of a split go on while their parent is missing. If their logs are cut before a peer with only the older state returns, that state is of no use, and the parent needs a recovery.

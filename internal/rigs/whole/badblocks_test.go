@@ -2,6 +2,8 @@ package whole
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,10 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/node"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // memos is a table of rows so wide and random that a few fill a block, where they can be found by their text.
@@ -130,4 +136,83 @@ func TestBadBlocksOnEveryNodeCostOnlyTheRowsThatARecoveryNames(t *testing.T) {
 			t.Logf("%d nodes: %d recoveries lost %d rows", nodes, len(state.Recovered), missing)
 		})
 	}
+}
+
+// spoilStates flips a bit in the first block of each file that has saved states of a machine's replicas. The meta group's comes first.
+func spoilStates(m *Machine) {
+	m.EditDisk(func(fs vfs.FS) {
+		for _, path := range filesUnder(fs, fs.PathJoin(Dir, "data", "store")) {
+			if strings.HasSuffix(path, ".sst") && strings.HasPrefix(firstKeyOf(fs, path), statemachine.StateSpace) {
+				file, b := must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+				must.Get(file.ReadAt(b, 10))
+				must.Get(file.WriteAt([]byte{b[0] ^ 1}, 10))
+				must.Do(file.Sync(), file.Close())
+			}
+		}
+	})
+}
+
+func firstKeyOf(fs vfs.FS, path string) string {
+	file := must.Get(sstable.NewSimpleReadable(must.Get(fs.Open(path))))
+	table, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{})
+	if err != nil { // the node stopped while it was writing this one
+		must.Do(file.Close())
+		return ""
+	}
+	defer table.Close()
+	records := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles))
+	defer records.Close()
+	if first := records.First(); first != nil {
+		return string(first.K.UserKey)
+	}
+	return ""
+}
+
+// The third node is gone, so nobody can answer either of the two until it has started. Only the founder can make the meta group's state again.
+func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		machines := slices.SortedFunc(slices.Values(c.Storage), func(a, b *Machine) int { return cmp.Compare(c.ID(a), c.ID(b)) })
+		left, away := machines[:2], machines[2]
+		away.Kill()
+		time.Sleep(outageTime)
+		c.loseForGood([]*Machine{away})
+		c.Clients.Rest(true) // a state that both lose takes its locks with it, and so may tear what is in flight
+		time.Sleep(outageTime)
+		for _, m := range left {
+			m.Stop()
+		}
+		for _, m := range left {
+			spoilStates(m)
+			m.Start()
+		}
+		c.Clients.Rest(false)
+		c.awaitLogged("keeping this node's data in place")
+		if !c.Clients.Write(outageTime) { // both have lost the state of a range that has split off
+			c.recoverAll(func() {})
+		}
+		c.MustServe(outageTime)
+		c.Add(meta.StorageNode)
+	})
+}
+
+// The voter's logs have been cut, so it starts with neither the meta group nor a way to found that again.
+func TestALoneVoterTakesItsLostStatesFromALearnerThatComesLate(t *testing.T) {
+	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
+		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
+	}
+	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
+		voter := c.Oracle()
+		c.CutLogs(outageTime)
+		for _, m := range c.Storage {
+			m.Stop()
+		}
+		spoilStates(voter)
+		voter.Tune = func(cfg *node.Config) { cfg.TrustDisks = true } // or it would first compare its log with the learner's
+		voter.Start()
+		c.awaitLogged("no peer has supplied some replicas")
+		time.Sleep(outageTime)
+		c.Mend()
+		c.MustServe(outageTime)
+		c.awaitLogged("took a lost state from a peer")
+	})
 }

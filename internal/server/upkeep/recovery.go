@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -90,7 +91,7 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 		answer.Page, err = k.read(ctx, retired, q.Read)
 	default:
 		answer.Copies, err = k.examine(ctx, retired, k.remainsOf)
-		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine))
+		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine), k.addLeftoverEpochs(answer.Copies))
 	}
 	return answer, err
 }
@@ -156,6 +157,20 @@ func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error 
 		}
 	}
 	return nil
+}
+
+// addLeftoverEpochs has the founder take the stateless copies' outcomes too, or a repeat would be applied again.
+func (k *Keeper) addLeftoverEpochs(copies []recovery.Copy) error {
+	i := slices.IndexFunc(copies, func(c recovery.Copy) bool { return c.Stateless })
+	if i < 0 {
+		return nil
+	}
+	state, err := ranges.StateOfOutcomes(func(in statemachine.Interval) ([]string, string, error) {
+		page, err := k.Host.Leftovers(in)
+		return page.Keys, page.Next, err
+	})
+	copies[i].States = [][]byte{state}
+	return err
 }
 
 // doubtsOf returns the spans in which bad blocks hide a copy's rows. A block's bounds

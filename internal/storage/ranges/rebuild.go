@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -50,6 +51,28 @@ func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error
 		}
 	}
 	return nil
+}
+
+// StateOfOutcomes stands in for a state that is lost, so that [Rebuild.Inherit] still learns which epochs have outcomes.
+// page returns the first keys of an interval of the records that are left, and where to go on.
+func StateOfOutcomes(page func(statemachine.Interval) (keys []string, next string, _ error)) ([]byte, error) {
+	var s State
+	for in := (statemachine.Interval{Start: statemachine.RepeatSpace, End: string(statemachine.RepeatSpace[0] + 1)}); in.Start < in.End; {
+		keys, next, err := page(in)
+		if err != nil {
+			return nil, err
+		}
+		if in.Start = next; len(keys) == 0 {
+			continue
+		}
+		e := Epoch(binary.BigEndian.Uint32([]byte(keys[0][len(statemachine.RepeatSpace):])))
+		if in.Start = (e + 1).prefix(); e&lastingMark != 0 {
+			s.Lasting = append(s.Lasting, e)
+		} else {
+			s.Epochs = append(s.Epochs, e)
+		}
+	}
+	return statemachine.Encode(nil, &s), nil
 }
 
 func union(a, b []Epoch) []Epoch {

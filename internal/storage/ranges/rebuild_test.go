@@ -68,3 +68,24 @@ func TestTheLocksOfTwoHalvesAreJoinedButForRowsThatAreLost(t *testing.T) {
 	r.wantRow(7, "")
 	must.Equal(t, "something is still prepared", r.Report().InFlight, false)
 }
+
+func TestARangeWhoseStateIsLostKeepsTheOutcomesOfEveryEpoch(t *testing.T) {
+	r := newRig(t)
+	send := func(want Status, ts base.Timestamp, repeat string) {
+		r.expect(want, Command{Key: key(1), OnePhase: &OnePhase{TS: ts, Repeat: repeat, Writes: []Write{put(1, 2)}}})
+	}
+	send(OK, 5, "first")
+	r.buffer.Set(Epoch(1).prefix()+string(key(1))+"second", statemachine.Encode(nil, &Outcome{TS: 6}))
+	r.buffer.Set(lastingMark.prefix()+string(key(1))+"undated", statemachine.Encode(nil, &Outcome{TS: 7}))
+	r.buffer.Commit()
+	state := must.Get(StateOfOutcomes(func(in statemachine.Interval) ([]string, string, error) {
+		page := r.buffer.Page(in, 1<<20)
+		return page.Keys, page.Next, nil
+	}))
+	b, never := NewRebuild(base.Descriptor{ID: 9, Span: base.TableSpan(1)}, table, 100), func(base.Key) bool { return false }
+	must.Do(b.Inherit(state, never, never))
+	r = openRig(t, r.db, b.State())
+	for _, repeat := range []string{"first", "second", "undated"} {
+		send(Repeated, 8, repeat)
+	}
+}
