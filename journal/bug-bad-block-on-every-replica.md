@@ -135,6 +135,7 @@ The outcomes were readable in `before-salvage`, but only the lost state listed t
 
 **Cost.** A range that is supplied late is copied whole and unpaced, where a start copies only the differences, and the node installs no snapshot meanwhile.
 The parts of a split go on while their parent is missing. If their logs are cut before a peer with only the older state returns, that state is of no use, and the parent needs a recovery.
+There is only one `before-salvage`. If a second state is lost while a replica is still missing from the first time, and no peer ever supplies it, a recovery finds that range's rows as they were the first time.
 
 ## The meta group
 
