@@ -182,6 +182,8 @@ type Outage struct {
 	// These say which words would end the outage without those nodes: [Client.Vouch], [Client.GiveUpNode], or both.
 	Vouch  bool `json:"vouch"`
 	GiveUp bool `json:"give_up"`
+	// WentBack has the ids of voters whose disks have gone back together, so that acknowledged writes may be missing.
+	WentBack []uint32 `json:"went_back,omitempty"`
 }
 
 // Node describes one node.

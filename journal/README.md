@@ -113,6 +113,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
 | [confirmed-replicas](confirmed-replicas.md) | A quorum that no old disk can mislead, its model, and its price | |
+| [two-old-disks](two-old-disks.md) | A range waits if two of its disks are seen to have gone back | |
 | [demoting-silent-voters](demoting-silent-voters.md) | Demotion and expulsion, the operator's words, and ranges that are down | |
 | [damaged-manifest](damaged-manifest.md) | Telling a damaged manifest from a torn one | |
 | [scrubbing](scrubbing.md) | Finding bad blocks before they gather | |

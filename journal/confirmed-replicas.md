@@ -145,6 +145,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
 | The survivor restarts after its partner was expelled, and before it has a new one | An operator vouches, even if the partner returns. The survivor's disk cannot show that it never had a new one. |
 | One of a pair is lost in the middle of a joint change, and the newcomer's log is longer than the survivor's | The lost one returns. |
+| Two voters of a range are [seen to have gone back](two-old-disks.md), even if the third has every write | An operator vouches. |
 | A pair of a table's range has restarted, and the meta group is down | The meta group is back, without which no node serves in any case. |
 
 ## What no rule can reach
@@ -169,6 +170,5 @@ logs an error and ignores its group, so that the lost writes stay on its disk.
 The proofs had an independent, model-run check. It corrected the third, in which C was down: C would then start unconfirmed, and the range would rightly wait in both histories.
 
 The first and the third assume that every node outside the range is silent, or has gone back too. In a cluster of three that costs nothing, since two old disks beside a laggard are exactly a rollback of the whole cluster, which operators make on purpose.
-In a larger cluster, the other storage nodes may have kept running, and have seen both logs go further. They could not bring the writes back, but they could stop the range, and the third release asked them.
-This one does not, so that case stays a known issue. `whole.TestNodesOutsideARangeNoticeThatTwoOfItsDisksWentBack` shows it, and is expected to fail. Asking them would guarantee nothing, since they may be silent.
+In a larger cluster, the other storage nodes may have kept running, and have seen both logs go further. They cannot bring the writes back, but they [stop the range](two-old-disks.md).
 For a group of five, not waiting for all five after a full stop is likewise a choice.

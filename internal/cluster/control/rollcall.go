@@ -67,12 +67,13 @@ func (r *Report) Describe(host *replica.Host) {
 // UsageWithoutMeta describes a cluster whose meta group does not answer, from its members' own reports.
 // It cannot count a range that has no replica on a node that is up.
 func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta.Usage {
-	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}}
+	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}, WentBack: map[base.NodeID]bool{}}
 	newest := map[base.RangeID]base.Descriptor{base.MetaRange: {ID: base.MetaRange}}
 	led := map[base.RangeID]base.NodeID{}
 	var names []TableName
 	for id, report := range reports {
 		live.Up[id], live.Unconfirmed[id], names = report.Load.Waiting == "", setOf(report.Unconfirmed), slices.Concat(names, report.Tables)
+		live.WentBack[id] = report.Load.WentBack
 		for _, r := range report.Replicas {
 			if d := r.Descriptor; d.Generation > newest[d.ID].Generation {
 				newest[d.ID] = d

@@ -285,9 +285,9 @@ func (z *Mover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 23
+	// map header, size 24
 	// string "Cluster"
-	o = append(o, 0xde, 0x0, 0x17, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x18, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
@@ -379,6 +379,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Seen"
 	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
 	o = msgp.AppendUint64(o, z.Seen)
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	o = msgp.AppendUint64(o, z.Lost)
 	// string "Run"
 	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
 	o, err = z.Run.MarshalMsg(o)
@@ -572,6 +575,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seen")
 				return
 			}
+		case "Lost":
+			z.Lost, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
 		case "Run":
 			bts, err = z.Run.UnmarshalMsg(bts)
 			if err != nil {
@@ -616,7 +625,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Waiting {
 		s += msgp.StringPrefixSize + len(z.Waiting[za0003])
 	}
-	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
+	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
 	return
 }
 

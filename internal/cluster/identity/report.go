@@ -49,6 +49,7 @@ type Report struct {
 
 	// These are about the asker's node.
 	Seen   uint64   // the highest Seq of its log that the reporter has heard of
+	Lost   uint64   // what Seen was when the reporter last found it to lie in a gap of that log
 	Run    base.Run // the latest that the reporter knows
 	Twin   string   // the address of another process of that node, to which the reporter is connected
 	Misled bool     // when the reporter last called the asker back, another process answered
@@ -130,6 +131,8 @@ type Verdict struct {
 	Floor uint64
 	// Moves is the most that the node is known to have made. A run at a new address makes one more.
 	Moves uint32
+	// Served says that a member which serves has answered, so that Floor has the runs that the cluster knows.
+	Served bool
 	// Leads are further addresses to ask in the next round.
 	Leads []string
 	// Pardoned are storage nodes that went back and that the cluster has taken back. Their Seqs become the node's marks.

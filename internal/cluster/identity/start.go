@@ -37,7 +37,7 @@ func (r round) decide(rules ...func() *Verdict) Verdict {
 			break
 		}
 	}
-	v.Dismisser = r.dismisser()
+	v.Dismisser, v.Served = r.dismisser(), r.kin.any(isServing)
 	for _, p := range r.kin {
 		v.Floor, v.Moves = max(v.Floor, p.Seen, p.Run.Number), max(v.Moves, p.Roster.entry(r.Token).Moves)
 		if r.Moving {

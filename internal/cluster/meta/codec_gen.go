@@ -5571,20 +5571,24 @@ func (z KeyID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Waiting == "" {
+	if z.WentBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Waiting == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	if z.DiskOwed == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5636,6 +5640,11 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Damaged)
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "WentBack"
+			o = append(o, 0xa8, 0x57, 0x65, 0x6e, 0x74, 0x42, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.WentBack)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Waiting"
 			o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendString(o, z.Waiting)
@@ -5658,7 +5667,7 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "DiskReturning"
 		o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendInt64(o, z.DiskReturning)
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "DiskOwed"
 			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendInt64(o, z.DiskOwed)
@@ -5769,6 +5778,12 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Damaged")
 				return
 			}
+		case "WentBack":
+			z.WentBack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WentBack")
+				return
+			}
 		case "Waiting":
 			z.Waiting, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -5848,7 +5863,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size
 	return
 }
 
@@ -6715,29 +6730,54 @@ func (z *Origin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Table"
-	o = append(o, 0x85, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendString(o, z.Table)
-	// string "Ranges"
-	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
-	o = msgp.AppendInt(o, z.Ranges)
-	// string "WaitingFor"
-	o = append(o, 0xaa, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingFor)))
-	for za0001 := range z.WaitingFor {
-		o, err = z.WaitingFor[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "WaitingFor", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.WentBack == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendString(o, z.Table)
+		// string "Ranges"
+		o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+		o = msgp.AppendInt(o, z.Ranges)
+		// string "WaitingFor"
+		o = append(o, 0xaa, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingFor)))
+		for za0001 := range z.WaitingFor {
+			o, err = z.WaitingFor[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitingFor", za0001)
+				return
+			}
+		}
+		// string "Vouch"
+		o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+		o = msgp.AppendBool(o, z.Vouch)
+		// string "GiveUp"
+		o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
+		o = msgp.AppendBool(o, z.GiveUp)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "WentBack"
+			o = append(o, 0xa8, 0x57, 0x65, 0x6e, 0x74, 0x42, 0x61, 0x63, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WentBack)))
+			for za0002 := range z.WentBack {
+				o, err = z.WentBack[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "WentBack", za0002)
+					return
+				}
+			}
 		}
 	}
-	// string "Vouch"
-	o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-	o = msgp.AppendBool(o, z.Vouch)
-	// string "GiveUp"
-	o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
-	o = msgp.AppendBool(o, z.GiveUp)
 	return
 }
 
@@ -6802,6 +6842,25 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GiveUp")
 				return
 			}
+		case "WentBack":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WentBack")
+				return
+			}
+			if cap(z.WentBack) >= int(zb0003) {
+				z.WentBack = (z.WentBack)[:zb0003]
+			} else {
+				z.WentBack = make([]base.NodeID, zb0003)
+			}
+			for za0002 := range z.WentBack {
+				bts, err = z.WentBack[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WentBack", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6820,7 +6879,10 @@ func (z *Outage) Msgsize() (s int) {
 	for za0001 := range z.WaitingFor {
 		s += z.WaitingFor[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.WentBack {
+		s += z.WentBack[za0002].Msgsize()
+	}
 	return
 }
 

@@ -28,6 +28,7 @@ type Outage struct {
 	WaitingFor []base.NodeID // their voters that are down, in order
 	// These say which words of an operator would end the outage without those nodes.
 	Vouch, GiveUp bool
+	WentBack      []base.NodeID `msg:",omitempty"` // voters whose disks have gone back together, in order
 }
 
 // Unavailable returns how many ranges cannot serve, the meta group included.
@@ -78,6 +79,7 @@ type Load struct {
 	Saturated    bool          // exports are using all that the node can give them
 	DiskBound    bool          // its disk holds them back: it is slow, or has no room for the cache
 	Damaged      bool          `msg:",omitempty"` // a part of its store cannot be read
+	WentBack     bool          `msg:",omitempty"` // another node has seen writes of its log that it lacked at its start
 	Waiting      string        `msg:",omitempty"` // why it answers, but does not act as a member
 	Replicas     int           // on the node, observers included
 	Budget       Budget

@@ -12,6 +12,7 @@ type Liveness struct {
 	Up          map[base.NodeID]bool
 	Unconfirmed map[base.NodeID]map[base.RangeID]bool
 	Expelled    map[base.Expulsion]bool
+	WentBack    map[base.NodeID]bool // their disks have been shown to have gone back
 }
 
 // State returns how a node's replica of a range would take part in a vote.
@@ -19,6 +20,8 @@ func (l Liveness) State(d base.Descriptor, node base.NodeID) quorum.State {
 	switch {
 	case !l.Up[node] || l.isExpelled(d, node):
 		return quorum.Silent
+	case l.Unconfirmed[node][d.ID] && l.WentBack[node]:
+		return quorum.Doubted
 	case l.Unconfirmed[node][d.ID]:
 		return quorum.Unconfirmed
 	}
@@ -63,6 +66,8 @@ type Outage struct {
 	Vouch bool
 	// GiveUp says that it can do without the absent node, given the operator's word that it will never run again, and any other that it needs.
 	GiveUp bool
+	// WentBack has its voters whose disks have gone back, in order, if there are several.
+	WentBack []base.NodeID
 }
 
 // Explain describes the outage of a range that cannot serve.
@@ -70,9 +75,15 @@ func (l Liveness) Explain(d base.Descriptor) (o Outage) {
 	for _, member := range d.Replicas {
 		if node := member.ID.Node(); !member.Learner && !l.Up[node] {
 			o.Absent = append(o.Absent, node)
+		} else if !member.Learner && l.State(d, node) == quorum.Doubted {
+			o.WentBack = append(o.WentBack, node)
 		}
 	}
 	slices.Sort(o.Absent)
+	if slices.Sort(o.WentBack); len(o.WentBack) > 1 {
+		return o
+	}
+	o.WentBack = nil
 	vouched := Liveness{Up: l.Up, Expelled: l.Expelled}
 	_, survives := l.survivorOf(d)
 	_, wouldSurvive := vouched.survivorOf(d)

@@ -29,34 +29,3 @@ func TestAVoterThatKeptRunningShowsAnOutageThatTwoWrongClocksHide(t *testing.T) 
 		return nil
 	})
 }
-
-// The range's third member missed the write. The two nodes that have no replica of it run throughout, and saw the others' logs go further.
-func TestNodesOutsideARangeNoticeThatTwoOfItsDisksWentBack(t *testing.T) {
-	needLongStories(t)
-	var read int
-	var err error
-	Try(t, Options{Storage: 5}, func(c *Cluster) { // the clients' writes may be lost too
-		c.Clients.Rest(true)
-		c.addCounter("counter")
-		c.AwaitWhole()
-		holders := c.holdersOf("counter")
-		pair := holders[:2]
-		holders[2].PowerOff()
-		images := []Image{pair[0].Image(), pair[1].Image()}
-		if _, err = commitOnce(pair, "one", addOne("counter")); err != nil {
-			return
-		}
-		time.Sleep(4 * time.Second)
-		for i, m := range pair {
-			m.PutBack(images[i])
-		}
-		c.Mend()
-		read, err = countIn(c.Storage, "counter", 1)
-	})
-	known.Bug(t, "two-old-disks", func() error {
-		if err == nil && read != 1 {
-			return known.Broken("the count is %d, after 1 was acknowledged", read)
-		}
-		return err
-	})
-}

@@ -141,7 +141,11 @@ func (m *Machine) startWith(will string) {
 		SplitBytes: 1 << 20, MaxExports: 256, DeadAfter: c.DeadAfter, Memory: must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 16<<20)),
 		Will: will, Die: func(restart bool, will string) {
 			if restart {
-				m.exit(p, "the node starts itself again", func() { m.end(false); m.startWith(will) })
+				what := "the node starts itself again"
+				if will != "" {
+					what += ", with a will"
+				}
+				m.exit(p, what, func() { m.end(false); m.startWith(will) })
 			} else {
 				m.exited(p, errors.New("a fatal fault"))
 			}

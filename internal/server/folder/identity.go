@@ -58,6 +58,10 @@ type Identity struct {
 	// These are a [base.Skipped].
 	GapsAlone    base.Gaps `json:"gaps,omitempty"`
 	GapsInQuorum base.Gaps `json:"gaps_in_quorum,omitempty"`
+	// Forgot is the highest Seq that a peer has seen of the log, and that the log lacked.
+	Forgot uint64 `json:"forgot,omitempty"`
+	// MadeUp is the Seq below which nothing forgotten matters any more, since every replica has been confirmed or an operator has accepted the loss.
+	MadeUp uint64 `json:"made_up,omitempty"`
 
 	Checksum uint32 `json:"checksum,omitempty"`
 }

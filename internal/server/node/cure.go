@@ -41,7 +41,7 @@ func (n *Node) cure(m *member) {
 		if err == nil && n.mustCureItself() {
 			if err = n.folder.ClearBadBlock(); err == nil {
 				n.Logger.Info("the store has no bad block any more, so the node starts again")
-				n.restartIf(true)
+				n.restartIf(true, true)
 			}
 		}
 		if pause, waited, replicas = min(2*pause, longestCurePause), 0, m.host.Replicas(); err != nil && n.life.Err() == nil {

@@ -70,18 +70,19 @@ func (n *Node) fail(err error) {
 			n.restarts = n.curedByRebuilding(err) && n.folder.MarkDamaged() == nil
 		}
 	})
-	n.restartIf(n.restarts)
+	n.restartIf(n.restarts, n.restarts && store.IsCorrupt(err))
 }
 
 // restartIf ends the process, and starts it again if that is wanted and it has not been told to stop.
-func (n *Node) restartIf(wanted bool) {
+// Only a restart for a bad block leaves a will. After any other, a later run or another store may have taken this one's place.
+func (n *Node) restartIf(wanted, badBlock bool) {
 	will := ""
 	select {
 	case <-n.quitting:
 		wanted = false
 	default:
 	}
-	if wanted {
+	if wanted && badBlock {
 		will = n.makeWill()
 	}
 	n.Die(wanted, will)

@@ -196,6 +196,7 @@ func (n *Node) load(m *member) meta.Load {
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
+	load.WentBack = n.inquiry.wentBack.Load()
 	load.Damaged = n.damaged.Load() || !m.scrubber.Sound()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
 	if m.feed != nil { // an export node has no pace, unless it shares its machine

@@ -41,19 +41,19 @@ func (n *Node) makeWill() string {
 }
 
 // inherit returns what the last process had learnt, if this one has the same store with all of its log, and no other has run as this node since.
-// floor is the most that the peers have seen of any run, or zero if none has answered.
-func (n *Node) inherit(floor uint64) replica.Heritage {
+// floor is the most that the peers have seen of any run. That shows nothing unless one of them has served, since the others may have been cut off too.
+func (n *Node) inherit(floor uint64, served bool) replica.Heritage {
 	var w will
 	encoded, err := base64.StdEncoding.DecodeString(n.Will)
 	if err != nil || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&w) != nil {
 		return replica.Heritage{}
 	}
-	if !w.holdsFor(n.folder.Identity().Token, n.log.Load().Seq(), floor) {
+	if !w.holdsFor(n.folder.Identity().Token, n.log.Load().Seq(), floor, served) {
 		return replica.Heritage{}
 	}
 	return w.Heritage
 }
 
-func (w will) holdsFor(token string, seq, floor uint64) bool {
-	return w.Token == token && w.Seq <= seq && floor <= seq && (floor != 0 || w.Heard)
+func (w will) holdsFor(token string, seq, floor uint64, served bool) bool {
+	return w.Token == token && w.Seq <= seq && floor <= seq && (served || w.Heard)
 }

@@ -54,8 +54,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
-		Restart: func() { n.restartIf(true) },
+		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
+		Restart: func() { n.restartIf(true, true) },
 		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
 	})
 	if err != nil {
@@ -97,6 +97,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.watchSeat()
 	go n.callAbsent()
 	go n.watch()
+	go n.inquire(m)
 	m.keeper.Start(n.life)
 	return m, nil
 }

@@ -107,6 +107,8 @@ type Node struct {
 	misled   atomic.Uint64                   // the last process whose address led to another when this node called it back
 	run      uint64                          // the number of this process's run
 	heritage replica.Heritage                // from the process that this one has replaced
+	inquiry  inquiry                         // into whether its disk has gone back
+	lost     lostMarks                       // of its peers
 	emptied  bool                            // it is a member, and has deleted its store on purpose
 	members  atomic.Pointer[identity.Roster] // once it acts as one
 	unsaved  chan struct{}                   // has a token if the roster or the runs have changed

@@ -185,6 +185,9 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 // takeVouch acts on an operator's word that this node's disk has not gone back.
 func (n *Node) takeVouch() {
 	logging.Audit(n.Logger, "an operator has vouched for this node's disk")
+	if n.acceptLoss() {
+		return
+	}
 	n.word.vouch()
 	n.passWordOn()
 }

@@ -109,6 +109,7 @@ func (n *Node) serveReport(body []byte, reply func([]byte, error)) {
 	go func() {
 		r := n.report()
 		r.Seen, r.Twin = log.Witnessed(asker.Node), n.transport.Twin(asker.Node, asker.Process)
+		r.Lost = n.lost.of(asker.Node) // after Seen, which rises only once this is set
 		if asker.Cluster == r.Cluster && asker.Node != 0 {
 			n.movers.note(asker)
 		}

@@ -34,18 +34,18 @@ func (n *Node) start(ctx context.Context) error {
 	if n.run = 1; n.folder.Identity().Node == 0 {
 		return n.folder.Migrate()
 	}
-	floor, err := n.awaitStart(ctx)
+	floor, served, err := n.awaitStart(ctx)
 	if err != nil {
 		n.refusal.lift()
 		return err
 	}
-	n.heritage = n.inherit(floor)
+	n.heritage = n.inherit(floor, served)
 	n.run, err = n.beginRun(floor)
 	return err
 }
 
-// awaitStart asks the peers until [identity.Start] lets the node run, and returns the number that the run must exceed.
-func (n *Node) awaitStart(ctx context.Context) (floor uint64, _ error) {
+// awaitStart asks the peers until [identity.Start] lets the node run, and returns the number that the run must exceed, and whether a peer serves.
+func (n *Node) awaitStart(ctx context.Context) (floor uint64, served bool, _ error) {
 	began := time.Now()
 	explained := began
 	var leads []string
@@ -68,25 +68,26 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, _ error) {
 		moves = max(moves, v.Moves)
 		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
 		if err := n.askAboutDismissal(ctx, v, answers); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		switch v.Action {
 		case identity.Run:
-			return floor, n.settleIn(max(moves, self.Moves))
+			n.hearWitnesses(answers)
+			return floor, v.Served, n.settleIn(max(moves, self.Moves))
 		case identity.Exit, identity.Restart:
-			return 0, errors.New(v.Why)
+			return 0, false, errors.New(v.Why)
 		case identity.Rebuild:
-			return 0, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
+			return 0, false, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
 		case identity.Move:
 			n.Logger.Info("the cluster has moved", "reason", v.Why, "lineage", v.Lineage.Name)
 			if err := n.folder.Update(func(id *folder.Identity) { id.MoveTo(n.Addr, v.Lineage, *v.Roster) }); err != nil {
-				return 0, err
+				return 0, false, err
 			}
 			continue
 		case identity.Clear:
 			n.Logger.Warn("starting afresh", "reason", v.Why)
 			if err := n.clearObservers(*v.Roster); err != nil {
-				return 0, err
+				return 0, false, err
 			}
 			continue
 		case identity.Wait:
@@ -97,7 +98,7 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, _ error) {
 			n.refusal.set(v.Why)
 		}
 		if err := wait.For(ctx, retryPause); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 	}
 }
@@ -163,7 +164,11 @@ func (n *Node) admit(peer transport.Identity, addr string) error {
 	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
 		n.briefing.request() // it may just have joined
 	}
-	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node),
+	mark := n.log.Load().Witnessed(peer.Node)
+	if roster.Has(peer.Token) {
+		n.lost.note(peer, mark)
+	}
+	return identity.Admit(n.folder.Role(), roster, mark,
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})
 }
 

@@ -97,7 +97,7 @@ func (n *Node) obey(v identity.Verdict, answers identity.Answers, last *complain
 		n.fail(errors.New(v.Why))
 	case v.Action == identity.Restart:
 		n.Logger.Warn("starting again", "reason", v.Why)
-		n.restartIf(true)
+		n.restartIf(true, false)
 	case v.Why != "" && (v.Why != last.why || time.Since(last.at) > time.Minute):
 		last.why, last.at = v.Why, time.Now()
 		n.Logger.Error("this node does not serve", "reason", v.Why)

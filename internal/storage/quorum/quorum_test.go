@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"math/bits"
 	"strings"
 	"testing"
 
@@ -8,9 +9,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
 )
 
-// In these tests a letter is a voter's state: silent, unconfirmed or confirmed.
+// In these tests a letter is a voter's state: silent, doubted, unconfirmed or confirmed.
 func stateOf(letters string) func(base.NodeID) quorum.State {
-	return func(i base.NodeID) quorum.State { return quorum.State(strings.IndexByte("-uc", letters[i])) }
+	return func(i base.NodeID) quorum.State { return quorum.State(strings.IndexByte("-duc", letters[i])) }
 }
 
 func TestAQuorumIsAConfirmedMajorityOrALargerSet(t *testing.T) {
@@ -20,6 +21,7 @@ func TestAQuorumIsAConfirmedMajorityOrALargerSet(t *testing.T) {
 		"cc-": true, "cu-": false, "uuu": true,
 		"cc--": false, "uuu-": true,
 		"ccc--": true, "ccu--": false, "uuuu-": true,
+		"d": true, "du": true, "dd": false, "duu": true, "ddc": false, "duuu-": true, "ddcc-": false, "dduuu": true,
 	} {
 		var d base.Descriptor
 		for i := range letters {
@@ -27,6 +29,34 @@ func TestAQuorumIsAConfirmedMajorityOrALargerSet(t *testing.T) {
 		}
 		if got := quorum.Reached(d, stateOf(letters)); got != want {
 			t.Errorf("%q is a quorum: %t", letters, got)
+		}
+	}
+}
+
+// Every state of up to five voters is tried against every majority that may have committed an entry.
+func TestDoubtOnlyRemovesTheQuorumsThatCouldHaveForgottenACommit(t *testing.T) {
+	d, all := base.Descriptor{Replicas: []base.Replica{{ID: 0}}}, strings.Split("-duc", "")
+	for voters := 2; voters <= 5; voters++ {
+		d.Replicas = append(d.Replicas, base.Replica{ID: base.ReplicaID(voters - 1)})
+		var longer []string
+		for _, letters := range all {
+			longer = append(longer, letters+"-", letters+"d", letters+"u", letters+"c")
+		}
+		all = longer
+		for _, letters := range all {
+			var remember uint
+			for i, letter := range letters {
+				if letter == 'u' || letter == 'c' {
+					remember |= 1 << i
+				}
+			}
+			want := quorum.Reached(d, stateOf(strings.ReplaceAll(letters, "d", "u")))
+			for committers := range uint(1) << voters {
+				want = want && (bits.OnesCount(committers) <= voters/2 || committers&remember != 0)
+			}
+			if got := quorum.Reached(d, stateOf(letters)); got != want {
+				t.Errorf("%q is a quorum: %t", letters, got)
+			}
 		}
 	}
 }

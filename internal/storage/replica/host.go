@@ -76,6 +76,8 @@ type Config struct {
 	Damaged bool
 	// TrustDisks is [Host.Vouch] from the start.
 	TrustDisks bool
+	// Doubted, if it is set, says whether a range's replica counts as [quorum.Doubted] while it is unconfirmed. It must not block.
+	Doubted func(base.RangeID) bool
 	// Heritage is that of the host that this one replaces, if nothing can have happened to the disk in between.
 	Heritage Heritage
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.

@@ -14,6 +14,9 @@ import (
 // everyNode stands for any partner in [group.disowned].
 const everyNode base.NodeID = 0
 
+// doubtedDisk is added to the nodes that an answer disowns, if its sender counts as [quorum.Doubted].
+const doubtedDisk base.NodeID = math.MaxUint32
+
 // rulings is what a host has been told of the replicas that will never count again. It belongs to the stepper.
 type rulings struct {
 	briefed  bool
@@ -133,8 +136,11 @@ func (r *Replica) expelledPartner() base.ReplicaID {
 // without an expelled partner and forgotten that, and only the meta group would know. The meta group's own members are never expelled.
 func (g *group) disowned() (nodes []base.NodeID) {
 	r := &g.stepper.rulings
+	if g.host.Doubted != nil && g.host.Doubted(g.rangeID) {
+		nodes = append(nodes, doubtedDisk)
+	}
 	if !r.briefed && g.rangeID != base.MetaRange {
-		return []base.NodeID{everyNode}
+		return append(nodes, everyNode)
 	}
 	d := g.Descriptor()
 	for _, id := range r.expelled[g.rangeID] {
@@ -155,6 +161,9 @@ func (g *group) whileUnconfirmed(p *peer) quorum.State {
 		if node == everyNode && quorum.HasPair(d) || (quorum.Pair{Survivor: p.id.Node(), Expelled: node}).Votes(d) {
 			return quorum.Silent
 		}
+	}
+	if slices.Contains(disowns, doubtedDisk) {
+		return quorum.Doubted
 	}
 	return quorum.Unconfirmed
 }

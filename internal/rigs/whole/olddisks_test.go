@@ -1,0 +1,139 @@
+package whole
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// twoOldDisks puts back two disks of a counter's range after it has counted to 1. They stay off, and their latest images are returned.
+func (c *Cluster) twoOldDisks(thirdMissesIt bool) (pair []*Machine, latest []Image) {
+	c.Clients.Rest(true)
+	c.addCounter("counter")
+	c.AwaitWhole()
+	time.Sleep(30 * time.Second) // so that the images lack nothing of the clients'
+	holders := c.holdersOf("counter")
+	if pair = holders[:2]; thirdMissesIt {
+		holders[2].PowerOff()
+	}
+	images := []Image{pair[0].Image(), pair[1].Image()}
+	if _, err := commitOnce(pair, "one", addOne("counter")); err != nil {
+		c.Fatalf("count: %v", err)
+	}
+	time.Sleep(4 * time.Second)
+	for i, m := range pair {
+		m.PowerOff()
+		latest = append(latest, m.Image())
+		m.PutBack(images[i])
+	}
+	return pair, latest
+}
+
+// mustWaitFor checks that the counter cannot be read, and that the status names the two disks.
+func (c *Cluster) mustWaitFor(pair []*Machine) {
+	time.Sleep(20 * time.Second)
+	for _, m := range c.Storage {
+		if m.Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", nil) == nil {
+			c.Fatalf("the range serves")
+		}
+	}
+	var status client.Status
+	c.Must(func(m *Machine) error { return m.callWithSecret(http.MethodGet, "/v1/status", "", &status) })
+	var ids []uint32
+	for _, n := range status.Nodes {
+		if pair[0].advertises(n) || pair[1].advertises(n) {
+			ids = append(ids, n.ID)
+		}
+	}
+	if !slices.ContainsFunc(status.Outages, func(o client.Outage) bool {
+		return o.Table == "counter" && len(ids) == 2 && slices.Equal(o.WentBack, ids)
+	}) {
+		c.Fatalf("the outages do not name nodes %v: %+v", ids, status.Outages)
+	}
+}
+
+func (c *Cluster) mustCountOne() {
+	if read, err := countIn(c.Storage, "counter", 1); err != nil || read != 1 {
+		c.Fatalf("the count is %d, after 1 was acknowledged: %v", read, err)
+	}
+}
+
+// The range's third member missed the write. The two nodes that have no replica of it saw the others' logs go further.
+func TestNodesOutsideARangeNoticeThatTwoOfItsDisksWentBack(t *testing.T) {
+	needLongStories(t)
+	for name, start := range map[string]func(c *Cluster, pair, outsiders []*Machine){
+		"they answer at once": func(c *Cluster, _, _ []*Machine) { c.Mend() },
+		"they are paused at first": func(c *Cluster, _, outsiders []*Machine) {
+			for _, m := range outsiders {
+				m.Pause()
+			}
+			for _, m := range Without(c.Storage, outsiders...) {
+				m.Start()
+			}
+			time.Sleep(10 * time.Second)
+			c.Mend()
+		},
+		"all restart once they have answered": func(c *Cluster, _, _ []*Machine) {
+			c.Mend()
+			time.Sleep(5 * time.Second)
+			cutPower(time.Second, c.Storage...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Storage: 5}, func(c *Cluster) {
+				pair, latest := c.twoOldDisks(true)
+				start(c, pair, slices.DeleteFunc(Without(c.Storage, pair...), func(m *Machine) bool { return !m.Running() }))
+				c.mustWaitFor(pair)
+				pair[0].PutBack(latest[0])
+				c.Mend()
+				time.Sleep(10 * time.Second)
+				c.Vouch()
+				c.mustCountOne()
+			})
+		})
+	}
+}
+
+func TestAVouchForTwoOldDisksGoesOnFromTheThirdCopy(t *testing.T) {
+	needLongStories(t)
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			Run(t, Options{Storage: nodes}, func(c *Cluster) {
+				pair, _ := c.twoOldDisks(false)
+				c.Mend()
+				c.mustWaitFor(pair)
+				c.Vouch()
+				c.mustCountOne()
+			})
+		})
+	}
+}
+
+// Its copy has counted meanwhile, so what it had learnt about its disk no longer holds.
+func TestANodeThatYieldsToALaterRunLeavesNoWill(t *testing.T) {
+	outcome := Run(t, Options{Storage: 3}, func(c *Cluster) {
+		original, twin := c.Storage[1], c.Add(meta.StorageNode)
+		twin.PutBack(original.Image())
+		original.Harmed = true
+		c.Isolate(original)
+		c.unlist(twin)
+		name := original.Name()
+		twin.TakeName(name)
+		time.Sleep(5 * time.Second)
+		twin.Start()
+		time.Sleep(10 * time.Second)
+		twin.PowerOff()
+		time.Sleep(5 * time.Second)
+		original.TakeName(name)
+		c.Heal()
+		c.awaitLogged("starts itself again")
+	})
+	if outcome.Logged.Of("starting again") == 0 || outcome.Logged.Of("with a will") > 0 {
+		t.Error("the original did not yield, or left a will")
+	}
+}

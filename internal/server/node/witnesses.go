@@ -1,0 +1,137 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A quorum makes up for one disk that has gone back, and must not rest on two. So a storage node's unconfirmed replicas are doubted
+// until the other storage nodes have said how far they saw its log go, and for as long as they are unconfirmed if one saw it go further.
+
+// inquiry is what a process has learnt by asking them.
+type inquiry struct {
+	wentBack     atomic.Bool
+	meta, tables atomic.Bool // enough nodes have answered for those ranges
+
+	mu       sync.Mutex
+	answered map[base.NodeID]bool
+}
+
+func (q *inquiry) doubts(id base.RangeID) bool {
+	heard := &q.tables
+	if id == base.MetaRange {
+		heard = &q.meta
+	}
+	return !heard.Load() || q.wentBack.Load()
+}
+
+func (q *inquiry) hasHeard(node base.NodeID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.answered[node]
+}
+
+// hearWitnesses takes in a round of answers. It saves what they show, since their marks rise as soon as this run speaks.
+func (n *Node) hearWitnesses(answers identity.Answers) {
+	self, q := n.facts(), &n.inquiry
+	t := identity.Testify(self, answers)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if id := n.folder.Identity(); self.Role == meta.StorageNode && max(t.Forgot, id.Forgot) > id.MadeUp {
+		if !q.wentBack.Swap(true) {
+			n.Logger.Warn("this node's disk has gone back, so each of its ranges needs the copies on other nodes")
+		}
+		if t.Forgot > id.Forgot {
+			n.saveFinding(func(id *folder.Identity) { id.Forgot = t.Forgot })
+		}
+	}
+	if q.answered == nil {
+		q.answered = map[base.NodeID]bool{self.Node: true}
+	}
+	for _, node := range t.Witnesses {
+		q.answered[node] = true
+	}
+}
+
+// saveFinding lets a full disk stop nothing. The witnesses still know.
+func (n *Node) saveFinding(change func(*folder.Identity)) {
+	if err := n.folder.Update(change); err != nil {
+		n.Logger.Warn("could not record whether this node's disk has gone back", "error", err)
+	}
+}
+
+// inquire asks the storage nodes that have not answered, until no answer could matter.
+// The tables need every one that the meta leader has not said to be down. The meta group has no such word, and needs a quorum of its voters.
+func (n *Node) inquire(m *member) {
+	q := &n.inquiry
+	state := func(node base.NodeID) quorum.State {
+		if q.hasHeard(node) {
+			return quorum.Unconfirmed
+		}
+		return quorum.Silent
+	}
+	n.hearWitnesses(nil)
+	for pause := retryPause; n.folder.Role() == meta.StorageNode; {
+		silent := slices.DeleteFunc(meta.StorageNode.Among(n.roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
+		if !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(n.book.Down(), o.ID) }) {
+			q.tables.Store(true)
+			pause = heartbeatEvery
+		}
+		if group := m.host.Replica(base.MetaRange); q.tables.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
+			q.meta.Store(true)
+		}
+		if q.tables.Load() && n.briefing.isCurrent() && m.router.Outages.Hash() == 0 && len(m.host.Unconfirmed()) == 0 {
+			n.closeInquiry()
+			return
+		}
+		if wait.For(n.life, pause) != nil {
+			return
+		}
+		if len(silent) > 0 {
+			n.hearWitnesses(n.askPeers(n.life, n.addresses(silent)))
+		}
+	}
+}
+
+// closeInquiry records that nothing which the log has forgotten so far can matter again, whoever saw it.
+func (n *Node) closeInquiry() {
+	n.saveFinding(func(id *folder.Identity) { id.MadeUp = max(id.MadeUp, id.Forgot, n.log.Load().Seq()) })
+}
+
+// acceptLoss takes an operator's vouch for a disk that is known to have gone back, and reports whether this is one.
+// Its replicas stay unconfirmed, so that each range goes on from its latest copy. Two confirmed old disks could outvote that.
+func (n *Node) acceptLoss() bool {
+	q := &n.inquiry
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.wentBack.Load() {
+		return false
+	}
+	n.closeInquiry()
+	q.wentBack.Store(false)
+	return true
+}
+
+// lostMarks keeps the marks that peers' logs turned out to lack, which their frames are about to overwrite.
+type lostMarks struct{ byNode sync.Map }
+
+func (l *lostMarks) note(peer transport.Identity, mark uint64) {
+	if peer.Skipped.InQuorum.Hold(mark) {
+		l.byNode.Store(peer.Node, mark)
+	}
+}
+
+func (l *lostMarks) of(node base.NodeID) uint64 {
+	found, _ := l.byNode.Load(node)
+	mark, _ := found.(uint64)
+	return mark
+}

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+func TestAnOutageWithNoNodeDownNamesItsCause(t *testing.T) {
+	for want, outage := range map[string]client.Outage{
+		"the disks of nodes 1, 2 have gone back": {WentBack: []uint32{1, 2}},
+		"wait for 'tidemark nodes vouch'":        {Vouch: true},
+		"no leader has been elected":             {},
+	} {
+		if got := describeOutage(outage); !strings.Contains(got, want) {
+			t.Errorf("%q lacks %q", got, want)
+		}
+	}
+}
