@@ -32,14 +32,19 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(buildDir, "tidemark")
-	out, err := exec.Command("go", "build", "-o", path, "github.com/quarrytide/tidemark/cmd/tidemark").CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("building tidemark: %w\n%s", err, out)
-	}
-	return path, nil
-})
+var build = buildOnce("tidemark", "github.com/quarrytide/tidemark/cmd/tidemark")
+
+// buildOnce returns a function that gives the path of a program, which it builds on first use.
+func buildOnce(name, pkg string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		path := filepath.Join(buildDir, name)
+		out, err := exec.Command("go", "build", "-o", path, pkg).CombinedOutput()
+		if err != nil {
+			return "", fmt.Errorf("building %s: %w\n%s", name, err, out)
+		}
+		return path, nil
+	})
+}
 
 // binary returns the path of the tidemark executable, which is built on first use.
 func binary(t testing.TB) string {

@@ -39,8 +39,12 @@ var releases = []release{
 	newRelease("3d4643cfbbe3dc82b00aa567d47fb8a14f5f9782", "has disk format 4, and this release reads formats 1 to 3"),
 }
 
-// firstWithDates is the earliest release whose Go client dates its transactions. Programs are updated to it, or a later one, before the nodes.
-var firstWithDates = releases[2]
+func (r release) isBeforeTheThird() bool {
+	return r.commit == releases[0].commit || r.commit == releases[1].commit
+}
+
+// todaysTransfers stands in for the programs of the first two releases. Their Go clients send no dates, so the manual has them updated before the nodes.
+var todaysTransfers = buildOnce("transfers", "./testdata/transfers")
 
 var errNoHistory = errors.New("this checkout has no git history, from which earlier releases are built")
 
@@ -119,7 +123,12 @@ type transfer struct {
 func startRelease(t *testing.T, from release) *upgrade {
 	t.Helper()
 	programs := from.programs(t)
-	u := &upgrade{from: from, old: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(firstWithDates.programs(t), "transfers")}
+	u := &upgrade{from: from, old: filepath.Join(programs, "tidemark"), today: binary(t), program: filepath.Join(programs, "transfers")}
+	if from.isBeforeTheThird() {
+		var err error
+		u.program, err = todaysTransfers()
+		noError(t, err)
+	}
 	u.rig = &rig{Cluster: startWatched(t, localcluster.Config{Binary: u.old, Nodes: 3, OnNew: func(n *localcluster.Node) error {
 		if n.Export || u.addsToday {
 			n.Command[0] = u.today
@@ -168,7 +177,7 @@ func (u *upgrade) install(executable string, nodes ...*localcluster.Node) {
 	}
 }
 
-// startTransfers runs a program with an old release's Go client. Once finish has returned, the record has all that it wrote.
+// startTransfers runs a program with the Go client that was in use before the upgrade. Once finish has returned, the record has all that it wrote.
 func (u *upgrade) startTransfers() (finish func()) {
 	u.t.Helper()
 	cmd := u.command(u.program, strconv.Itoa(upgradeAccounts))

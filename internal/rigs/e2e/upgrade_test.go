@@ -260,7 +260,7 @@ func TestUpgradeIsUndoneIfADeadNodeWasRemovedFirst(t *testing.T) {
 		}
 		u.install(u.today, living...)
 		u.awaitWhole()
-		if u.from.commit != firstWithDates.commit { // which remembers whom it has removed, so that the node would exit
+		if u.from.isBeforeTheThird() { // which remembers whom it has removed, so that the node would exit
 			u.install(u.today, dead)
 			u.awaitLogged(dead, "data stays in place")
 		}
