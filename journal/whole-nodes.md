@@ -54,6 +54,7 @@ On the code that was being written, it found these:
 | `nodes vouch` succeeded, and the ranges went on waiting | A process that was still opening its store dropped the word. |
 | `init` gave a key to a cluster that did not exist | The founder answered before it had saved its identity, and lost power. |
 | A lease of an hour ended after a minute, with one wrong clock of three | With a node down, [the earlier of two clocks](counted-time.md#the-rule) dated it. |
+| A range kept two voters for good, with all nodes up | One of a pair died during a promotion. It was expelled and then demoted, and the planner waited for it to catch up. |
 
 Bugs were then planted, each for 100 s on one core, with the episodes that should show them.
 
@@ -72,4 +73,5 @@ A life of three episodes covers two or three virtual minutes, and takes about 6 
 
 - One seed failed in 120 runs of 120, and looked like a range that could not elect. The client had a pool of connections to a machine that had lost power, and spent a round of tries on each. Simulated connections now have TCP's keep-alives.
 - A process's clock first counted from its machine's boot. It went backwards for a dead process whose machine had started again, and that process panicked.
+- Two lives never healed after an old image was put back. The image was of a member that the machine had had before, so the present member's disk was simply lost, and a restart beside a lost disk needs an operator. That is now an episode of its own.
 - An export seemed to lack a write after a cluster had moved. A client had been halfway through its old list of URLs, and had reached the originals, which are by design a separate cluster.

@@ -28,6 +28,7 @@ var Episodes = []Episode{
 	{"old-disk-in-change", (*Life).oldDiskInChange},
 	{"old-founder", (*Life).oldFounder},
 	{"empty-disk", (*Life).emptyDisk},
+	{"lost-disk-and-restart", (*Life).lostDiskAndRestart},
 	{"bad-file", (*Life).badFile},
 	{"replacement", (*Life).replacement},
 	{"move", (*Life).move},
@@ -150,16 +151,12 @@ func (l *Life) restartInOutage() {
 
 // canStop stops nodes for as long as the cluster says that it can spare them, and holds it to that.
 func (l *Life) canStop() {
-	ids := map[*Machine]uint32{}
-	for _, m := range l.Storage {
-		ids[m] = l.ID(m)
-	}
 	for range 6 {
 		m := l.Pick(l.Storage)
 		switch {
 		case !m.Running():
 			m.Start()
-		case l.CanStop(ids[m]):
+		case l.CanStop(l.ids[m]):
 			l.Note("the cluster can spare a node", ": ", m)
 			l.End(m)
 			l.MustServe(2 * failoverTime)
@@ -189,7 +186,7 @@ func (l *Life) powerCutOneDead() {
 // pairLosesMember loses one machine for good, when another has been silent for so long that it has stopped voting. Then that one returns.
 func (l *Life) pairLosesMember() {
 	m := l.Shuffled(l.Storage)
-	silent, lost, id := m[0], m[1], l.ID(m[1])
+	silent, lost, id := m[0], m[1], l.ids[m[1]]
 	l.Silence(silent)
 	time.Sleep(30 * time.Second)
 	l.MustServe(failoverTime)

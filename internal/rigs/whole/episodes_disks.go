@@ -103,6 +103,33 @@ func (l *Life) emptyDisk() {
 	l.Storm(l.Rand.IntN(4), []*Machine{m})
 }
 
+// lostDiskAndRestart loses one disk, and restarts other nodes before the cluster has made up for that. It may need an operator's word.
+// In place of the lost disk comes an empty one, or one of a member that the machine had before.
+func (l *Life) lostDiskAndRestart() {
+	m := l.Shuffled(l.Storage)
+	lost, earlier := m[0], m[0].Image()
+	if l.oneIn(2) {
+		lost.Wipe()
+		lost.Start()
+		l.AwaitWhole()
+		l.stir()
+		lost.PutBack(earlier)
+	} else {
+		l.stir()
+		lost.Wipe()
+	}
+	for _, other := range m[1 : 2+l.Rand.IntN(len(m)-1)] {
+		l.End(other)
+	}
+	for _, m := range l.Shuffled(m) {
+		l.Linger(3 * time.Second)
+		m.Start()
+	}
+	if l.WholeWithin(failoverTime) != nil {
+		l.Vouch()
+	}
+}
+
 // badFile spoils one file of a node, which the node must find out or never need.
 func (l *Life) badFile() {
 	m := l.Pick(l.Machines())

@@ -20,6 +20,7 @@ type Life struct {
 	founder *Machine             // nil unless the cluster has grown
 	early   []Image              // of the founder, from before it had two peers
 	images  map[*Machine][]Image // from the starts of earlier episodes
+	ids     map[*Machine]uint32  // of the members that those images are of
 }
 
 // RandomOptions returns the cluster with which a seed's life begins.
@@ -34,10 +35,14 @@ func RandomOptions(seed uint64) Options {
 
 // Live plays a number of episodes, each drawn from a list. The cluster must become whole after each. One that has under three storage nodes first grows.
 func (c *Cluster) Live(count int, episodes []Episode) {
-	l := &Life{Cluster: c, images: map[*Machine][]Image{}}
+	l := &Life{Cluster: c, images: map[*Machine][]Image{}, ids: map[*Machine]uint32{}}
 	l.grow()
 	for range count {
 		for _, m := range c.Machines() {
+			// To put back an image of an earlier member is to lose the present one's disk, which may need an operator.
+			if id := c.ID(m); id != l.ids[m] {
+				l.ids[m], l.images[m] = id, nil
+			}
 			l.images[m] = append(l.images[m], m.Image())
 		}
 		// Ranges that are idle go to sleep.
