@@ -29,7 +29,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
-| [cost-of-correctness](cost-of-correctness.md) | What the fixes after the second release cost a night | |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes after the second and third releases cost a night | |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
 | [big-table](big-table.md) | A night with a table of 100 GB, and the two faults that it found | |
 | [production-counts](production-counts.md) | What pins, progress and saved state cost at production's counts | |

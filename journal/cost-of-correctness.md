@@ -91,3 +91,29 @@ The same night, at `cb1d7e0`.
 | Verdict | Failed, passed, passed | Passed three times |
 
 The fixes since `ce6ea60` cost nothing that this night shows. In all, a read takes five times as long as in the second release, and the storage nodes use half as much CPU again. Files are freed about 2 s later, for a reason that we did not look into.
+
+## Confirmed replicas, zones and the scrubber
+
+The same night, with shorter baselines, in two series of alternating runs on a machine that ran nothing else. The candidate also has measured exports, hidden tables and the strict decoding of commands. None of these was timed alone.
+
+| Baselines of 20 s | `3d4643c` | `81f0bce` |
+|---|---|---|
+| Longest wait for a copy, s | **17.2**, 12.0, 12.7 | **53.3**, 12.1, 13.8 |
+| Median read without exports, ms | 1.81, 1.74, 1.66 | 1.83, 1.74, 1.70 |
+| Read p99 without exports, ms | 3.54, 3.36, 3.17 | 3.76, 3.41, 3.29 |
+| Median write without exports, ms | 6.37, 6.11, 5.92 | 6.40, 6.08, 6.05 |
+| Storage nodes' busy cores without exports | 11.2, 11.2, 10.6 | 11.6, 11.1, 11.0 |
+| Verdict | Failed, passed, passed | Failed, passed, passed |
+
+| Baselines of 10 s | `3d4643c` | `4a936c1` |
+|---|---|---|
+| Longest wait for a copy, s | **16.8**, 14.1, 12.0, 12.0 | 14.3, 12.9, 11.9, 13.7 |
+| Read p99 without exports, ms | 3.44, 3.50, 3.15, 3.18 | 3.68, 3.23, 3.20, 3.26 |
+| Rows loaded a second, thousands | 308, 380, 453, 497 | 367, 416, 471, 433 |
+| Verdict | Failed, and passed three times | Passed four times |
+
+A usual night costs the same. The first runs on each fresh guest also waited for their host's CPU, for 5 to 24 s in all.
+
+**The night of 53 s is not explained.** Its storage nodes held about 100 MB of cache or checkpoints, where the other nights' held almost none, and the stores grew by 556 MB. So replicas were probably being moved during it, or storage nodes were rendering pieces.
+Its logs were not kept. The second series kept them, and had no such night. One of its four runs of the new build did install three replicas as the night ended, and none of the old build's did.
+Placement is the first suspect, since sets have replaced the ring, and the bench does not wait for balancing to end.
