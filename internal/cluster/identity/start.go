@@ -105,8 +105,12 @@ func describe(nodes []meta.Node) (text string) {
 }
 
 // yieldToSuccessor ends a process whose node has moved on without its folder.
+// An export node's word is not enough for a storage node, since it says the same after every storage node was put back on purpose.
 func (r round) yieldToSuccessor() *Verdict {
 	for _, p := range r.others {
+		if r.isStorage() && !p.isStorage() {
+			continue
+		}
 		if p.Lineage.Name == r.Lineage.Name && r.Roster.agreesWith(p.Roster) && p.Roster.leavesBehind(r.Report) && !r.Serving {
 			return movedTo(r.Node, p.Roster.entry(r.Token).Addr)
 		}

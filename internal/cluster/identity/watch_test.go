@@ -115,6 +115,8 @@ func TestAFolderThatStayedBehindGivesWayToTheOneThatMoved(t *testing.T) {
 	gone.check(t, Start(selfOf(starting(1, three)), answersOf(starting(2, after))))
 	gone.check(t, Watch(selfOf(stale), base.Run{}, answersOf(starting(2, after))))
 	ruling{want: Run}.check(t, Start(selfOf(current), answersOf(stale)))
+	exporting := with(starting(2, after), func(r *Report) { r.Role = meta.ExportNode })
+	ruling{want: Run}.check(t, Start(selfOf(starting(1, three)), answersOf(exporting)))
 	must.Equal(t, "the refusal", fmt.Sprint(Admit(meta.StorageNode, after, 0, stale)), "node 1 has moved to new1, so the folder at old1 is out of date")
 	must.Do(Admit(meta.StorageNode, three, 0, current))
 
