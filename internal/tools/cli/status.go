@@ -78,7 +78,7 @@ func describeOutage(o client.Outage) string {
 	}
 	if len(o.WentBack) > 0 {
 		return text + ": the disks of " + nameNodes(o.WentBack) + " have gone back, so acknowledged writes may be missing. " +
-			"Start one of them on its latest folder, or start every node and run 'tidemark nodes vouch' to go on from the latest copy that is left"
+			"Start every node, each on the latest folder that it has, and then run 'tidemark nodes vouch' to go on from the latest copy that is left"
 	}
 	if len(o.WaitingFor) == 0 && o.Vouch {
 		return text + ": its voters have restarted and cannot confirm each other, and wait for 'tidemark nodes vouch' if no running node's disk was put back from an image"
