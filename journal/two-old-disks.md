@@ -37,6 +37,9 @@ We have not searched the protocol with two disks going back together.
 A range waits although its third copy has every write, or although it took no write after the images. Images of all nodes that were taken at different moments of a run can need a vouch too.
 A node keeps its finding until all of its replicas have caught up. If it restarts before then and a second disk goes back, a range that had already caught up waits as well.
 
+**A mistake.** The questions first went only by an open method, which takes no detour. So both ends of a cut link stayed doubted, and three nodes that lost power beside one such link did not serve until it was mended.
+They now go by a members' method too, and `whole.TestAClusterWithACutLinkServesAfterAPowerCut` holds them to that.
+
 ## What no rule can tell
 
 **Every witness is down.** C and the witnesses are down for long enough that the meta leader says so, and the rest are a quorum of the meta group. In one history, A and B lose power, and return with C.

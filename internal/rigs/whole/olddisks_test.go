@@ -137,3 +137,26 @@ func TestANodeThatYieldsToALaterRunLeavesNoWill(t *testing.T) {
 		t.Error("the original did not yield, or left a will")
 	}
 }
+
+// Both ends of a cut link would stay doubted if their questions did not go round it.
+func TestAClusterWithACutLinkServesAfterAPowerCut(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			Run(t, Options{Storage: nodes}, func(c *Cluster) {
+				c.addCounter("counter")
+				c.AwaitWhole()
+				holders := c.holdersOf("counter")
+				if outsiders := Without(c.Storage, holders...); len(outsiders) > 0 {
+					c.Cut(outsiders[0], holders[:2]...)
+				} else {
+					c.Cut(holders[0], holders[1])
+				}
+				cutPower(time.Second, c.Storage...)
+				c.MustServe(failoverTime)
+				if _, err := commitOnce(c.Storage, "one", addOne("counter")); err != nil {
+					c.Fatalf("count: %v", err)
+				}
+			})
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 func (n *Node) handlePeers() {
 	t := n.transport
 	t.Handle(route.MethodReport, n.serveReport)
+	t.Handle(route.MethodWitness, n.serveReport)
 	t.Handle(route.MethodInit, n.serveInit)
 	t.Handle(route.MethodGuest, n.serveGuest)
 	t.Handle(route.MethodOrder, n.serveOrder)

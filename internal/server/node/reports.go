@@ -126,6 +126,10 @@ func (n *Node) serveReport(body []byte, reply func([]byte, error)) {
 
 // askPeers asks some addresses side by side for their reports.
 func (n *Node) askPeers(ctx context.Context, addrs []string) identity.Answers {
+	return n.askPeersBy(ctx, route.MethodReport, addrs)
+}
+
+func (n *Node) askPeersBy(ctx context.Context, method transport.Method, addrs []string) identity.Answers {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	id := n.folder.Identity()
@@ -136,7 +140,7 @@ func (n *Node) askPeers(ctx context.Context, addrs []string) identity.Answers {
 	for _, addr := range addrs {
 		asking.Go(func() {
 			var r identity.Report
-			answer, err := n.transport.Call(ctx, addr, route.MethodReport, body)
+			answer, err := n.transport.Call(ctx, addr, method, body)
 			if err == nil {
 				_, err = r.UnmarshalMsg(answer)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
@@ -97,9 +98,18 @@ func (n *Node) inquire(m *member) {
 			return
 		}
 		if len(silent) > 0 {
-			n.hearWitnesses(n.askPeers(n.life, n.addresses(silent)))
+			n.askWitnesses(n.addresses(silent))
 		}
 	}
+}
+
+// askWitnesses asks in two ways. A node that waits at its start takes only the open method, and only the other goes round a cut link.
+func (n *Node) askWitnesses(addrs []string) {
+	var asking sync.WaitGroup
+	for _, method := range [...]transport.Method{route.MethodReport, route.MethodWitness} {
+		asking.Go(func() { n.hearWitnesses(n.askPeersBy(n.life, method, addrs)) })
+	}
+	asking.Wait()
 }
 
 // closeInquiry records that nothing which the log has forgotten so far can matter again, whoever saw it.
