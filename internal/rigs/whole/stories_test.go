@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,5 +34,20 @@ func TestAnOldDiskAndALaggardLoseNoWrite(t *testing.T) {
 		laggard.Start()
 		time.Sleep(30 * time.Second)
 		c.Clients.Read()
+	})
+}
+
+// The founder's store still has the meta group's first state, in which it voted alone. Only its log has the other voters.
+func TestAFounderThatReplaysItsFirstMomentsDoesNotStayALoneVoter(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		founder := c.Storage[slices.IndexFunc(c.Storage, func(m *Machine) bool { return c.ID(m) == 1 })]
+		image := founder.Image()
+		Without(c.Storage, founder)[0].PowerOff()
+		time.Sleep(20 * time.Second)
+		c.Isolate(founder)
+		founder.PutBack(image)
+		founder.Start()
+		time.Sleep(15 * time.Second)
+		founder.Kill()
 	})
 }

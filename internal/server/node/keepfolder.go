@@ -25,7 +25,8 @@ const (
 )
 
 // keepFolder saves what the next start will want to know, and deletes data that was set aside.
-func (n *Node) keepFolder(m *member) {
+// wasAlone is whether the folder named the node a lone voter before the replicas started.
+func (n *Node) keepFolder(m *member, wasAlone bool) {
 	noted := time.Now()
 	for wait.For(n.life, keepFolderEvery) == nil {
 		if time.Since(noted) > reachedEvery {
@@ -34,6 +35,10 @@ func (n *Node) keepFolder(m *member) {
 		}
 		view, err := n.View()
 		if err != nil {
+			// A replica that replays its log may pass through a time when it voted alone. The next start must not go by that, even if the cluster is down until then.
+			if !wasAlone && n.folder.Identity().LoneVoter && !m.host.VotesAlone() {
+				_ = n.folder.Update(func(id *folder.Identity) { id.LoneVoter = m.host.VotesAlone() }) // if this fails, the next round tries again
+			}
 			continue
 		}
 		swept := n.folder.Sweep(func(node base.NodeID) bool { return n.isSpent(m, view, node) })
