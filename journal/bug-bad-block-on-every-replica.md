@@ -136,8 +136,10 @@ The outcomes were readable in `before-salvage`, but only the lost state listed t
 **Cost.** A range that is supplied late is copied whole and unpaced, where a start copies only the differences, and the node installs no snapshot meanwhile.
 The parts of a split go on while their parent is missing. If their logs are cut before a peer with only the older state returns, that state is of no use, and the parent needs a recovery.
 There is only one `before-salvage`. If a second state is lost while a replica is still missing from the first time, and no peer ever supplies it, a recovery finds that range's rows as they were the first time.
+The later rows were readable, so no proof covers that. It is the known issue second-lost-state, which `replica.TestARecoveryFindsTheLatestRowsOfASecondLostState` shows.
 
 ## The meta group
 
 The meta group's replicas mend each other as any range's do, and can fail to [in the same ways](#what-mending-leaves). No command recovers that group, so the cluster then needs a backup.
 Where no copy can read some record, the first proof applies. Where each record can still be read somewhere, a rule could do more, so that part of the limit is a choice and has no proof.
+It is the known issue meta-group-bad-blocks. `replica.TestAGroupGoesOnWhileEachRecordCanBeReadSomewhere` shows such a stall, in a group that stands in for that one.

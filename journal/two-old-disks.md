@@ -50,6 +50,15 @@ A cluster must outlast the restart of a range's nodes beside a dead node that ha
 
 The meta group itself hears only a quorum of its voters, since nobody can yet say who is down, and a cluster must start beside a dead node.
 
+An independent, model-run check found that both proofs hold, and that they reach two more cases. It is enough that one of the two disks goes unseen, since that looks like one old disk beside a restart, which a range must outlast.
+And a node that joined after the images is no witness until the roster has it, since it looks like the leftover of a rollback.
+
+## What the proofs leave open
+
+A witness has one mark for each peer. It sets the old one aside only when it admits that peer's new run, and only in memory. So it forgets if it restarts before it is asked, or if a briefing from the meta leader raises the mark first.
+It then answers that it saw nothing. A rule could do better, by saving the mark that each new run overtakes, so this is the known issue witness-forgets.
+`whole.TestAWitnessStillKnowsOfTwoOldDisksAfterItHasHeardOfTheirNewRuns` lost the write by a briefing in 9 runs of 9, and in none of 4 without that briefing.
+
 ## A node that replaces its own process
 
 A node that starts again for a bad block hands its confirmations to the next process, in memory. A model-run review found two holes in that.
