@@ -138,6 +138,12 @@ The parts of a split go on while their parent is missing. If their logs are cut 
 There is only one `before-salvage`. If a second state is lost while a replica is still missing from the first time, and no peer ever supplies it, a recovery finds that range's rows as they were the first time.
 The later rows were readable, so no proof covers that. It is the known issue second-lost-state, which `replica.TestARecoveryFindsTheLatestRowsOfASecondLostState` shows.
 
+## Recovered ranges that held up every rebuild
+
+A model-run test damaged all three nodes, and recovered 16 ranges. Their founders were dealt out over the nodes, so each node had some range's only replica, and none could be spared for a rebuild. Nor could those ranges grow, since a damaged node takes no replica.
+That lasted for the three minutes that were watched, in three runs of three, and no table could be exported. A sound fourth node did not end it.
+Among damaged nodes the founder is now always the same one, so the others are rebuilt first. The same scene was then whole 21 s after the recovery, in one run.
+
 ## The meta group
 
 The meta group's replicas mend each other as any range's do, and can fail to [in the same ways](#what-mending-leaves). No command recovers that group, so the cluster then needs a backup.

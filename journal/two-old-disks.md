@@ -59,6 +59,9 @@ A witness has one mark for each peer. It sets the old one aside only when it adm
 It then answers that it saw nothing. A rule could do better, by saving the mark that each new run overtakes, so this is the known issue witness-forgets.
 `whole.TestAWitnessStillKnowsOfTwoOldDisksAfterItHasHeardOfTheirNewRuns` lost the write by a briefing in 9 runs of 9, and in none of 4 without that briefing.
 
+Saving one overtaken mark for each peer would not be enough, since the peer's next restart overtakes another, and the witness cannot tell which of the two the log lacks. Two options have been thought through, and neither has been built.
+A witness could keep the last Seq that it saw of each of a peer's recent runs. Or a briefing could carry each node's gaps beside its mark, so that the witness saves a mark that lies in one.
+
 ## A node that replaces its own process
 
 A node that starts again for a bad block hands its confirmations to the next process, in memory. A model-run review found two holes in that.

@@ -130,18 +130,21 @@ func (s Situation) Plan(copies []Copy) (plan []meta.Recovery) {
 			}
 		}
 		founder := s.chooseFounder(r, own, founded)
-		founded[founder]++
+		if !s.Nodes[founder].Damaged {
+			founded[founder]++
+		}
 		r.Loss, r.Range.Replicas = LossOf(stretches), []base.Replica{{ID: base.NewReplicaID(r.Range.Generation, founder)}}
 	}
 	return plan
 }
 
 // chooseFounder returns the storage node that can begin at once and has room, if possible the one with the best copy. The meta leader is always a candidate.
+// Among damaged nodes it always chooses the same one. A node cannot be rebuilt while it has a range's only replica, and the range cannot grow until some node has been.
 func (s Situation) chooseFounder(r *meta.Recovery, copies []Copy, founded map[base.NodeID]int) base.NodeID {
 	unfitness := func(id base.NodeID) (unfit int) {
 		inTheWay := slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == id && !r.Range.Retires(c.Descriptor) })
 		n := s.Nodes[id]
-		for _, fault := range []bool{!n.Up || !n.Storage, inTheWay, !n.Roomy, len(r.Sources) == 0 || r.Sources[0] != id} {
+		for _, fault := range []bool{!n.Up || !n.Storage, inTheWay, !n.Roomy, n.Damaged || len(r.Sources) == 0 || r.Sources[0] != id} {
 			if unfit *= 2; fault {
 				unfit++
 			}

@@ -68,6 +68,11 @@ func TestPlans(t *testing.T) {
 		"its longer log is of an earlier term": {
 			Situation{Ranges: one, Nodes: survivor}, []Copy{copyOf(whole, 9, 3, 7), copyOf(whole, 3, 2, 8)}, []string{"{a z} era 2 from [9] on 3 {[] []}"},
 		},
+		"every node is damaged, so one founds both ranges": {
+			Situation{Ranges: []base.Descriptor{left, right}, Nodes: allDamaged},
+			[]Copy{stuck(copyOf(left, 1, 1, 4)), stuck(copyOf(left, 2, 1, 5)), stuck(copyOf(left, 3, 1, 4)), stuck(copyOf(right, 1, 1, 4)), stuck(copyOf(right, 2, 1, 4)), stuck(copyOf(right, 3, 1, 5))},
+			[]string{"{a m} era 2 from [2] on 1 {[] []}", "{m z} era 2 from [3] on 1 {[] []}"},
+		},
 		"no copy is left": {Situation{Ranges: one, Nodes: nodes([]base.NodeID{4})}, nil, []string{"{a z} era 2 from [] on 4 {[{a z}] []}"}},
 		"two neighbours": {
 			Situation{Ranges: []base.Descriptor{left, right}, Nodes: survivor}, []Copy{copyOf(right, 3, 1, 1)},
@@ -101,7 +106,7 @@ func TestPlans(t *testing.T) {
 		},
 		"every member is stuck": {
 			Situation{Ranges: one, Nodes: allDamaged}, []Copy{stuck(copyOf(whole, 1, 1, 8, "bc")), stuck(copyOf(whole, 2, 1, 9, "de"))},
-			[]string{"{a z} era 2 from [2 1] on 2 {[] [{d e}]}"},
+			[]string{"{a z} era 2 from [2 1] on 1 {[] [{d e}]}"},
 		},
 		"a founder is lost before it has finished": {
 			Situation{Ranges: []base.Descriptor{recovered}, Begun: []meta.Recovery{{Range: recovered, Sources: []base.NodeID{3}}}, Nodes: survivor},
