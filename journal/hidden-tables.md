@@ -61,3 +61,8 @@ A row's version may fall at the swap, if the old row was written after the new o
 ## An empty pipe
 
 `failing-command | tidemark load t - --replace` would have emptied the table. A pipe with no rows therefore needs `--expect-rows 0`. One that ends early after some rows cannot be told from a whole one, except by that flag.
+
+## A request that was granted and refused
+
+A model-run record showed `POST /v1/exports` getting 404 across a swap, although its export had been made. A node had sent the request twice. One copy was granted, and the other's pin failed on the old table.
+The leader looked again only for a table that had been replaced. After any failed pin it now vets the request afresh, and gives whatever answer that has.

@@ -111,28 +111,25 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 		}
 		select {
 		case result := <-w.answer:
-			if result.Err != nil && l.followSwap(w) {
-				continue
-			}
-			if result.Err == nil || result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil {
+			if result.Err == nil {
 				return result, nil
 			}
+			// Meanwhile another copy of the request may have been granted, or its tables replaced.
+			tables := w.tables
+			var answer *meta.Result
+			if l.inspect(func(m *meta.Machine) { tables, answer = m.Vet(w.claim) }); answer != nil {
+				return *answer, nil
+			}
+			if slices.Equal(tables, w.tables) && (result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil) {
+				return result, nil
+			}
+			w.tables = tables
 		case <-ctx.Done():
 			return meta.Result{}, errDeposed
 		case <-l.ctx.Done():
 			return meta.Result{}, errDeposed
 		}
 	}
-}
-
-// followSwap points a request at the tables that have replaced its own meanwhile, and reports whether any has.
-func (l *Leader) followSwap(w *pinRequest) (swapped bool) {
-	l.inspect(func(m *meta.Machine) {
-		if tables, answer := m.Vet(w.claim); answer == nil && !slices.Equal(tables, w.tables) {
-			w.tables, swapped = tables, true
-		}
-	})
-	return swapped
 }
 
 // partnerOf returns a copy of the key that asks for an export, if that is a partner's.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 func pinRequestFor(tables ...base.TableID) *pinRequest {
@@ -85,4 +88,25 @@ func TestATableWithADeadRangeStaysOutOfTheQueue(t *testing.T) {
 	must.Equal(t, "requests in the queue", len(r.pinner.waiting), 0)
 	r.startPinning()
 	must.Equal(t, "an export of the other table", codeOf(r.ask(exportOf("b", "live", ""))), "")
+}
+
+func TestACopyOfAGrantedRequestGetsItsExportEvenIfItsOwnPinFails(t *testing.T) {
+	t.Parallel()
+	r := newLeaderRig(t)
+	var purged atomic.Bool
+	r.Cluster = slowRanges{r.tables, func(context.Context, ranges.Command) error {
+		if purged.Load() {
+			return new(txn.PurgedError)
+		}
+		return nil
+	}}
+	r.addTable("t", 1)
+	r.startPinning()
+	claim := exportOf("a", "t", "")
+	granted := r.ask(claim).Export
+
+	purged.Store(true)
+	second := must.Get(r.awaitPin(r.ctx, &pinRequest{claim: claim, tables: []base.TableID{1}, came: time.Now(), answer: make(chan meta.Result, 1)}))
+	must.Equal(t, "the refusal", codeOf(second), "")
+	must.Equal(t, "the export", second.Export.ID, granted.ID)
 }
