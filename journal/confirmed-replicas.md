@@ -143,7 +143,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | After a power cut, a range waits for its last node and not its second | That node is up. |
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
-| The survivor restarts after its partner was expelled, and before it has a new one | An operator vouches, even if the partner returns. The survivor's disk cannot show that it never had a new one. |
+| The survivor restarts after its partner was expelled, and before it has a new one | An operator vouches, even if the partner returns. The survivor's disk cannot show that it never had a new one. After a power cut from which every node returns, that is the known issue power-cut-after-expulsion. |
 | One of a pair is lost in the middle of a joint change, and the newcomer's log is longer than the survivor's | The lost one returns. |
 | Two voters of a range are [seen to have gone back](two-old-disks.md), even if the third has every write | An operator vouches. |
 | A pair of a table's range has restarted, and the meta group is down | The meta group is back, without which no node serves in any case. |
@@ -162,8 +162,9 @@ This covers a cluster of one, the writes that the second node of two has not yet
 **A machine is restored with its memory, while the witness is silent.** C is cut off. In one history, B is paused, A fails for good, and B resumes as C's link returns. In the other, B is saved at that moment, A and B take writes, A fails, and B resumes from what was saved.
 No process has started, and a cluster must outlast one failure and one pause. If A is up and is heard first, B simply catches up.
 
-**The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bug-old-disk.md). If the witness returns, its replica sees that the leader contradicts a committed entry,
-logs an error and ignores its group, so that the lost writes stay on its disk.
+**The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bug-old-disk.md). If the witness returns, and its replica sees that the leader contradicts a committed entry,
+it logs an error and ignores its group. We first took that to keep the lost writes on its disk. Three model-run trials on real nodes showed that it does so only for some ranges: in others the witness took a snapshot over its copy, led against the other history,
+or applied that history on top of its own and stopped with a panic, as an export node did too. So copy the witness's folder before starting it. A node could stop as a whole at its first contradiction, which has not been built.
 
 ## What the proofs leave open
 

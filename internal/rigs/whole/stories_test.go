@@ -40,14 +40,20 @@ func TestAnOldDiskAndALaggardLoseNoWrite(t *testing.T) {
 // The founder's store still has the meta group's first state, in which it voted alone. Only its log has the other voters.
 func TestAFounderThatReplaysItsFirstMomentsDoesNotStayALoneVoter(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		founder := c.Storage[slices.IndexFunc(c.Storage, func(m *Machine) bool { return c.ID(m) == 1 })]
-		image := founder.Image()
-		Without(c.Storage, founder)[0].PowerOff()
-		time.Sleep(20 * time.Second)
-		c.Isolate(founder)
-		founder.PutBack(image)
-		founder.Start()
+		founder := c.replayFounder()
 		time.Sleep(15 * time.Second)
 		founder.Kill()
 	})
+}
+
+// replayFounder starts the founder, cut off, on an image of its first moments, while another node is down.
+func (c *Cluster) replayFounder() *Machine {
+	founder := c.Storage[slices.IndexFunc(c.Storage, func(m *Machine) bool { return c.ID(m) == 1 })]
+	image := founder.Image()
+	Without(c.Storage, founder)[0].PowerOff()
+	time.Sleep(20 * time.Second)
+	c.Isolate(founder)
+	founder.PutBack(image)
+	founder.Start()
+	return founder
 }
