@@ -61,3 +61,9 @@ A breaker in each node would have needed no list, but its first caller, and any 
 | Writes to healthy ranges: p50 and p99, ms | 3.8, 10 | 48, 221 | 2.6, 9.7 |
 
 The client works harder than before, since it asks three nodes a second for each call that is refused.
+
+## A word that reached no voter
+
+In a model-run record, the meta group was a pair that had lost a member, and `nodes give-up` was answered by the demoted node, which was cut off. It told the members that it could reach, which were none, and reported success.
+Afterwards it offered the word only to the meta group, which was waiting for that very word, so the cluster stayed down. A second give-up at the survivor ends the wait.
+The node should pass the word on until it is recorded, or refuse if it reaches nobody. Neither has been built, so this is the known issue give-up-at-cut-off-node.

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -128,6 +129,36 @@ func TestAFounderThatIsKilledJustAfterItsReplayDoesNotStayALoneVoter(t *testing.
 			return errors.New("the story ended early")
 		} else if !served {
 			return known.Broken("no transaction commits, though every node runs and only one disk has gone back")
+		}
+		return nil
+	})
+}
+
+func TestAGiveUpThatACutOffNodeHasAcceptedTakesEffect(t *testing.T) {
+	needLongStories(t)
+	var refusal error
+	var served bool
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		survivor, partner, demoted := c.Storage[0], c.Storage[1], c.Storage[2]
+		path := fmt.Sprintf("/v1/nodes/%d/give-up", c.ID(partner))
+		c.Isolate(demoted)
+		time.Sleep(outageTime)
+		partner.PowerOff()
+		time.Sleep(5 * time.Second)
+		refusal = demoted.callWithSecret(http.MethodPost, path, "", nil)
+		c.Heal()
+		if served = c.Clients.Write(outageTime); !served {
+			if err := survivor.callWithSecret(http.MethodPost, path, "", nil); err != nil {
+				c.Fatalf("a give-up at the survivor got %v", err)
+			}
+		}
+		c.MustServe(failoverTime)
+		c.Retire(partner)
+		c.Add(partner.Role).Start()
+	})
+	known.Sometimes(t, "give-up-at-cut-off-node", func() error {
+		if refusal == nil && !served {
+			return known.Broken("the give-up was accepted, and the cluster still waits after the cut has healed")
 		}
 		return nil
 	})
