@@ -105,3 +105,9 @@ Longer limits would delay the recovery from a cut, since the kernel backs its SY
   They made a cluster of old rows, and the real nodes exited for them. The count is back, but is now saved only as a run begins, so a copy that never ran leaves no trace.
 - We first took only the meta group's sole voter to be alone. An image from the middle of a growth, when the tables still had one voter, served old rows in a healthy cluster. The rule now holds for the only voter of any range.
 - We thought that a node which knows its own log to be short could simply catch up. Three logs that were all cut short then make a quorum. It catches up only beside whole ones.
+
+## A node that a move leaves out
+
+`TestARestartWaitsForNoNodeThatWasRemoved` failed in 5 of about 42 runs on a busy machine. The node that had been down waited for good, saying that the cluster had moved without its folder.
+By our reading, its replicas had been rebuilt elsewhere, so the first node did not wait for it, and named the lineage 4 ms after starting, before it had reached that node. Only the logs that the lineage lists may follow it.
+The others serve, and nothing is lost. A node that has no replica could follow without its log, which has not been built. This is the known issue move-leaves-empty-node-out, and the test is marked for that one symptom.
