@@ -68,7 +68,7 @@ func (t *Transport) dialBulk(ctx context.Context, _, addr string) (_ net.Conn, e
 }
 
 func (t *Transport) greetBulk(ctx context.Context, raw net.Conn, addr string, limit time.Duration) (net.Conn, error) {
-	c := tls.Client(raw, t.tls)
+	c, told := tls.Client(raw, t.tls), t.Version() // the hello has that version, or a later one
 	err := t.shake(raw, limit, func() error {
 		stop := context.AfterFunc(ctx, func() { raw.Close() })
 		_, _, err := t.greet(c, connBulk, addr)
@@ -80,7 +80,7 @@ func (t *Transport) greetBulk(ctx context.Context, raw net.Conn, addr string, li
 	if err != nil {
 		return nil, err
 	}
-	return c, nil
+	return &versionedConn{c, t, addr, told}, nil
 }
 
 // bulkConn is a bulk connection that this node has accepted.

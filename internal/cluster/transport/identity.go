@@ -65,7 +65,7 @@ func (t *Transport) Knock(ctx context.Context, addr string) (_ Identity, process
 func (t *Transport) Probe(addr string) bool { return t.Send(addr, relayMethod, nil) }
 
 func (t *Transport) helloTo(addr string) hello {
-	h := hello{incarnation: t.incarnation, from: t.addr, to: addr}
+	h := hello{incarnation: t.incarnation, versions: versions{t.Version(), t.latest}, from: t.addr, to: addr}
 	if m := t.member.Load(); m != nil {
 		h.Identity = m.Identity
 	}
@@ -74,11 +74,18 @@ func (t *Transport) helloTo(addr string) hello {
 
 // judge returns why a connection of some kind cannot be used, if it cannot. The other end logs the reason too.
 func (t *Transport) judge(kind connKind, ours, theirs hello) error {
+	if err := objectToVersions(ours, theirs); err != nil {
+		t.log.Error("refused a peer", "addr", theirs.from, "cause", err)
+		return err
+	}
 	if kind == connOpen {
 		return nil
 	}
 	err := t.objectTo(ours, theirs)
-	if err != nil && theirs.Cluster != "" && t.refused != nil {
+	if err == nil {
+		return t.Raise(theirs.has)
+	}
+	if theirs.Cluster != "" && t.refused != nil {
 		t.refused(theirs.Identity, theirs.from)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -52,6 +53,7 @@ type link struct {
 	calls       calls
 	pings       pings
 	told        int // the version of the runs that the peer has been sent
+	toldVersion base.Version
 }
 
 // send queues a frame, unless its lane is full.
@@ -142,7 +144,7 @@ func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
 	if l.cause != nil {
 		return nil, l.cause
 	}
-	news := l.appendNews(empty)
+	news := l.appendNews(l.appendVersion(empty))
 	if batch = l.queue.take(news, l.calls.awaits); len(batch) > len(news) {
 		l.lastWrite, l.pressing = l.t.now(), l.hasMessages
 	}
@@ -188,6 +190,10 @@ func (l *link) read(c *conn) error {
 		switch {
 		case h.kind == kindRuns:
 			if err := l.onRuns(body); err != nil {
+				return err
+			}
+		case h.kind == kindVersion:
+			if err := l.onVersion(body); err != nil {
 				return err
 			}
 		case h.kind == kindStart:

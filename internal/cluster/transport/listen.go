@@ -113,8 +113,9 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 			return err
 		}
 		if kind == connBulk {
-			bulk = &bulkConn{Conn: tls.Server(raw, t.tls), t: t}
-			_, bulk.peer, err = t.welcome(bulk.Conn, kind)
+			c := tls.Server(raw, t.tls)
+			ours, theirs, err := t.welcome(c, kind)
+			bulk = &bulkConn{&versionedConn{c, t, theirs.from, ours.has}, t, theirs}
 			return err
 		}
 		live, err = t.acceptLive(raw, kind)

@@ -8,6 +8,7 @@
 //   - Only holders of the cluster's secret are heard, and no check depends on the time of day.
 //   - Only the [Open] methods pass between nodes that have not admitted each other as members of one cluster.
 //   - Once a node has heard from a run of a member, directly or through others, no frame of an earlier run is delivered to it.
+//   - Nothing that a member sends is delivered to another before that one has the sender's [base.Version].
 //   - A frame is written at most once. Frames to one address arrive in the order that their [Lane] promises,
 //     or not at all, except for calls that go round a cut link through a third node.
 //   - Every call ends exactly once. [ErrNotSent] means that the request never reached its addressee;
@@ -16,6 +17,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -79,14 +81,20 @@ func notSent(addr string, cause error) error {
 type Config struct {
 	Addr   string // the host:port at which peers reach this node
 	Secret []byte // shared by the cluster's nodes
-	Dial   Dialer // nil for TCP
-	Logger *slog.Logger
-	Memory memory.Scale // bounds the messages that wait for one peer
+	// OtherSecret, if it is set, is accepted from peers too.
+	OtherSecret []byte
+	Dial        Dialer // nil for TCP
+	Logger      *slog.Logger
+	Memory      memory.Scale // bounds the messages that wait for one peer
 	// Refused, if it is set, is told of each member of any cluster that this node refuses. It must not block.
 	Refused func(id Identity, addr string)
 	// Learning, if it is set, is told of a node's new run before any frame can follow from that, and Learned is called afterwards. Neither may block.
 	Learning func(base.NodeID, base.Run)
 	Learned  func()
+	// Latest is the last version that the node knows, or zero for this release's.
+	Latest base.Version
+	// Raising, if it is set, makes a version durable before the node runs at it.
+	Raising func(base.Version) error
 }
 
 // Stats counts live traffic since the start. Bulk traffic is not included.
@@ -116,6 +124,11 @@ type Transport struct {
 	started     time.Time
 	messageRoom int // of each lane
 
+	latest    base.Version
+	version   atomic.Uint32 // a [base.Version]
+	raising   func(base.Version) error
+	raisingMu sync.Mutex
+
 	member      atomic.Pointer[membership] // nil until Identify
 	runs        runTable
 	handlers    [256]atomic.Pointer[handler]
@@ -143,7 +156,7 @@ func New(cfg Config) (*Transport, error) {
 	if len(cfg.Addr) > maxAddr {
 		return nil, fmt.Errorf("address is %d bytes long, over the limit of %d", len(cfg.Addr), maxAddr)
 	}
-	tlsConfig, err := clusterTLS(cfg.Secret)
+	tlsConfig, err := clusterTLS(cfg.Secret, cfg.OtherSecret)
 	if err != nil {
 		return nil, err
 	}
@@ -158,11 +171,14 @@ func New(cfg Config) (*Transport, error) {
 		refused:     cfg.Refused,
 		learning:    cfg.Learning,
 		learned:     cfg.Learned,
+		latest:      cmp.Or(cfg.Latest, base.LatestVersion),
+		raising:     cfg.Raising,
 		started:     time.Now(),
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[target]*peer),
 		links:       make(map[*link]struct{}),
 	}
+	t.version.Store(uint32(base.OldestVersion))
 	if t.dialer == nil {
 		t.dialer = new(net.Dialer).DialContext
 	}

@@ -15,7 +15,8 @@ import (
 
 const (
 	// magic starts with a byte that starts neither an HTTP request nor a TLS record.
-	magic       = "\xd7TMARK"
+	magic = "\xd7TMARK"
+	// wireVersion is that of the handshake, which settles the rest. A release that changed it could not run beside the one before.
 	wireVersion = 4
 	maxAddr     = 512
 )
@@ -30,7 +31,7 @@ const (
 	connBack connKind = 'R' // dialled at the other end's request, which then begins a bulk connection on it
 )
 
-var errOtherRelease = errors.New("the peer runs another release, and all nodes of a cluster must run the same")
+var errOtherRelease = errors.New("the peer runs another release, which cannot run beside this one")
 
 func preamble(kind connKind) []byte { return append([]byte(magic), wireVersion, byte(kind)) }
 
@@ -55,6 +56,7 @@ func readPreamble(r io.Reader) (connKind, error) {
 type hello struct {
 	incarnation uint64
 	Identity
+	versions
 	from string // the sender's advertised address
 	to   string // the address by which the sender knows the receiver
 }
@@ -67,6 +69,7 @@ func (h hello) encode() []byte {
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.Node))
 	b = binary.LittleEndian.AppendUint32(b, h.Lineage)
 	b = binary.LittleEndian.AppendUint32(b, h.Moves)
+	b = append(b, byte(h.has), byte(h.latest))
 	for _, text := range []string{h.Cluster, h.Token, h.from, h.to} {
 		b = appendText(b, text)
 	}
@@ -80,13 +83,14 @@ func (h hello) encode() []byte {
 }
 
 func readHello(r io.Reader) (h hello, err error) {
-	var b [28]byte
+	var b [30]byte
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return hello{}, err
 	}
 	h.incarnation, h.Run = binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])
 	h.Node, h.Lineage = base.NodeID(binary.LittleEndian.Uint32(b[16:])), binary.LittleEndian.Uint32(b[20:])
 	h.Moves = binary.LittleEndian.Uint32(b[24:])
+	h.has, h.latest = base.Version(b[28]), base.Version(b[29])
 	for _, text := range []*string{&h.Cluster, &h.Token, &h.from, &h.to} {
 		if *text, err = readText(r); err != nil {
 			return hello{}, err
@@ -149,7 +153,8 @@ const (
 	kindTooLarge // in place of a reply
 	kindStart    // of a frame that comes in parts: its kind and its body's size. It ends any earlier one.
 	kindPart
-	kindRuns // the nodes' runs that the sender has learnt of since it last said
+	kindRuns    // the nodes' runs that the sender has learnt of since it last said
+	kindVersion // the sender's, if that has risen since it last said
 )
 
 // callID pairs a reply with its request. It counts up from one on each connection.
@@ -178,7 +183,7 @@ func readHeader(r *bufio.Reader) (header, int, error) {
 		return header{}, 0, err
 	}
 	h, size := decodeHeader(b)
-	if h.kind < kindMessage || h.kind > kindRuns || size > MaxBody || h.kind == kindPing && size != pingSize || h.kind == kindStart && size != startSize {
+	if h.kind < kindMessage || h.kind > kindVersion || size > MaxBody || h.kind == kindPing && size != pingSize || h.kind == kindStart && size != startSize {
 		return header{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", h.kind, size)
 	}
 	_, err = r.Discard(headerSize)

@@ -167,7 +167,7 @@ func (u *upgrade) awaitRefusal(n, witness *localcluster.Node, logged int) {
 	u.via(n).get("/v1/tables/ledger/row?id=0").fails(503, "unavailable")
 	u.via(n).txn(addOp("ledger", 0, 1000)).fails(503, "unavailable")
 	await(u.t, "the log to name the cause", func() bool {
-		return strings.Contains(readText(u.t, witness.Log)[logged:], "another release, and all nodes of a cluster must run the same")
+		return strings.Contains(readText(u.t, witness.Log)[logged:], "the peer runs another release, ")
 	})
 }
 

@@ -32,7 +32,8 @@ var (
 // from the cluster's secret, one for each purpose.
 type Signer struct {
 	urlKey, tokenKey, adminKey []byte
-	initProof                  string // what POST /v1/init takes as its bearer
+	initProof                  string  // what POST /v1/init takes as its bearer
+	other                      *Signer // of a secret that is accepted too, or nil
 }
 
 // New derives the keys from the cluster's secret.
@@ -43,6 +44,14 @@ func New(secret []byte) Signer {
 		adminKey:  hmacOf(secret, []byte("first admin key")),
 		initProof: InitProof(secret),
 	}
+}
+
+// Accepting returns a signer that signs as this one does, and also accepts what was made with another secret, unless that is empty.
+func (s Signer) Accepting(secret []byte) Signer {
+	if len(secret) > 0 {
+		s.other = new(New(secret))
+	}
+	return s
 }
 
 // InitProof returns the bearer token by which init shows that it knows the cluster's secret.
@@ -83,11 +92,13 @@ func (s Signer) signature(id meta.ExportID, name string) string {
 
 // Opens reports whether a request for a download URL bears the right signature.
 func (s Signer) Opens(r *http.Request) bool {
-	return sameSecret(r.PathValue("signature"), s.signature(meta.ExportID(r.PathValue("id")), r.PathValue("name")))
+	return sameSecret(r.PathValue("signature"), s.signature(meta.ExportID(r.PathValue("id")), r.PathValue("name"))) || s.other != nil && s.other.Opens(r)
 }
 
 // ProvesInit reports whether a bearer token shows that the caller knows the cluster's secret.
-func (s Signer) ProvesInit(bearer string) bool { return sameSecret(bearer, s.initProof) }
+func (s Signer) ProvesInit(bearer string) bool {
+	return sameSecret(bearer, s.initProof) || s.other != nil && s.other.ProvesInit(bearer)
+}
 
 // DownloadPath returns the signed path of an export's download URL.
 func (s Signer) DownloadPath(e *meta.Export) string {
@@ -125,7 +136,7 @@ func (s Signer) ParseToken(e *meta.Export, token string) (export.Position, error
 		LastKey: b[tokenHeaderLen : len(b)-macLen],
 	}
 	// Making the token again checks its version, timestamp, MAC and spelling in one step.
-	if !sameSecret(token, s.Token(e, at)) {
+	if !sameSecret(token, s.Token(e, at)) && (s.other == nil || !sameSecret(token, s.other.Token(e, at))) {
 		return export.Position{}, ErrBadToken
 	}
 	return at, nil

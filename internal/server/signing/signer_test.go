@@ -3,7 +3,9 @@ package signing
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -31,6 +33,23 @@ func TestGoldenTokenAndURL(t *testing.T) {
 	}
 	if got := s.DownloadPath(goldenExport); got != goldenPath {
 		t.Errorf("the path is %s", got)
+	}
+}
+
+func TestWhatAnotherSecretSignedHoldsOnlyWhileThatIsAccepted(t *testing.T) {
+	r, parts := new(http.Request), strings.Split(goldenPath, "/")
+	for i, name := range []string{"id", "signature", "name"} {
+		r.SetPathValue(name, parts[2+i])
+	}
+	next := New([]byte("the next secret"))
+	for want, s := range map[bool]Signer{true: next.Accepting(testSecret), false: next.Accepting(nil)} {
+		_, err := s.ParseToken(goldenExport, goldenToken)
+		if got := [3]bool{s.Opens(r), err == nil, s.ProvesInit(InitProof(testSecret))}; got != [3]bool{want, want, want} {
+			t.Errorf("the URL, the token and the proof hold: %v, want %v", got, want)
+		}
+		if s.DownloadPath(goldenExport) != next.DownloadPath(goldenExport) || s.ProvesInit(InitProof(nil)) {
+			t.Error("it signs with another secret, or accepts an empty one")
+		}
 	}
 }
 

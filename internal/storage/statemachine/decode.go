@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"strconv"
 	"strings"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // Decoder decodes one type of command. The generated decoders pass over fields that they do not know, so replicas
@@ -15,8 +18,11 @@ import (
 type Decoder[T msgp.Unmarshaler] struct{ shape *shape }
 
 // NewDecoder returns a decoder for T, which is a pointer to a struct.
-func NewDecoder[T msgp.Unmarshaler]() Decoder[T] {
-	return Decoder[T]{shapeOf(reflect.TypeFor[T](), map[reflect.Type]*shape{})}
+func NewDecoder[T msgp.Unmarshaler]() Decoder[T] { return DecoderAt[T](base.LatestVersion) }
+
+// DecoderAt returns the decoder of the release whose latest version is the given one. It does not know the fields whose tag "since" names a later version.
+func DecoderAt[T msgp.Unmarshaler](version base.Version) Decoder[T] {
+	return Decoder[T]{shapes{version, map[reflect.Type]*shape{}}.of(reflect.TypeFor[T]())}
 }
 
 // Decode decodes a command, unless some part of it would be lost.
@@ -44,39 +50,51 @@ type shape struct {
 	named   map[string]*shape // the same, for a map
 }
 
-func shapeOf(t reflect.Type, seen map[reflect.Type]*shape) *shape {
-	if s, ok := seen[t]; ok {
+// shapes has those of the types that have been seen so far, as they are at one version.
+type shapes struct {
+	version base.Version
+	seen    map[reflect.Type]*shape
+}
+
+func (all shapes) has(field reflect.StructField) bool {
+	tag, tagged := field.Tag.Lookup("since")
+	since, err := strconv.Atoi(tag)
+	return !tagged || err == nil && since <= int(all.version)
+}
+
+func (all shapes) of(t reflect.Type) *shape {
+	if s, ok := all.seen[t]; ok {
 		return s
 	}
 	switch t.Kind() {
 	case reflect.Pointer:
-		return shapeOf(t.Elem(), seen)
+		return all.of(t.Elem())
 	case reflect.Slice, reflect.Array, reflect.Map:
-		if element := shapeOf(t.Elem(), seen); element != nil {
+		if element := all.of(t.Elem()); element != nil {
 			return &shape{element: element}
 		}
 	case reflect.Struct:
-		seen[t] = &shape{name: t.String(), named: map[string]*shape{}}
-		seen[t].addFields(t, seen)
-		return seen[t]
+		all.seen[t] = &shape{name: t.String(), named: map[string]*shape{}}
+		all.seen[t].addFields(t, all)
+		return all.seen[t]
 	}
 	return nil
 }
 
 // addFields goes by the tags as the generator does.
-func (s *shape) addFields(t reflect.Type, seen map[reflect.Type]*shape) {
+func (s *shape) addFields(t reflect.Type, all shapes) {
 	for field := range t.Fields() {
 		name, options, _ := strings.Cut(field.Tag.Get("msg"), ",")
 		switch {
-		case !field.IsExported() || name == "-":
+		case !field.IsExported() || name == "-" || !all.has(field):
 			continue
 		case strings.Contains(options, "flatten"):
-			s.addFields(field.Type, seen)
+			s.addFields(field.Type, all)
 			continue
 		case name == "":
 			name = field.Name
 		}
-		s.named[name] = shapeOf(field.Type, seen)
+		s.named[name] = all.of(field.Type)
 		s.fields = append(s.fields, s.named[name])
 	}
 }
