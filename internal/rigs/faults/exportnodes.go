@@ -212,10 +212,10 @@ func cutOff(rule func(from, to bool) bool) harm {
 		for _, node := range b.victims {
 			victim[node.Number] = true
 		}
-		n.network.identify()
-		n.network.partition(func(from, to int) bool { return rule(victim[from], victim[to]) })
+		n.network.Identify()
+		n.network.Partition(func(from, to int) bool { return rule(victim[from], victim[to]) })
 		return func() error {
-			n.network.partition(nil)
+			n.network.Partition(nil)
 			return nil
 		}, nil
 	}

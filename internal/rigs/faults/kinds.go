@@ -156,8 +156,8 @@ func (n *nemesis) longPause(ctx context.Context, b *injection) error {
 func partition(rule func(node, other, from, to int) bool) func(*nemesis, context.Context, *injection) error {
 	return func(n *nemesis, ctx context.Context, b *injection) error {
 		other := n.other(b).Number
-		n.network.partition(func(from, to int) bool { return rule(b.node.Number, other, from, to) })
-		defer n.network.partition(nil)
+		n.network.Partition(func(from, to int) bool { return rule(b.node.Number, other, from, to) })
+		defer n.network.Partition(nil)
 		b.hold(ctx)
 		b.hold(ctx)
 		return nil
@@ -167,16 +167,16 @@ func partition(rule func(node, other, from, to int) bool) func(*nemesis, context
 // flicker keeps holding up another few links, each one way, for about as long as the nodes' timeouts.
 // So messages overtake each other, and arrive after their senders were given up on.
 func (n *nemesis) flicker(ctx context.Context, b *injection) error {
-	defer n.network.partition(nil)
+	defer n.network.Partition(nil)
 	for range 12 {
 		held := map[[2]int]bool{}
 		all := n.everyone()
 		for range all {
 			held[[2]int{all[b.IntN(len(all))].Number, all[b.IntN(len(all))].Number}] = true
 		}
-		n.network.partition(func(from, to int) bool { return held[[2]int{from, to}] })
+		n.network.Partition(func(from, to int) bool { return held[[2]int{from, to}] })
 		sleep(ctx, between(b.Rand, 200*time.Millisecond, 1500*time.Millisecond))
-		n.network.partition(nil)
+		n.network.Partition(nil)
 		sleep(ctx, between(b.Rand, 0, 500*time.Millisecond))
 	}
 	return nil

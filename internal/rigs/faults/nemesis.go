@@ -40,7 +40,7 @@ type nemesis struct {
 	*workload
 	cfg       Config
 	cluster   *localcluster.Cluster
-	network   *network
+	network   *localcluster.Network
 	members   []*localcluster.Node // the storage nodes that should be up between faults
 	exporters []*localcluster.Node // likewise, the export nodes
 	waitLimit time.Duration
@@ -57,8 +57,8 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	for i := range deck {
 		deck[i].thorough = deck[i].thorough || local.EveryRole
 	}
-	n := &nemesis{cfg: cfg, network: newNetwork(), crashes: make(chan error, 1), waitLimit: local.WaitLimit}
-	defer n.network.close()
+	n := &nemesis{cfg: cfg, network: localcluster.NewNetwork(0), crashes: make(chan error, 1), waitLimit: local.WaitLimit}
+	defer n.network.Close()
 	dir := filepath.Join(cfg.Dir, "cluster")
 	var disks smallDisks
 	defer func() { err = errors.Join(err, disks.unmount()) }()
@@ -75,13 +75,13 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	}
 	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: relayHost,
+		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: localcluster.RelayHost,
 		OnNew: func(node *localcluster.Node) (err error) {
 			node.Sheltered = true // after an interrupt, the clients still need the nodes to settle their transactions
 			if node.Export && len(disks) > 0 {
 				err = disks.mount(node.Dir)
 			}
-			return errors.Join(err, GiveClock(node), n.network.attach(node))
+			return errors.Join(err, GiveClock(node), n.network.Attach(node))
 		},
 		NodeFlags: append(flags, local.NodeFlags...),
 		OnExit: func(node *localcluster.Node, exit error) {
@@ -202,7 +202,7 @@ func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Ran
 // member returns the member that has a URL, its own or its relay's, or nil.
 func (n *nemesis) member(url string) *localcluster.Node {
 	for _, node := range n.everyone() {
-		if url == node.URL || strings.HasSuffix(url, "//"+relayAddr(node)) {
+		if url == node.URL || strings.HasSuffix(url, "//"+localcluster.Relayed(node.Addr)) {
 			return node
 		}
 	}

@@ -23,13 +23,13 @@ func (n *nemesis) oldImageUnwitnessed(ctx context.Context, b *injection) error {
 		return slices.ContainsFunc(laggards, func(m *localcluster.Node) bool { return m.Number == number })
 	}
 	err := errors.Join(b.node.Pause(), CopyFolder(backupOf(b.node), b.node.Dir), b.node.Resume())
-	n.network.partition(func(from, to int) bool { return lags(from) != lags(to) })
+	n.network.Partition(func(from, to int) bool { return lags(from) != lags(to) })
 	sleep(ctx, 4*time.Second)
 	b.hold(ctx)
 
 	// The laggards restart too, or the relays would hand them what they have missed.
 	err = errors.Join(err, localcluster.KillTogether(n.everyone()...))
-	n.network.partition(nil)
+	n.network.Partition(nil)
 	err = errors.Join(err, Restore(b.node.Dir, backupOf(b.node)), os.RemoveAll(backupOf(b.node)), b.node.Start(), startAll(laggards))
 	sleep(ctx, temptation)
 	return errors.Join(err, startAll(witnesses), startAll(n.exporters))

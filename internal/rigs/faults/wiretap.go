@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"strings"
 	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 	"github.com/quarrytide/tidemark/internal/system/rawconn"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 // wiretap opens the Go clients' connections, and counts the [history.Traffic] on them. It cannot see through TLS.
@@ -20,10 +20,7 @@ func (t *wiretap) traffic() *history.Traffic {
 
 // dial keeps a Go client, like the others, out of the partitions, though it is given the addresses that nodes advertise.
 func (t *wiretap) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	if port, relayed := strings.CutPrefix(addr, relayHost+":"); relayed {
-		addr = "127.0.0.1:" + port
-	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	conn, err := new(net.Dialer).DialContext(ctx, network, localcluster.Unrelayed(addr))
 	if err != nil {
 		return nil, err
 	}

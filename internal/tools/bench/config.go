@@ -15,10 +15,12 @@ import (
 
 // Config describes a night. Every worker is given the same one, and rates are those of all together.
 type Config struct {
-	Table  string      `json:"table"`
-	Ledger ledger.Spec `json:"ledger"`
-	Ranges int         `json:"ranges"` // to split a new table into; 0 chooses by its size and the cluster's
-	Reload bool        `json:"reload"` // delete the table if it exists, and do not continue with it
+	Table    string      `json:"table"`
+	Ledger   ledger.Spec `json:"ledger"`
+	Ranges   int         `json:"ranges"`             // to split a new table into; 0 chooses by its size and the cluster's
+	Replicas int         `json:"replicas,omitempty"` // on each storage node; if not 0, it decides the number of ranges
+	Tables   int         `json:"tables"`             // that share the ledger's rows. Each but the first has its number after the name
+	Reload   bool        `json:"reload"`             // delete the table if it exists, and do not continue with it
 
 	Load     Load     `json:"load"`
 	Partners Partners `json:"partners"`
@@ -40,17 +42,20 @@ type Config struct {
 
 // Load describes the live traffic.
 type Load struct {
-	Reads      float64       `json:"reads_per_s"`
-	PlainReads float64       `json:"plain_read_share"` // the part of them, from 0 to 1, that goes to random nodes over plain HTTP
-	Writes     float64       `json:"row_writes_per_s"`
-	TxnRows    int           `json:"txn_rows"` // a transaction writes from 1 to this many
-	Skew       float64       `json:"skew"`     // Zipf's exponent; 0 is uniform
-	Mix        Mix           `json:"mix"`
-	Hot        float64       `json:"hot_transfers_per_s"`
-	LargeEvery time.Duration `json:"large_every_ns"`
-	LargeRows  int           `json:"large_rows"`
-	SurgeAfter time.Duration `json:"surge_after_ns"` // the rates double this far into the night; 0 means never
-	Timeout    time.Duration `json:"timeout_ns"`
+	Reads       float64       `json:"reads_per_s"`
+	PlainReads  float64       `json:"plain_read_share"` // the part of them, from 0 to 1, that goes to random nodes over plain HTTP
+	Writes      float64       `json:"row_writes_per_s"`
+	PlainWrites float64       `json:"plain_write_share"` // likewise
+	JointWrites float64       `json:"joint_write_share"` // the part of them that is in transfers over two tables
+	Clients     int           `json:"clients"`           // Go clients in each worker, each with connections of its own
+	TxnRows     int           `json:"txn_rows"`          // a transaction writes from 1 to this many
+	Skew        float64       `json:"skew"`              // Zipf's exponent; 0 is uniform
+	Mix         Mix           `json:"mix"`
+	Hot         float64       `json:"hot_transfers_per_s"`
+	LargeEvery  time.Duration `json:"large_every_ns"`
+	LargeRows   int           `json:"large_rows"`
+	SurgeAfter  time.Duration `json:"surge_after_ns"` // the rates double this far into the night; 0 means never
+	Timeout     time.Duration `json:"timeout_ns"`
 }
 
 // Partners describes the downloads.
@@ -81,16 +86,17 @@ const (
 	staggered = "staggered"
 	mixed     = "mixed"
 
-	maxOps = 10_000
+	maxOps    = 10_000
+	maxTables = 16
 )
 
 // DefaultConfig returns the night for one machine.
 func DefaultConfig() Config {
 	return Config{
-		Table:  "bench_ledger",
+		Table: "bench_ledger", Tables: 1,
 		Ledger: ledger.Spec{Seed: 1, Rows: 5_000_000, Width: 256, Key: ledger.IntKey},
 		Load: Load{
-			Reads: 10_000, Writes: 10_000, TxnRows: 8, Skew: 0.99, LargeRows: maxOps, Timeout: 10 * time.Second,
+			Reads: 10_000, Writes: 10_000, Clients: 1, TxnRows: 8, Skew: 0.99, LargeRows: maxOps, Timeout: 10 * time.Second,
 			Mix: Mix{Transfer: 90, Insert: 5, Delete: 5},
 		},
 		Partners: Partners{Count: 40, Start: rush, Format: base.NDJSON.String(), Drops: 10},
@@ -101,10 +107,11 @@ func DefaultConfig() Config {
 
 // Validate reports what is wrong with the configuration.
 func (c Config) Validate() error {
-	l, err := ledger.New(c.Ledger)
+	tables, err := c.tables()
 	if err != nil {
 		return err
 	}
+	l := tables[0]
 	var errs []error
 	require := func(ok bool, format string, args ...any) {
 		if !ok {
@@ -117,9 +124,16 @@ func (c Config) Validate() error {
 	load, mix, p := c.Load, c.Load.Mix, c.Partners
 	opsLimit := float64(min(maxOps, l.Accounts()))
 	between("the number of ranges", float64(c.Ranges), 0, float64(l.Rows))
+	between("the number of replicas on a node", float64(c.Replicas), 0, 100_000)
+	require(c.Ranges == 0 || c.Replicas == 0, "give the number of ranges or of replicas, not both")
 	between("the read rate", load.Reads, 0, 1e7)
 	between("the share of plain reads", load.PlainReads, 0, 1)
 	between("the write rate", load.Writes, 0, 1e7)
+	between("the share of plain writes", load.PlainWrites, 0, 1)
+	between("the share of writes over two tables", load.JointWrites, 0, 1)
+	require(load.PlainWrites+load.JointWrites <= 1, "the shares of plain writes and of writes over two tables must not add up to more than 1")
+	require(load.JointWrites == 0 || c.Tables > 1 && load.TxnRows > 1, "writes over two tables need at least two tables, and two rows in a transaction")
+	between("the number of clients", float64(load.Clients), 1, 1000)
 	between("the hot account's rate", load.Hot, 0, 1e7)
 	between("the rows in a transaction", float64(load.TxnRows), 1, opsLimit)
 	if load.LargeEvery > 0 {

@@ -1,18 +1,12 @@
 package bench
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
 	"io"
-	"math/rand/v2"
 	"net/http"
-	"net/url"
-	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // direct makes plain HTTP requests to chosen nodes, without the Go client's routing.
@@ -22,52 +16,35 @@ type direct struct {
 }
 
 func newDirect(cfg client.Config) *direct {
-	return &direct{cfg.Key, &http.Transport{TLSClientConfig: cfg.TLS.Clone(), MaxIdleConnsPerHost: maxInFlight, DisableCompression: true}}
+	return &direct{cfg.Key, &http.Transport{
+		DialContext: cfg.DialContext, TLSClientConfig: cfg.TLS.Clone(), MaxIdleConnsPerHost: standingSenders, DisableCompression: true,
+	}}
 }
 
-func (d *direct) get(ctx context.Context, url string) (status int, code client.Code, body []byte, err error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (d *direct) get(ctx context.Context, url string) (status int, body []byte, err error) {
+	a, err := d.do(ctx, http.MethodGet, url, http.Header{}, nil)
+	return a.status, a.body, err
+}
+
+// do sends a request that has a body only once, so that its caller knows of every attempt.
+func (d *direct) do(ctx context.Context, method, url string, header http.Header, body []byte) (answer, error) {
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, "", nil, err
+		return answer{}, err
 	}
-	req.Header.Set("Authorization", "Bearer "+d.key)
+	header.Set("Authorization", "Bearer "+d.key)
+	req.Header, req.GetBody = header, nil
 	resp, err := d.transport.RoundTrip(req)
 	if err != nil {
-		return 0, "", nil, err
+		return answer{}, err
 	}
 	defer resp.Body.Close()
 	body, err = io.ReadAll(resp.Body)
-	return resp.StatusCode, client.Code(resp.Header.Get("Tidemark-Error")), body, err
-}
-
-// plainReader reads rows as a program behind a simple load balancer does: each from a random node, which must forward it.
-type plainReader struct {
-	*direct
-	nodes  []string
-	schema *schema.Table
-}
-
-// Get has the signature of [client.Client.Get]. While ctx lasts, it tries another node if one is unavailable.
-func (r *plainReader) Get(ctx context.Context, table string, key json.RawMessage) (client.Row, error) {
-	query, err := r.schema.KeyQuery(key)
-	if err != nil {
-		return client.Row{}, err
-	}
-	path, first := "/v1/tables/"+url.PathEscape(table)+"/row?"+query.Encode(), rand.IntN(len(r.nodes))
-	for attempt := 0; ; attempt++ {
-		status, code, body, err := r.get(ctx, r.nodes[(first+attempt)%len(r.nodes)]+path)
-		if err == nil && status == http.StatusOK {
-			var row client.Row
-			err := json.Unmarshal(body, &row)
-			return row, err
-		}
-		if err == nil {
-			if err = base.Errorf(code, "status %d: %s", status, body); status != http.StatusServiceUnavailable {
-				return client.Row{}, err
-			}
-		}
-		if wait.For(ctx, time.Duration(attempt)*time.Millisecond) != nil || ctx.Err() != nil {
-			return client.Row{}, err
-		}
-	}
+	return answer{resp.StatusCode, resp.Header, body}, err
 }

@@ -38,14 +38,18 @@ type fakeRow struct {
 	previous *fakeRow
 }
 
-// fake is the naive cluster: one map, one lock, and exports that are whole files.
+type fakeTable struct {
+	*schema.Table
+	rows map[string]*fakeRow
+}
+
+// fake is the naive cluster: a map for each table, one lock, and exports that are whole files.
 type fake struct {
 	bugs
 	url string
 
 	turn     chan struct{} // the lock
-	table    *schema.Table
-	rows     map[string]*fakeRow
+	tables   map[string]*fakeTable
 	now      base.Timestamp
 	seen     map[string]base.Timestamp // by idempotency key
 	lastAdd  string                    // the key last added to
@@ -55,7 +59,7 @@ type fake struct {
 }
 
 func startFake(t *testing.T, b bugs) client.Config {
-	f := &fake{bugs: b, turn: make(chan struct{}, 1), rows: map[string]*fakeRow{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
+	f := &fake{bugs: b, turn: make(chan struct{}, 1), tables: map[string]*fakeTable{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
 	mux := http.NewServeMux()
 	answer := func(v any) func(*http.Request) (any, error) {
 		return func(*http.Request) (any, error) { return v, nil }
@@ -125,26 +129,31 @@ func body[T any](r *http.Request) (v T) {
 }
 
 func (f *fake) createTable(r *http.Request) (any, error) {
-	f.table = must.Get(schema.Compile(body[client.Table](r)))
-	return f.getTable(r)
+	def := body[client.Table](r)
+	if f.tables[def.Name] == nil {
+		f.tables[def.Name] = &fakeTable{must.Get(schema.Compile(def)), map[string]*fakeRow{}}
+	}
+	return def, nil
 }
 
-func (f *fake) getTable(*http.Request) (any, error) {
-	if f.table == nil {
+func (f *fake) getTable(r *http.Request) (any, error) {
+	table := f.tables[r.PathValue("table")]
+	if table == nil {
 		return nil, base.Errorf(base.TableNotFound, "no table")
 	}
-	return f.table.Definition(), nil
+	return table.Definition(), nil
 }
 
 func (f *fake) get(r *http.Request) (any, error) {
-	row := f.rows[string(must.Get(f.table.ParseKeyQuery(r.URL.Query())))]
+	table := f.tables[r.PathValue("table")]
+	row := table.rows[string(must.Get(table.ParseKeyQuery(r.URL.Query())))]
 	if row == nil {
 		return nil, base.Errorf(base.RowNotFound, "no row")
 	}
 	if f.staleReads && row.previous != nil {
 		row = row.previous
 	}
-	return client.Row{Row: f.table.AppendLine(nil, base.NDJSON, row.row), Version: row.version}, nil
+	return client.Row{Row: table.AppendLine(nil, base.NDJSON, row.row), Version: row.version}, nil
 }
 
 func (f *fake) commit(r *http.Request) (any, error) {
@@ -163,17 +172,18 @@ func (f *fake) commit(r *http.Request) (any, error) {
 		ops = nil
 	}
 	for _, op := range ops {
-		key := string(must.Get(f.table.RoutingKey(append(op.Key, op.Row...))))
-		switch old := f.rows[key]; op.Op {
+		table := f.tables[op.Table]
+		key := string(must.Get(table.RoutingKey(append(op.Key, op.Row...))))
+		switch old := table.rows[key]; op.Op {
 		case "put":
-			f.rows[key] = &fakeRow{must.Get(f.table.ParseRow(nil, op.Row)), f.now, old}
+			table.rows[key] = &fakeRow{must.Get(table.ParseRow(nil, op.Row)), f.now, old}
 		case "delete":
-			delete(f.rows, key)
+			delete(table.rows, key)
 		case "add":
-			column, delta, err := f.table.ParseDelta(op.Column, op.Delta)
-			n, _ := f.table.Number(old.row, must.Get(column, err))
-			n, _ = f.table.Sum(column, n, delta)
-			f.rows[key], f.lastAdd = &fakeRow{f.table.WithNumber(old.row, column, n), f.now, old}, key
+			column, delta, err := table.ParseDelta(op.Column, op.Delta)
+			n, _ := table.Number(old.row, must.Get(column, err))
+			n, _ = table.Sum(column, n, delta)
+			table.rows[key], f.lastAdd = &fakeRow{table.WithNumber(old.row, column, n), f.now, old}, key
 		}
 	}
 	if chosen && f.slowAnswer {
@@ -187,20 +197,22 @@ func (f *fake) export(r *http.Request) (any, error) {
 	if earlier, ok := f.exports[repeat]; ok && repeat != "" {
 		return earlier, nil
 	}
-	format, _ := base.ParseFormat(body[client.ExportRequest](r).Format)
+	req := body[client.ExportRequest](r)
+	table := f.tables[req.Table]
+	format, _ := base.ParseFormat(req.Format)
 	first := len(f.files) == 0
 	var lines [][]byte
-	for _, key := range slices.Sorted(maps.Keys(f.rows)) {
-		row := f.rows[key]
+	for _, key := range slices.Sorted(maps.Keys(table.rows)) {
+		row := table.rows[key]
 		if first && f.torn && key == f.lastAdd {
 			row = row.previous
 		}
-		lines = append(lines, f.table.AppendLine(nil, format, row.row))
+		lines = append(lines, table.AppendLine(nil, format, row.row))
 	}
 	if first && f.lines != nil {
 		lines = f.lines(lines)
 	}
-	file := slices.Concat(f.table.Header(format), bytes.Join(lines, nil))
+	file := slices.Concat(table.Header(format), bytes.Join(lines, nil))
 	id := strconv.Itoa(len(f.files))
 	f.files = append(f.files, file)
 	url := f.url + "/download/" + id

@@ -53,7 +53,7 @@ func (f *faultLog) watch(ctx context.Context, d *direct, url string, now func() 
 	for ; ctx.Err() == nil; _ = wait.For(ctx, probeEvery) {
 		sent := now()
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
-		status, _, _, err := d.get(probe, url+"/healthz")
+		status, _, err := d.get(probe, url+"/healthz")
 		cancel()
 		wasUp := up
 		if up = err == nil && status == http.StatusOK; up {

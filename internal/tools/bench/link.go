@@ -18,6 +18,7 @@ var errDropped = errors.New("the link dropped")
 // link is one partner's network. It counts what arrives, may limit its speed,
 // and breaks all of its connections at once at chosen byte counts.
 type link struct {
+	dialer  dialFunc
 	limiter *rate.Limiter   // nil if unlimited
 	meter   func(bytes int) // is told of all that arrives
 
@@ -29,8 +30,14 @@ type link struct {
 	drops    int
 }
 
-func newLink(megabytesPerSecond float64, meter func(bytes int)) *link {
-	l := &link{meter: meter, conns: map[*linkConn]struct{}{}, byAddr: map[string]int64{}}
+type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// newLink returns a link that dials TCP, unless it is given a dialer.
+func newLink(dialer dialFunc, megabytesPerSecond float64, meter func(bytes int)) *link {
+	if dialer == nil {
+		dialer = (&net.Dialer{Timeout: 10 * time.Second}).DialContext
+	}
+	l := &link{dialer: dialer, meter: meter, conns: map[*linkConn]struct{}{}, byAddr: map[string]int64{}}
 	if megabytesPerSecond > 0 {
 		l.limiter = rate.NewLimiter(rate.Limit(megabytesPerSecond*1e6), linkBurst)
 	}
@@ -38,7 +45,7 @@ func newLink(megabytesPerSecond float64, meter func(bytes int)) *link {
 }
 
 func (l *link) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, addr)
+	conn, err := l.dialer(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

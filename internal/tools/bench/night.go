@@ -23,13 +23,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/tools/ledger"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 // Env is what differs between the workers of one run.
 type Env struct {
 	Cluster client.Config // with an admin key
+	Model   Model         // for worker 0, if it has started the cluster
 
 	Worker      int
 	Listener    net.Listener // for worker 0, if there are others
@@ -53,11 +53,13 @@ type worker struct {
 	cfg      Config
 	env      Env
 	index    int
-	ledger   *ledger.Ledger
-	client   *client.Client // of the storage nodes
+	tables   []*table
+	client   *client.Client   // the first of clients
+	clients  []*client.Client // of the storage nodes
 	direct   *direct
-	plain    *plainReader
+	plain    *balanced
 	seen     observed
+	robbed   map[string][]*localcluster.Node // by a [Theft]'s name for them
 	team     *team
 	rec      *recorder
 	nextID   int64        // above every id in the table when the load starts
@@ -74,9 +76,9 @@ func Run(ctx context.Context, cfg Config, env Env) (_ *Report, err error) {
 		env.Logf = func(string, ...any) {}
 	}
 	cfg = cfg.withDefaults()
-	w := &worker{cfg: cfg, env: env, index: env.Worker, rec: newRecorder(cfg.Window), direct: newDirect(env.Cluster)}
+	w := &worker{cfg: cfg, env: env, index: env.Worker, rec: newRecorder(cfg.Window), direct: newDirect(env.Cluster), robbed: map[string][]*localcluster.Node{}}
 	defer w.direct.transport.CloseIdleConnections()
-	if w.ledger, err = ledger.New(cfg.Ledger); err != nil {
+	if w.tables, err = cfg.tables(); err != nil {
 		return nil, err
 	}
 
@@ -94,7 +96,11 @@ func Run(ctx context.Context, cfg Config, env Env) (_ *Report, err error) {
 	if err := w.connect(ctx); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	defer w.client.Close()
+	defer func() {
+		for _, c := range w.clients {
+			c.Close()
+		}
+	}()
 
 	report, err := w.run(ctx)
 	if err != nil {
@@ -115,21 +121,24 @@ func (w *worker) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.seen.nodes, w.plain = status.Nodes, &plainReader{direct: w.direct}
-	if w.plain.schema, err = schema.Compile(w.ledger.Table(w.cfg.Table)); err != nil {
-		return err
-	}
+	w.seen.nodes, w.plain = status.Nodes, &balanced{direct: w.direct, schema: w.tables[0].schema}
 	if cfg.URLs, w.plain.nodes, err = liveURLs(cfg.URLs, status.Nodes); err != nil {
 		return err
 	}
-	w.client, err = client.New(cfg)
-	return err
+	w.clients = make([]*client.Client, w.cfg.Load.Clients)
+	for i := range w.clients {
+		if w.clients[i], err = client.New(cfg); err != nil {
+			return err
+		}
+	}
+	w.client = w.clients[0]
+	return nil
 }
 
 func (w *worker) run(ctx context.Context) (*Report, error) {
-	r := &Report{Config: w.cfg}
+	r := &Report{Config: w.cfg, Model: w.env.Model}
 	if err := w.setUp(ctx, r); err != nil {
-		return nil, fmt.Errorf("setting up table %s: %w", w.cfg.Table, err)
+		return nil, err
 	}
 	partners, err := w.newPartners(ctx)
 	defer w.dismiss(ctx, partners)
@@ -141,7 +150,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 		resume = sync.OnceFunc(w.env.Calm())
 		defer resume()
 	}
-	if w.nextID, err = w.team.barrier(max(w.nextID, w.ledger.End())); err != nil {
+	if w.nextID, err = w.team.barrier(max(w.nextID, w.tables[0].End())); err != nil {
 		return nil, err
 	}
 
@@ -160,8 +169,8 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	return r, w.judge(ctx, r)
 }
 
-// setUp returns once the table is ready.
-func (w *worker) setUp(ctx context.Context, r *Report) (err error) {
+// setUp returns once the tables are ready.
+func (w *worker) setUp(ctx context.Context, r *Report) error {
 	r.Nodes = len(w.seen.nodes)
 	for _, n := range w.seen.nodes {
 		if roleOf(n) == exportRole {
@@ -170,20 +179,16 @@ func (w *worker) setUp(ctx context.Context, r *Report) (err error) {
 	}
 	r.StorageNodes = r.Nodes - r.ExportNodes
 	nodes, began := int64(max(r.StorageNodes, 1)), time.Now()
-	var ranges int64
-	if w.index == 0 {
-		if ranges, err = w.prepareTable(ctx, nodes); err != nil {
-			return err
+	loaded := false
+	for _, t := range w.tables {
+		fresh, err := w.setUpTable(ctx, t, nodes)
+		if err != nil {
+			return fmt.Errorf("setting up table %s: %w", t.name, err)
 		}
+		loaded = loaded || fresh
 	}
-	if ranges, err = w.team.barrier(ranges); err != nil || ranges == 0 {
-		return err
-	}
-	if err := w.loadTable(ctx, ranges, nodes); err != nil {
-		return err
-	}
-	if _, err := w.team.barrier(0); err != nil || w.index != 0 {
-		return err
+	if !loaded || w.index != 0 {
+		return nil
 	}
 	r.LoadTime = seconds(time.Since(began))
 	return AwaitSettled(ctx, w.client, w.env.Cluster, w.env.Logf)
@@ -224,14 +229,21 @@ func tidyContext(ctx context.Context) (context.Context, context.CancelFunc) {
 func (w *worker) judge(ctx context.Context, r *Report) error {
 	w.env.Logf("Checking every copy and read against a replay")
 	rec := &w.rec.record
-	var d digester
-	export, err := w.exportTo(ctx, &d)
-	r.Final = Copy{Partner: -1, Format: "ndjson", SnapshotTS: export.SnapshotTS, Rows: export.Rows, Bytes: export.Bytes, Received: new(d.digest())}
-	if err != nil {
-		r.Final.Problem = err.Error()
+	for _, t := range w.tables {
+		var d digester
+		export, err := w.exportTo(ctx, t, &d)
+		final := Copy{Partner: -1, Table: t.index, Format: "ndjson", SnapshotTS: export.SnapshotTS, Rows: export.Rows, Bytes: export.Bytes, Received: new(d.digest())}
+		if err != nil {
+			final.Problem = err.Error()
+		}
+		if t.index == 0 {
+			r.Final = final
+		} else {
+			r.OtherFinals = append(r.OtherFinals, final)
+		}
 	}
 	began := time.Now()
-	r.check(w.ledger, rec)
+	r.check(w.tables, rec)
 	r.CheckTime = seconds(time.Since(began))
 	r.measure(rec, &w.seen)
 	return context.Cause(ctx)

@@ -51,6 +51,7 @@ func TestEveryKindOfPartnerGetsARightCopy(t *testing.T) {
 			t.Parallel()
 			cfg := shortNight()
 			cfg.Ledger.Key, cfg.Load.PlainReads = shape, 0.5
+			cfg.Tables, cfg.Ledger.Rows, cfg.Load.Clients, cfg.Load.PlainWrites, cfg.Load.JointWrites = 2, 2000, 2, 0.3, 0.3
 			cfg.Load.Hot, cfg.Load.LargeEvery, cfg.Load.LargeRows = 20, 300*time.Millisecond, 200
 			cfg.Partners = Partners{
 				Count: 4, Start: staggered, Spread: 200 * time.Millisecond, Format: mixed, Plain: 1,
@@ -99,13 +100,17 @@ func TestPlantedBugsFailTheirGate(t *testing.T) {
 }
 
 func TestUnknownOutcomeIsSettledAndCountsAsFailed(t *testing.T) {
-	t.Parallel()
-	cfg := shortNight()
-	cfg.Load.Timeout = time.Second
-	r := runNight(t, cfg, startFake(t, bugs{slowAnswer: true}))
-	requireCorrect(t, r)
-	if r.Errors["writes: outcome_unknown"] == 0 || r.Traffic["writes"].Baseline.Max != latency.Infinite {
-		t.Fatalf("errors %v, latency %+v", r.Errors, r.Traffic["writes"])
+	for name, plainShare := range map[string]float64{"writes": 0, "plain writes": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg := shortNight()
+			cfg.Load.Timeout, cfg.Load.PlainWrites = time.Second, plainShare
+			r := runNight(t, cfg, startFake(t, bugs{slowAnswer: true}))
+			requireCorrect(t, r)
+			if r.Errors[name+": outcome_unknown"] == 0 || r.Traffic[name].Baseline.Max != latency.Infinite {
+				t.Fatalf("errors %v, latency %+v", r.Errors, r.Traffic[name])
+			}
+		})
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 // Copy is one partner's night. Times count from the start of the load.
 type Copy struct {
 	Partner int    `json:"partner"`
+	Table   uint8  `json:"table"` // from 0
 	Format  string `json:"format"`
 	Plain   bool   `json:"plain,omitempty"`
 	Slow    bool   `json:"slow,omitempty"`
@@ -105,11 +106,12 @@ func planPartner(cfg Partners, i int) (c Copy, start time.Duration) {
 func (w *worker) newPartner(ctx context.Context, i int) (*partner, error) {
 	meter := func(bytes int) { w.rec.received(delivery{WireBytes: int64(bytes)}) }
 	p := &partner{
-		worker: w, link: newLink(w.cfg.Partners.LinkMBps, meter), keyName: "bench-" + rand.Text()[:12],
+		worker: w, link: newLink(w.env.Cluster.DialContext, w.cfg.Partners.LinkMBps, meter), keyName: "bench-" + rand.Text()[:12],
 		rng: mathrand.New(mathrand.NewPCG(^w.cfg.Ledger.Seed, uint64(i))),
 	}
 	p.Copy, p.start = planPartner(w.cfg.Partners, i)
-	key, err := w.client.CreateKey(ctx, client.Key{Name: p.keyName, Role: "partner", Tables: []string{w.cfg.Table}})
+	p.Table = uint8(i % len(w.tables))
+	key, err := w.client.CreateKey(ctx, client.Key{Name: p.keyName, Role: "partner", Tables: []string{w.tables[p.Table].name}})
 	if err != nil {
 		return nil, fmt.Errorf("creating a key for partner %d: %w", i, err)
 	}
@@ -143,7 +145,7 @@ func (p *partner) pull(ctx context.Context) (err error) {
 	if err := wait.For(ctx, cfg.nightStart()+p.start-rec.now()); err != nil {
 		return err
 	}
-	req := client.ExportRequest{Table: cfg.Table, Format: p.Format}
+	req := client.ExportRequest{Table: p.worker.tables[p.Table].name, Format: p.Format}
 	if hold := cfg.Partners.Hold; hold > 0 {
 		req.IdleSeconds = new((hold + partnerPatience).Seconds())
 	}
@@ -219,7 +221,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 		options := client.DownloadOptions{Idle: partnerPatience}
 		if cfg.BaseChanged > 0 {
 			format, _ := base.ParseFormat(p.Format) // the configuration has been checked
-			options.Base = earlierCopy(p.worker.ledger, format, cfg.BaseChanged)
+			options.Base = earlierCopy(p.worker.tables[p.Table].Ledger, format, cfg.BaseChanged)
 		}
 		err = p.client.Download(ctx, export, sink, options)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ func (w *worker) runPhases(ctx context.Context, partners []*partner, r *Report) 
 		defer background(ctx, w.observe)()
 	}
 	w.env.Logf("Running the live load alone for %v", w.cfg.nightStart())
-	if err := wait.For(ctx, w.cfg.nightStart()-w.rec.now()); err != nil {
+	if err := w.whileStealing(ctx, r.Model.Steal, func() error { return w.runBaseline(ctx, &r.Model) }); err != nil {
 		return err
 	}
 	if err := w.runNight(ctx, partners, m, r); err != nil {
@@ -32,11 +33,21 @@ func (w *worker) runPhases(ctx context.Context, partners []*partner, r *Report) 
 	}
 	w.nightEnd.Store(nightEnd)
 	w.env.Logf("Running the live load alone again for %v", w.cfg.After)
-	err = wait.For(ctx, time.Duration(nightEnd)-w.rec.now())
+	err = w.whileStealing(ctx, r.Model.Steal, func() error { return wait.For(ctx, time.Duration(nightEnd)-w.rec.now()) })
 	r.Samples = m.series()
 	night := &w.seen.night
 	night.Faults, w.seen.missingFaults = w.seen.faults.planted(w.cfg.Faults, w.cfg.nightStart(), night.After.Start)
 	return err
+}
+
+func (w *worker) runBaseline(ctx context.Context, m *Model) error {
+	for _, end := range []time.Duration{w.cfg.Warmup, w.cfg.nightStart()} {
+		if err := wait.For(ctx, end-w.rec.now()); err != nil {
+			return err
+		}
+		m.Delay = m.measureDelay()
+	}
+	return nil
 }
 
 // runNight runs the partners and whatever is planted. Worker 0 also waits for the cleanup, and notes when each phase was.
@@ -74,15 +85,12 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 	if w.env.Hog != nil {
 		all.Go(func() error { return w.env.Hog(hogging) })
 	}
-	var ended time.Duration
-	all.Go(func() error {
-		defer stopHog()
-		err := busy.Wait()
-		ended = w.rec.now()
-		w.env.Logf("Waiting for the cleanup")
-		return err
-	})
-	if err := all.Wait(); err != nil || w.index != 0 {
+	err := w.whileStealing(ctx, slices.Concat(r.Model.Steal, r.Model.NightSteal), busy.Wait)
+	ended := w.rec.now()
+	stopHog()
+	all.Go(func() error { return err })
+	w.env.Logf("Waiting for the cleanup")
+	if err := w.whileStealing(ctx, r.Model.Steal, all.Wait); err != nil || w.index != 0 {
 		return err
 	}
 

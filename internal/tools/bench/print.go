@@ -29,11 +29,12 @@ func (r *Report) Print(out io.Writer) error {
 	line("%s, %s rows of %d bytes, %s reads/s, %s row writes/s, skew %v, %s", r.topology(),
 		grouped(cfg.Ledger.Rows), cfg.Ledger.Width, grouped(int64(cfg.Load.Reads)), grouped(int64(cfg.Load.Writes)), cfg.Load.Skew, partners)
 
-	line("\nLatency, ms\tbaseline p50\tp99\tworst window\tnight p50\tp99\tworst window\tafter p99\tworst window")
+	line("\nLatency, ms\tbaseline p50\tp99\tworst window\tnight p50\tp99\tworst window\tafter p99\tworst window\tin the bench's queue, p50\tp99")
 	for s := range streams {
 		if t, ok := r.Traffic[s.String()]; ok {
-			line("  %v\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f", s,
-				t.Baseline.P50, t.Baseline.P99, t.BaselineWorst, t.Night.P50, t.NightP99, t.NightWorst, t.After.P99, t.AfterWorst)
+			queued := r.Queued[s.String()]
+			line("  %v\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f", s,
+				t.Baseline.P50, t.Baseline.P99, t.BaselineWorst, t.Night.P50, t.NightP99, t.NightWorst, t.After.P99, t.AfterWorst, queued.P50, queued.P99)
 		}
 	}
 	r.printMachines(line)
@@ -75,6 +76,7 @@ func (r *Report) Print(out io.Writer) error {
 	if r.LoadTime > 0 {
 		line("  Loading\t%s, %s rows/s", inSeconds(r.LoadTime), grouped(int64(Number(cfg.Ledger.Rows)/r.LoadTime)))
 	}
+	r.Model.print(line)
 	line("  The bench itself\tp99 %.2f ms behind its schedule; replay in %s", r.Lateness.P99, inSeconds(r.CheckTime))
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		line("  Failed %s\t%s", cause, grouped(r.Errors[cause]))
@@ -163,9 +165,18 @@ func byPhase(format string, values [3]Number) string {
 func (r *Report) PrintSeries(out io.Writer) error {
 	const perLine = 6
 	var text strings.Builder
-	reads := readStream
-	if r.Config.Load.PlainReads == 1 {
-		reads = plainStream
+	// Of each kind, it shows the first stream that the night has.
+	first := map[bool]stream{}
+	for s := streams - 1; s >= 0; s-- {
+		if _, ok := r.Traffic[s.String()]; ok {
+			first[s.reads()] = s
+		}
+	}
+	p99 := func(w Window, reads bool) Number {
+		if s, ok := first[reads]; ok {
+			return w.Latency[s.String()].P99
+		}
+		return 0
 	}
 	fmt.Fprintf(&text, "Each %v: read p99 in ms/write p99 in ms/MB a second on the wire", r.Config.Window)
 	phase, onLine := "warmup", 0
@@ -178,7 +189,7 @@ func (r *Report) PrintSeries(out io.Writer) error {
 			phase, onLine = w.Phase, 0
 		}
 		onLine++
-		fmt.Fprintf(&text, "  %.2f/%.1f/%.0f", w.Latency[reads.String()].P99, w.Latency[writeStream.String()].P99, w.WireRate/1e6)
+		fmt.Fprintf(&text, "  %.2f/%.1f/%.0f", p99(w, true), p99(w, false), w.WireRate/1e6)
 	}
 	_, err := io.WriteString(out, text.String()+"\n\n")
 	return err

@@ -66,7 +66,7 @@ func (w *worker) readSelf(ctx context.Context) (all readings) {
 func (w *worker) readNode(ctx context.Context, url string) (all readings) {
 	for ; ctx.Err() == nil; _ = wait.For(ctx, 2*w.rec.step()) {
 		limited, cancel := context.WithTimeout(ctx, sampleTimeout)
-		status, _, body, err := w.direct.get(limited, url+"/metrics")
+		status, body, err := w.direct.get(limited, url+"/metrics")
 		cancel()
 		if err != nil || status != http.StatusOK {
 			continue

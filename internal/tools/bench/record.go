@@ -29,6 +29,7 @@ type write struct {
 	TS     base.Timestamp // 0 for what an earlier run left in the table
 	Acked  time.Duration
 	Worker uint16
+	Table  uint8
 	Change change
 }
 
@@ -39,6 +40,7 @@ type read struct {
 	Version base.Timestamp
 	Sent    time.Duration
 	Worker  uint16
+	Table   uint8
 	Found   bool
 }
 
@@ -68,8 +70,9 @@ type record struct {
 	Delivered []delivery       // by window
 	Readings  map[int]readings // by worker
 	Copies    []Copy
-	Lateness  latency.Histogram // of the load generator itself
-	Errors    map[string]int64  // how many requests failed, by cause
+	Lateness  latency.Histogram          // of the load generator itself
+	Queued    [streams]latency.Histogram // from when a request was due until a sender took it
+	Errors    map[string]int64           // how many requests failed, by cause
 
 	Unsettled  int64 // transactions whose outcome was never learnt
 	Misordered int64 // transactions whose timestamp is not above all acknowledged before they were sent
@@ -101,6 +104,7 @@ func (r *record) merge(o *record) {
 	}
 	for s := range r.Latency {
 		r.Latency[s].Merge(&o.Latency[s])
+		r.Queued[s].Merge(&o.Queued[s])
 	}
 	maps.Copy(r.Readings, o.Readings)
 	r.Lateness.Merge(&o.Lateness)

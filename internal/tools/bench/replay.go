@@ -47,9 +47,13 @@ func (f *findings) addf(format string, args ...any) {
 	}
 }
 
-// replay applies the recorded writes to the ledger in timestamp order, in one parallel pass.
-// It digests the table at each wanted instant, and checks every recorded read.
-func replay(l *ledger.Ledger, rec *record, wanted map[instant]bool) truth {
+func (f *findings) merge(other findings) {
+	f.count, f.example = f.count+other.count, cmp.Or(f.example, other.example)
+}
+
+// replay applies the recorded writes to one table in timestamp order, in one parallel pass.
+// It digests the table at each wanted instant, and checks every recorded read of it.
+func replay(l *table, rec *record, wanted map[instant]bool) truth {
 	instants := slices.SortedFunc(maps.Keys(wanted), func(a, b instant) int { return cmp.Compare(a.ts, b.ts) })
 	t := truth{digests: map[instant]Digest{}}
 	end, oldest := l.End(), base.Timestamp(math.MaxUint64)
@@ -62,15 +66,15 @@ func replay(l *ledger.Ledger, rec *record, wanted map[instant]bool) truth {
 		}
 	}
 	blocks := int((end + blockIDs - 1) / blockIDs)
-	writes := partition(rec.Writes, blocks, func(w *write) int64 { return w.ID })
-	reads := partition(rec.Reads, blocks, func(r *read) int64 { return r.ID })
+	writes := partition(rec.Writes, blocks, func(w *write) (int64, bool) { return w.ID, w.Table == l.index })
+	reads := partition(rec.Reads, blocks, func(r *read) (int64, bool) { return r.ID, r.Table == l.index })
 
 	digests, wrong := make([][]Digest, blocks), make([]findings, blocks)
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			b := &block{ledger: l}
+			b := &block{ledger: l.Ledger}
 			for i := next.Add(1) - 1; i < int64(blocks); i = next.Add(1) - 1 {
 				b.load(i*blockIDs, writes[i])
 				digests[i] = b.digests(instants)
@@ -91,17 +95,19 @@ func replay(l *ledger.Ledger, rec *record, wanted map[instant]bool) truth {
 	}
 	for i := range blocks {
 		t.reads += int64(len(reads[i]))
-		t.wrong = findings{t.wrong.count + wrong[i].count, cmp.Or(t.wrong.example, wrong[i].example)}
+		t.wrong.merge(wrong[i])
 	}
 	return t
 }
 
-// partition sorts items into their blocks.
-func partition[T any](items chunks[T], blocks int, id func(*T) int64) [][]T {
+// partition sorts the wanted items into their blocks.
+func partition[T any](items chunks[T], blocks int, place func(*T) (id int64, wanted bool)) [][]T {
 	sizes := make([]int, blocks)
 	for _, chunk := range items {
 		for i := range chunk {
-			sizes[id(&chunk[i])/blockIDs]++
+			if id, wanted := place(&chunk[i]); wanted {
+				sizes[id/blockIDs]++
+			}
 		}
 	}
 	parts := make([][]T, blocks)
@@ -110,8 +116,9 @@ func partition[T any](items chunks[T], blocks int, id func(*T) int64) [][]T {
 	}
 	for _, chunk := range items {
 		for i := range chunk {
-			b := id(&chunk[i]) / blockIDs
-			parts[b] = append(parts[b], chunk[i])
+			if id, wanted := place(&chunk[i]); wanted {
+				parts[id/blockIDs] = append(parts[id/blockIDs], chunk[i])
+			}
 		}
 	}
 	return parts

@@ -13,14 +13,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
-func testLedger(rows int64) *ledger.Ledger {
-	return must.Get(ledger.New(ledger.Spec{Seed: 7, Rows: rows, Width: 256, Key: ledger.IntKey}))
+func testLedger(rows int64) *table {
+	return &table{Ledger: must.Get(ledger.New(ledger.Spec{Seed: 7, Rows: rows, Width: 256, Key: ledger.IntKey}))}
 }
 
 // history returns transactions, the nth of which has timestamp n+1.
-func history(l *ledger.Ledger, skew float64, count int) [][]write {
+func history(l *table, skew float64, count int) [][]write {
 	load := Load{TxnRows: 8, Skew: skew, Mix: Mix{Transfer: 6, Update: 1, Insert: 1, Delete: 1, Append: 1}}
-	source := newWorkload(l, load, rand.New(rand.NewPCG(1, 2)), l.End(), 3)
+	source := newWorkload(l.Ledger, 1, load, rand.New(rand.NewPCG(1, 2)), l.End(), 3)
 	txns := make([][]write, count)
 	for n := range txns {
 		txns[n] = source.transaction()
@@ -132,5 +132,18 @@ func BenchmarkReplay(b *testing.B) {
 	}
 	for b.Loop() {
 		replay(l, rec, wanted)
+	}
+}
+
+func TestJointTransferSpansTwoTablesAndSumsToZero(t *testing.T) {
+	l := testLedger(1000)
+	source := newWorkload(l.Ledger, 3, Load{TxnRows: 8, Skew: 0.99}, rand.New(rand.NewPCG(1, 2)), l.End(), 1)
+	for range 1000 {
+		tables, sum := map[uint8]bool{}, int64(0)
+		for _, w := range source.request(jointStream, 0).writes {
+			tables[w.Table], sum = true, sum+w.Value
+		}
+		must.Equal(t, "the number of tables", len(tables), 2)
+		must.Equal(t, "the sum", sum, 0)
 	}
 }

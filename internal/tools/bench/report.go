@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/tools/latency"
-	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 const minCommitPercent = 99
@@ -55,16 +54,19 @@ type Report struct {
 
 	Traffic  map[string]latency.Figures `json:"traffic"` // by stream
 	Lateness latency.Summary            `json:"generator_lateness"`
+	Queued   map[string]latency.Summary `json:"queued"` // by stream: the part of the latency that was spent in the bench
 	Errors   map[string]int64           `json:"errors,omitempty"`
 	Cores    map[string]RoleCores       `json:"cores"` // by role
 	Machines []Machine                  `json:"machines"`
 
 	Config       Config   `json:"config"`
+	Model        Model    `json:"model"`
 	Nodes        int      `json:"nodes"`
 	StorageNodes int      `json:"storage_nodes"`
 	ExportNodes  int      `json:"export_nodes"`
 	Copies       []Copy   `json:"copies"`
 	Final        Copy     `json:"final_export"`
+	OtherFinals  []Copy   `json:"other_final_exports,omitempty"` // of the tables after the first
 	Windows      []Window `json:"windows"`
 	Samples      []Sample `json:"samples"`
 }
@@ -91,23 +93,24 @@ func (r *Report) Gate(name string) Gate {
 }
 
 // check applies the gates on answers.
-func (r *Report) check(l *ledger.Ledger, rec *record) {
+func (r *Report) check(tables []*table, rec *record) {
 	r.Copies = slices.SortedFunc(slices.Values(rec.Copies), func(a, b Copy) int { return a.Partner - b.Partner })
-	wanted := map[instant]bool{r.Final.instant(): true}
-	for i := range r.Copies {
-		wanted[r.Copies[i].instant()] = true
+	finals := []*Copy{&r.Final}
+	for i := range r.OtherFinals {
+		finals = append(finals, &r.OtherFinals[i])
 	}
-	t := replay(l, rec, wanted)
-	verify := func(c *Copy) {
-		if err := c.check(t); err != nil && c.Problem == "" {
-			c.Problem = err.Error()
-		}
+	var lost string
+	var reads int64
+	var wrongReads findings
+	for i, l := range tables {
+		t := r.checkTable(l, finals[i], rec)
+		lost, reads = cmp.Or(lost, finals[i].Problem), reads+t.reads
+		wrongReads.merge(t.wrong)
 	}
 
 	var wrong findings
-	for i := range r.Copies {
-		c := &r.Copies[i]
-		if verify(c); c.Problem != "" {
+	for _, c := range r.Copies {
+		if c.Problem != "" {
 			wrong.addf("; partner %d: %s", c.Partner, c.Problem)
 		}
 	}
@@ -119,20 +122,36 @@ func (r *Report) check(l *ledger.Ledger, rec *record) {
 	}
 	r.gate("copies", wrong.count == 0, "%d of %d %s%s", int64(len(r.Copies))-wrong.count, len(r.Copies), what, wrong.example)
 
-	r.Final.Floor = t.newest
-	verify(&r.Final)
 	if rec.Unsettled > 0 {
 		r.gate("no write lost", false, "the outcome of %d transactions is unknown", rec.Unsettled)
 	} else {
-		r.gate("no write lost", r.Final.Problem == "", "the final export: %s", cmp.Or(r.Final.Problem, "it equals the replay"))
+		r.gate("no write lost", lost == "", "the final export: %s", cmp.Or(lost, "it equals the replay"))
 	}
-	if t.wrong.count > 0 {
-		r.gate("reads", false, "%s are wrong or stale: %s", grouped(t.wrong.count), t.wrong.example)
+	if wrongReads.count > 0 {
+		r.gate("reads", false, "%s are wrong or stale: %s", grouped(wrongReads.count), wrongReads.example)
 	} else {
-		r.gate("reads", true, "all %s are right and fresh", grouped(t.reads))
+		r.gate("reads", true, "all %s are right and fresh", grouped(reads))
 	}
 	r.gate("order", rec.Misordered == 0, "%d transactions have a timestamp below one acknowledged earlier", rec.Misordered)
 	r.Correct = !slices.ContainsFunc(r.Gates, Gate.Fails)
+}
+
+// checkTable replays one table, and notes in each of its copies what is wrong with it.
+func (r *Report) checkTable(l *table, final *Copy, rec *record) truth {
+	copies, wanted := []*Copy{final}, map[instant]bool{final.instant(): true}
+	for i := range r.Copies {
+		if c := &r.Copies[i]; c.Table == l.index {
+			copies, wanted[c.instant()] = append(copies, c), true
+		}
+	}
+	t := replay(l, rec, wanted)
+	final.Floor = t.newest
+	for _, c := range copies {
+		if err := c.check(t); err != nil && c.Problem == "" {
+			c.Problem = err.Error()
+		}
+	}
+	return t
 }
 
 // measure works out the figures, and applies the gates on them.
@@ -145,8 +164,8 @@ func (r *Report) measure(rec *record, seen *observed) {
 	night.Machines = r.steals()
 	r.measureTraffic(rec, night)
 
-	for _, s := range []stream{writeStream, hotStream, largeStream} {
-		if t, ok := r.Traffic[s.String()]; ok {
+	for s := range streams {
+		if t, ok := r.Traffic[s.String()]; ok && !s.reads() {
 			offered, failed := t.Baseline.Requests+t.Night.Requests+t.After.Requests, t.Baseline.Failed+t.Night.Failed+t.After.Failed
 			r.gate("commits: "+s.String(), committed(t.Baseline) && committed(t.Night) && committed(t.After),
 				"%s of %s transactions", grouped(offered-failed), grouped(offered))
@@ -172,9 +191,9 @@ func committed(s latency.Summary) bool {
 
 // promisedStreams returns those of the night's streams that the latency gates cover.
 func (r *Report) promisedStreams() (all []latency.Stream) {
-	for _, s := range []stream{readStream, plainStream, writeStream} {
+	for _, s := range []stream{readStream, plainReadStream, writeStream, plainWriteStream, jointStream} {
 		if figures, ok := r.Traffic[s.String()]; ok {
-			all = append(all, latency.Stream{Name: strings.TrimSuffix(s.String(), "s"), Writes: s == writeStream, Figures: figures})
+			all = append(all, latency.Stream{Name: strings.TrimSuffix(s.String(), "s"), Writes: !s.reads(), Figures: figures})
 		}
 	}
 	return all
@@ -194,10 +213,10 @@ func (r *Report) measureTraffic(rec *record, night latency.Night) {
 		}
 		r.Windows = append(r.Windows, w)
 	}
-	r.Traffic = map[string]latency.Figures{}
+	r.Traffic, r.Queued = map[string]latency.Figures{}, map[string]latency.Summary{}
 	for s := range streams {
 		if f := night.Measure(&rec.Latency[s]); f.Baseline.Requests+f.Night.Requests+f.After.Requests > 0 {
-			r.Traffic[s.String()] = f
+			r.Traffic[s.String()], r.Queued[s.String()] = f, rec.Queued[s].Summary()
 		}
 	}
 }

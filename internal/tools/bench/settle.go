@@ -57,7 +57,7 @@ func AwaitSettled(ctx context.Context, c *client.Client, cluster client.Config, 
 func (d *direct) isCatchingUp(ctx context.Context, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	status, _, metrics, err := d.get(ctx, url+"/metrics")
+	status, metrics, err := d.get(ctx, url+"/metrics")
 	if err != nil || status != http.StatusOK {
 		return false
 	}

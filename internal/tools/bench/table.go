@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
@@ -22,12 +25,82 @@ const (
 	rangeBytes    = 128 << 20
 	rangesPerNode = 4
 	minRangeRows  = 1000
+
+	replicasPerRange = 3
+	splitKeys        = 10_000 // the most in one request
 )
+
+// table is one of a night's tables. All have the same ids, and different values.
+type table struct {
+	*ledger.Ledger
+	name   string
+	index  uint8
+	schema *schema.Table
+}
+
+// tables returns at least one.
+func (c Config) tables() (tables []*table, err error) {
+	if c.Tables < 1 || c.Tables > maxTables {
+		return nil, fmt.Errorf("the number of tables must be from 1 to %d, not %d", maxTables, c.Tables)
+	}
+	for i := range c.Tables {
+		t, spec := &table{name: c.Table, index: uint8(i)}, c.Ledger
+		if i > 0 {
+			t.name = fmt.Sprintf("%s_%d", c.Table, i+1)
+		}
+		spec.Rows, spec.Seed = spec.Rows/int64(c.Tables), spec.Seed+uint64(i)<<32
+		if t.Ledger, err = ledger.New(spec); err != nil {
+			return nil, err
+		}
+		if t.schema, err = schema.Compile(t.Table(t.name)); err != nil {
+			return nil, err
+		}
+		tables = append(tables, t)
+	}
+	return tables, nil
+}
+
+// accountsBefore returns how many accounts come before the start of a range.
+func (t *table) accountsBefore(start []byte) int64 {
+	return int64(sort.Search(int(t.Accounts()), func(n int) bool {
+		key, _ := t.schema.RoutingKey(keyOf(t.Ledger, t.Account(int64(n)))) // the ledger's own keys are valid
+		return bytes.Compare(key, start) >= 0
+	}))
+}
+
+// setUpTable returns once all workers have a table ready, and reports whether they had to load it.
+func (w *worker) setUpTable(ctx context.Context, t *table, nodes int64) (loaded bool, err error) {
+	var ranges int64
+	if w.index == 0 {
+		if ranges, err = w.prepareTable(ctx, t, nodes); err != nil {
+			return false, err
+		}
+	}
+	if ranges, err = w.team.barrier(ranges); err != nil || ranges == 0 {
+		return false, err
+	}
+	if err := w.loadTable(ctx, t, ranges, nodes); err != nil {
+		return false, err
+	}
+	_, err = w.team.barrier(0)
+	return true, err
+}
+
+// rangesFor returns how many ranges a new table is split into.
+func (c Config) rangesFor(t *table, nodes int64) int64 {
+	switch {
+	case c.Ranges > 0:
+		return int64(c.Ranges)
+	case c.Replicas > 0:
+		return min(max(1, int64(c.Replicas)*nodes/min(nodes, replicasPerRange)/int64(c.Tables)), t.Rows)
+	}
+	return max(1, t.Rows*int64(t.Width)/rangeBytes, min(nodes*rangesPerNode, t.Rows/minRangeRows))
+}
 
 // prepareTable is worker 0's first step. It returns the number of ranges to load,
 // which is 0 if it has taken over the table of an earlier run.
-func (w *worker) prepareTable(ctx context.Context, nodes int64) (ranges int64, err error) {
-	name, l := w.cfg.Table, w.ledger
+func (w *worker) prepareTable(ctx context.Context, t *table, nodes int64) (ranges int64, err error) {
+	name, l := t.name, t.Ledger
 	if w.cfg.Reload {
 		if err := w.client.DeleteTable(ctx, name); err != nil && client.CodeOf(err) != client.TableNotFound {
 			return 0, err
@@ -43,43 +116,42 @@ func (w *worker) prepareTable(ctx context.Context, nodes int64) (ranges int64, e
 	}
 	if exists && !w.cfg.Reload {
 		w.env.Logf("Reading table %s as an earlier run left it", name)
-		return 0, w.adoptTable(ctx)
+		return 0, w.adoptTable(ctx, t)
 	}
 
-	if ranges = int64(w.cfg.Ranges); ranges == 0 {
-		ranges = max(1, l.Rows*int64(l.Width)/rangeBytes, min(nodes*rangesPerNode, l.Rows/minRangeRows))
-	}
+	ranges = w.cfg.rangesFor(t, nodes)
 	w.env.Logf("Loading %s rows into %d ranges", grouped(l.Rows), ranges)
 	var keys []json.RawMessage
 	for r := int64(1); r < ranges; r++ {
 		keys = append(keys, keyOf(l, l.ID(r*l.Rows/ranges)))
 	}
-	if len(keys) == 0 {
-		return ranges, nil
+	for some := range slices.Chunk(keys, splitKeys) {
+		if err := w.client.SplitTable(ctx, name, some); err != nil {
+			return 0, err
+		}
 	}
-	return ranges, w.client.SplitTable(ctx, name, keys)
+	return ranges, nil
 }
 
 // loadTable loads this worker's share of the ranges, each with one batch at a time.
 // With no such bound, all of a large cluster's batches end up waiting at its slowest node.
-func (w *worker) loadTable(ctx context.Context, ranges, nodes int64) error {
-	rows, workers := w.ledger.Rows, int64(w.cfg.Workers)
+func (w *worker) loadTable(ctx context.Context, t *table, ranges, nodes int64) error {
+	rows, workers := t.Rows, int64(w.cfg.Workers)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(int((nodes*batchesPerNode + workers - 1) / workers))
 	for r := int64(w.index); r < ranges; r += workers {
-		g.Go(func() error { return w.loadRows(ctx, r*rows/ranges, (r+1)*rows/ranges) })
+		g.Go(func() error { return w.loadRows(ctx, t, r*rows/ranges, (r+1)*rows/ranges) })
 	}
 	return g.Wait()
 }
 
-func (w *worker) loadRows(ctx context.Context, from, end int64) error {
-	l := w.ledger
-	for size := int64(max(1, min(batchRows, batchBytes/l.Width))); from < end; from += size {
+func (w *worker) loadRows(ctx context.Context, t *table, from, end int64) error {
+	for size := int64(max(1, min(batchRows, batchBytes/t.Width))); from < end; from += size {
 		writes := make([]write, min(size, end-from))
 		for i := range writes {
-			writes[i] = write{ID: l.ID(from + int64(i)), Change: put}
+			writes[i] = write{ID: t.ID(from + int64(i)), Table: t.index, Change: put}
 		}
-		if _, err := w.client.Commit(ctx, operations(l, w.cfg.Table, writes)...); err != nil {
+		if _, err := w.client.Commit(ctx, operations(w.tables, writes)...); err != nil {
 			return err
 		}
 	}
@@ -87,8 +159,8 @@ func (w *worker) loadRows(ctx context.Context, from, end int64) error {
 }
 
 // exportTo downloads the table as it is now.
-func (w *worker) exportTo(ctx context.Context, sink io.Writer) (client.Export, error) {
-	export, err := w.client.CreateExport(ctx, client.ExportRequest{Table: w.cfg.Table})
+func (w *worker) exportTo(ctx context.Context, t *table, sink io.Writer) (client.Export, error) {
+	export, err := w.client.CreateExport(ctx, client.ExportRequest{Table: t.name})
 	if err != nil {
 		return export, err
 	}
@@ -98,20 +170,20 @@ func (w *worker) exportTo(ctx context.Context, sink io.Writer) (client.Export, e
 	return export, errors.Join(err, w.client.DeleteExport(ctx, export.ID))
 }
 
-func (w *worker) adoptTable(ctx context.Context) error {
-	a := &recordRebuilder{ledger: w.ledger, writes: &w.rec.Writes}
-	if _, err := w.exportTo(ctx, a); err != nil {
+func (w *worker) adoptTable(ctx context.Context, t *table) error {
+	a := &recordRebuilder{ledger: t, writes: &w.rec.Writes}
+	if _, err := w.exportTo(ctx, t, a); err != nil {
 		return err
 	}
-	a.skipTo(w.ledger.End())
-	w.nextID = a.next
+	a.skipTo(t.End())
+	w.nextID = max(w.nextID, a.next)
 	return a.err
 }
 
 // recordRebuilder rebuilds the record of an earlier run from an export: every way in which
 // the table differs from a fresh ledger becomes a write at timestamp 0.
 type recordRebuilder struct {
-	ledger *ledger.Ledger
+	ledger *table
 	writes *chunks[write]
 	lines  lineSplitter
 	next   int64 // the id after the last one seen
@@ -142,10 +214,10 @@ func (a *recordRebuilder) row(line []byte) {
 	a.skipTo(row.ID)
 	a.next++
 	if row.Revision != 0 {
-		a.writes.append(write{ID: row.ID, Change: put, Value: int64(row.Revision)})
+		a.writes.append(write{ID: row.ID, Table: a.ledger.index, Change: put, Value: int64(row.Revision)})
 	}
 	if delta := row.Balance - a.ledger.Row(row.ID, row.Revision).Balance; delta != 0 {
-		a.writes.append(write{ID: row.ID, Change: add, Value: delta})
+		a.writes.append(write{ID: row.ID, Table: a.ledger.index, Change: add, Value: delta})
 	}
 }
 
@@ -155,7 +227,7 @@ func (a *recordRebuilder) skipTo(id int64) {
 		if a.ledger.IsAccount(a.next) {
 			a.refuse("account %d is missing", a.next)
 		} else if a.ledger.Initial(a.next) {
-			a.writes.append(write{ID: a.next, Change: remove})
+			a.writes.append(write{ID: a.next, Table: a.ledger.index, Change: remove})
 		}
 	}
 	a.next = max(a.next, id)

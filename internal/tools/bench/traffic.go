@@ -22,18 +22,24 @@ const (
 	writeStream
 	hotStream
 	largeStream
-	plainStream // reads over plain HTTP
+	plainReadStream  // over plain HTTP
+	plainWriteStream // likewise
+	jointStream      // transfers over two tables
 	streams
 )
 
 func (s stream) String() string {
-	return [streams]string{"reads", "writes", "hot", "large", "plain reads"}[s]
+	return [streams]string{"reads", "writes", "hot", "large", "plain reads", "plain writes", "joint writes"}[s]
 }
 
+func (s stream) reads() bool { return s == readStream || s == plainReadStream }
+func (s stream) plain() bool { return s == plainReadStream || s == plainWriteStream }
+
 const (
-	// maxInFlight bounds a stream's connections. More requests queue, and their wait counts as latency.
-	maxInFlight = 1024
-	maxQueued   = 1 << 20
+	// standingSenders is how many goroutines a stream keeps. It also bounds a plain stream's connections:
+	// more of its requests queue, and their wait counts as latency.
+	standingSenders = 1024
+	maxUnanswered   = 1 << 20
 	// settleFor is how long a transaction is repeated. The server remembers one for ten minutes.
 	settleFor = 5 * time.Minute
 )
@@ -41,6 +47,7 @@ const (
 // request is a point read or a transaction, and when it is due.
 type request struct {
 	due    time.Duration
+	table  uint8
 	id     int64
 	writes []write
 }
@@ -49,10 +56,12 @@ type request struct {
 func (w *worker) runTraffic(ctx context.Context, nextID int64) error {
 	load, share := w.cfg.Load, float64(w.cfg.LoadWorkers)
 	rates := [streams]float64{
-		readStream:  load.Reads * (1 - load.PlainReads) / share,
-		plainStream: load.Reads * load.PlainReads / share,
-		writeStream: load.Writes / (float64(1+load.TxnRows) / 2) / share,
-		hotStream:   load.Hot / share,
+		readStream:       load.Reads * (1 - load.PlainReads) / share,
+		plainReadStream:  load.Reads * load.PlainReads / share,
+		writeStream:      load.Writes * (1 - (load.PlainWrites + load.JointWrites)) / (float64(1+load.TxnRows) / 2) / share,
+		plainWriteStream: load.Writes * load.PlainWrites / (float64(1+load.TxnRows) / 2) / share,
+		jointStream:      load.Writes * load.JointWrites / (float64(2+load.TxnRows) / 2) / share,
+		hotStream:        load.Hot / share,
 	}
 	if load.LargeEvery > 0 && w.index == 0 {
 		rates[largeStream] = 1 / load.LargeEvery.Seconds()
@@ -63,7 +72,7 @@ func (w *worker) runTraffic(ctx context.Context, nextID int64) error {
 			continue
 		}
 		rng := rand.New(rand.NewPCG(w.cfg.Ledger.Seed, uint64(w.index)<<8|uint64(s)))
-		source := newWorkload(w.ledger, load, rng, nextID+int64(w.index), int64(w.cfg.LoadWorkers))
+		source := newWorkload(w.tables[0].Ledger, len(w.tables), load, rng, nextID+int64(w.index), int64(w.cfg.LoadWorkers))
 		g.Go(func() error { return w.runStream(ctx, s, rates[s], source) })
 	}
 	return g.Wait()
@@ -78,12 +87,12 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 	}
 	defer alarm.Close()
 
-	queue := make(chan request, int(min(2*rate*w.cfg.Load.Timeout.Seconds()+1, maxQueued)))
+	queue := make(chan request, int(min(2*rate*w.cfg.Load.Timeout.Seconds()+1, maxUnanswered)))
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer close(queue)
 	// Senders start only as they are needed: a channel serves its receivers in turn, so spare ones would all be cold.
-	var started, unanswered atomic.Int64
+	var started, unanswered, extra atomic.Int64
 	sender := func() {
 		for req := range queue {
 			w.send(ctx, s, req)
@@ -112,9 +121,18 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 			}
 			alarm.Sleep(min(early, 100*time.Millisecond))
 		}
+		// Requests for a slow key must not make those for other keys wait here, where the cluster could not help it.
+		if !s.plain() && unanswered.Load() >= standingSenders && extra.Load() < int64(cap(queue)) {
+			extra.Add(1)
+			senders.Go(func() {
+				w.send(ctx, s, req)
+				extra.Add(-1)
+			})
+			continue
+		}
 		select {
 		case queue <- req:
-			if min(unanswered.Add(1), maxInFlight) > started.Load() {
+			if min(unanswered.Add(1), standingSenders) > started.Load() {
 				started.Add(1)
 				senders.Go(sender)
 			}
@@ -124,47 +142,44 @@ func (w *worker) runStream(ctx context.Context, s stream, rate float64, source *
 	}
 }
 
-func (w *workload) request(s stream, due time.Duration) request {
-	switch s {
-	case readStream, plainStream:
-		return request{due: due, id: w.read()}
-	case writeStream:
-		return request{due: due, writes: w.transaction()}
-	case hotStream:
-		return request{due: due, writes: w.hotTransfer()}
-	default:
-		return request{due: due, writes: w.largeTransfer()}
-	}
-}
-
 func (w *worker) send(ctx context.Context, s stream, req request) {
 	limited, cancel := context.WithDeadline(ctx, w.rec.start.Add(req.due+w.cfg.Load.Timeout))
 	defer cancel()
+	queued := w.rec.now() - req.due
+	w.rec.update(func() { w.rec.Queued[s].Add(queued) })
 	// In an overload every request would otherwise leave the queue just before its deadline, and none could succeed.
-	if ctx.Err() != nil || w.rec.now()-req.due > w.cfg.Load.Timeout*3/4 {
+	if ctx.Err() != nil || queued > w.cfg.Load.Timeout*3/4 {
 		w.rec.failed(s, req.due, "not sent")
 		return
 	}
-	if s == readStream || s == plainStream {
-		w.finish(s, req, w.read(limited, s, req.id))
-		return
+	var via liveClient = w.clients[rand.IntN(len(w.clients))]
+	if s.plain() {
+		via = w.plain
 	}
+	if s.reads() {
+		w.finish(s, req, w.read(limited, via, w.tables[req.table], req.id))
+	} else {
+		w.commit(ctx, limited, via, req.writes, func(err error) { w.finish(s, req, err) })
+	}
+}
 
-	for i := range req.writes {
-		req.writes[i].Worker = uint16(w.index)
+// commit sends a transaction while limited lasts, and tells answered what came of that. It then learns the outcome, if that is unknown, and records it.
+func (w *worker) commit(ctx, limited context.Context, via liveClient, writes []write, answered func(error)) {
+	for i := range writes {
+		writes[i].Worker = uint16(w.index)
 	}
-	ops, key := operations(w.ledger, w.cfg.Table, req.writes), client.NewIdempotencyKey()
+	ops, key := operations(w.tables, writes), client.NewIdempotencyKey()
 	floor := w.rec.newestAcked()
-	ts, err := w.client.CommitWithKey(limited, key, ops...)
-	w.finish(s, req, err)
+	ts, err := via.CommitWithKey(limited, key, ops...)
+	answered(err)
 	if client.CodeOf(err) == client.OutcomeUnknown {
 		// The transaction still counts as failed, but the replay must know whether it committed.
-		if ts, err = w.settle(ctx, key, ops); !settled(err) {
+		if ts, err = settle(ctx, via, key, ops); !settled(err) {
 			w.rec.update(func() { w.rec.Unsettled++ })
 		}
 	}
 	if err == nil {
-		w.rec.committed(req.writes, ts, floor)
+		w.rec.committed(writes, ts, floor)
 	}
 }
 
@@ -176,13 +191,9 @@ func (w *worker) finish(s stream, req request, err error) {
 	}
 }
 
-func (w *worker) read(ctx context.Context, s stream, id int64) error {
-	get := w.client.Get
-	if s == plainStream {
-		get = w.plain.Get
-	}
-	r := read{ID: id, Sent: w.rec.now(), Worker: uint16(w.index)}
-	row, err := get(ctx, w.cfg.Table, keyOf(w.ledger, id))
+func (w *worker) read(ctx context.Context, via liveClient, t *table, id int64) error {
+	r := read{ID: id, Table: t.index, Sent: w.rec.now(), Worker: uint16(w.index)}
+	row, err := via.Get(ctx, t.name, keyOf(t.Ledger, id))
 	if err == nil {
 		r.Found, r.Version, r.Hash = true, row.Version, xxhash.Sum64(row.Row)
 	} else if client.CodeOf(err) != client.RowNotFound {
@@ -193,11 +204,11 @@ func (w *worker) read(ctx context.Context, s stream, id int64) error {
 }
 
 // settle repeats a transaction until its outcome is known.
-func (w *worker) settle(ctx context.Context, key string, ops []client.Op) (client.Timestamp, error) {
+func settle(ctx context.Context, via liveClient, key string, ops []client.Op) (client.Timestamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, settleFor)
 	defer cancel()
 	for {
-		ts, err := w.client.CommitWithKey(ctx, key, ops...)
+		ts, err := via.CommitWithKey(ctx, key, ops...)
 		if settled(err) || wait.For(ctx, 100*time.Millisecond) != nil {
 			return ts, err
 		}

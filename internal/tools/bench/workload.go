@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
@@ -13,31 +14,38 @@ import (
 // workload makes up one stream's requests. The same seed gives the same ones.
 // No transaction writes a row twice, and none has a condition that can fail.
 type workload struct {
-	ledger *ledger.Ledger
+	ledger *ledger.Ledger // gives the ids, which all tables share
+	tables int
+	table  uint8 // of the request that is being made
 	load   Load
 	rng    *rand.Rand
 	ranks  zipf
 
-	flipped        map[int64]bool // transient rows that this stream has inserted or deleted an odd number of times
-	nextID, idStep int64          // for appends; workers interleave
+	flipped        map[rowName]bool // transient rows that this stream has inserted or deleted an odd number of times
+	nextID, idStep int64            // for appends; workers interleave
 }
 
-func newWorkload(l *ledger.Ledger, load Load, rng *rand.Rand, nextID, idStep int64) *workload {
+type rowName struct {
+	table uint8
+	id    int64
+}
+
+func newWorkload(l *ledger.Ledger, tables int, load Load, rng *rand.Rand, nextID, idStep int64) *workload {
 	return &workload{
-		ledger: l, load: load, rng: rng, ranks: newZipf(l.Accounts(), load.Skew),
-		flipped: map[int64]bool{}, nextID: nextID, idStep: idStep,
+		ledger: l, tables: tables, load: load, rng: rng, ranks: newZipf(l.Accounts(), load.Skew),
+		flipped: map[rowName]bool{}, nextID: nextID, idStep: idStep,
 	}
 }
 
 // ranked scatters ranks over the accounts. The multiplier is a prime above any number of rows,
 // so no two ranks share an account.
-func (w *workload) ranked(rank int64) int64 {
+func ranked(l *ledger.Ledger, rank int64) int64 {
 	const prime = 1<<61 - 1
 	hi, lo := bits.Mul64(uint64(rank+1), prime)
-	return w.ledger.Account(int64(bits.Rem64(hi, lo, uint64(w.ledger.Accounts()))))
+	return l.Account(int64(bits.Rem64(hi, lo, uint64(l.Accounts()))))
 }
 
-func (w *workload) account() int64 { return w.ranked(w.ranks.next(w.rng)) }
+func (w *workload) account() int64 { return ranked(w.ledger, w.ranks.next(w.rng)) }
 
 func (w *workload) transient() int64 {
 	return w.ledger.Transient(w.rng.Int64N(w.ledger.Transients()))
@@ -46,9 +54,9 @@ func (w *workload) transient() int64 {
 // flip returns a transient row that is probably not yet in the wanted state.
 func (w *workload) flip(present bool) int64 {
 	for range 8 {
-		if id := w.transient(); (w.ledger.Initial(id) != w.flipped[id]) != present {
-			w.flipped[id] = !w.flipped[id]
-			return id
+		if row := (rowName{w.table, w.transient()}); (w.ledger.Initial(row.id) != w.flipped[row]) != present {
+			w.flipped[row] = !w.flipped[row]
+			return row.id
 		}
 	}
 	return w.transient()
@@ -57,6 +65,32 @@ func (w *workload) flip(present bool) int64 {
 func (w *workload) appended() int64 {
 	w.nextID += w.idStep
 	return w.nextID - w.idStep
+}
+
+// request makes up a stream's next request. The hot account is in the first table, and all else is spread evenly over the tables.
+func (w *workload) request(s stream, due time.Duration) request {
+	if w.tables > 1 && s != hotStream {
+		w.table = uint8(w.rng.IntN(w.tables))
+	}
+	req := request{due: due, table: w.table}
+	switch s {
+	case readStream, plainReadStream:
+		req.id = w.read()
+	case jointStream:
+		req.writes = w.transfer(distinct(2+w.rng.IntN(w.load.TxnRows-1), w.account))
+	case hotStream:
+		req.writes = w.hotTransfer()
+	case largeStream:
+		req.writes = w.largeTransfer()
+	default:
+		req.writes = w.transaction()
+	}
+	for i := range req.writes {
+		if req.writes[i].Table = w.table; s == jointStream && i%2 == 1 {
+			req.writes[i].Table = (w.table + 1) % uint8(w.tables)
+		}
+	}
+	return req
 }
 
 // read returns the id of a row to read. Now and then it is one that may be absent.
@@ -90,7 +124,7 @@ func (w *workload) transaction() []write {
 
 // hotTransfer returns a transfer between the most popular account and any other.
 func (w *workload) hotTransfer() []write {
-	return w.transfer([]write{{ID: w.ranked(1 + w.rng.Int64N(w.ledger.Accounts()-1))}, {ID: w.ranked(0)}})
+	return w.transfer([]write{{ID: ranked(w.ledger, 1+w.rng.Int64N(w.ledger.Accounts()-1))}, {ID: ranked(w.ledger, 0)}})
 }
 
 // largeTransfer returns a transfer among accounts all over the table.
@@ -135,9 +169,10 @@ func (w *workload) put(writes []write) []write {
 }
 
 // operations returns the request that makes the writes.
-func operations(l *ledger.Ledger, table string, writes []write) []client.Op {
+func operations(tables []*table, writes []write) []client.Op {
 	ops := make([]client.Op, len(writes))
 	for i, w := range writes {
+		l, table := tables[w.Table].Ledger, tables[w.Table].name
 		switch w.Change {
 		case put:
 			ops[i] = client.Put(table, l.AppendJSON(make([]byte, 0, l.Width*9/8), l.Row(w.ID, uint32(w.Value))))

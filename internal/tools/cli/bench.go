@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,19 +10,14 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/tools/bench"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
-
-// maxHogs keeps a mistyped --hog from locking up the machine.
-const maxHogs = 1024
 
 // benchCommand holds the flags of the bench command.
 type benchCommand struct {
@@ -35,18 +29,14 @@ type benchCommand struct {
 
 	worker      string
 	coordinator string
+	unrelayed   bool
 
-	dev                localcluster.Config
-	nodes              *nodeSettings
-	killNode           int
-	killAfter, killFor time.Duration
-	hogs               int
-
-	storageCPUs, exportCPUs, loadCPUs, partnerCPUs host.Cores
+	dev                   *benchCluster
+	loadCPUs, partnerCPUs host.Cores
 }
 
 func newBenchCommand() *cobra.Command {
-	b := &benchCommand{night: bench.DefaultConfig(), nodes: newNodeSettings(sharedMemory)}
+	b := &benchCommand{night: bench.DefaultConfig(), dev: newBenchCluster()}
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure a night of exports under live load, and check every answer",
@@ -71,21 +61,12 @@ baselines were disturbed. docs/benchmark.md has the method.`,
 	flags.BoolVar(&b.series, "series", false, "also print each window's read p99, write p99 and MB/s on the wire")
 	flags.StringVar(&b.worker, "worker", "", "be worker `I/N` (from 0) of N that are all started with the same flags")
 	flags.StringVar(&b.coordinator, "coordinator", "", "`HOST:PORT` at which worker 0 waits for the others")
+	flags.BoolVar(&b.unrelayed, "unrelayed", false, "go around a local cluster's relays")
+	flags.Lookup("unrelayed").Hidden = true // it is for the partners' process, whose bytes would crowd the live load's cores
 	flags.IntVar(&b.dev.Nodes, "dev", 0, "start a local cluster of `N` storage nodes, rather than use --url")
-	flags.IntVar(&b.dev.Zones, "zones", 0, "with --dev: deal the nodes of each role out to `N` zones")
-	flags.IntVar(&b.dev.ExportNodes, "export-nodes", 0, "with --dev: start `M` export nodes too")
-	flags.StringVar(&b.dev.Dir, "dir", "", "with --dev: keep the cluster in this `folder` (default: a temporary one)")
-	flags.IntVar(&b.dev.Port, "port", 0, "with --dev: the first node's port (default: a free one)")
-	flags.BoolVar(&b.dev.TLS, "tls", false, "with --dev: the nodes serve HTTPS")
-	flags.IntVar(&b.killNode, "kill-node", 0, "with --dev: kill node `N` (from 1; export nodes come last) in the night, and restart it")
-	flags.DurationVar(&b.killAfter, "kill-after", 3*time.Second, "how far into the night that node is killed")
-	flags.DurationVar(&b.killFor, "kill-for", 5*time.Second, "how long it stays down")
-	flags.IntVar(&b.hogs, "hog", 0, "with --dev: keep `N` processes spinning on the storage nodes' cores in the night, to see the gates fail")
-	flags.StringVar((*string)(&b.storageCPUs), "storage-cpus", "", "with --dev: the storage nodes' `cores`, such as 0-15 (needs Linux's taskset)")
-	flags.StringVar((*string)(&b.exportCPUs), "export-cpus", "", "with --dev: the export nodes' `cores` (default: those of the storage nodes)")
+	flags.AddFlagSet(b.dev.flags)
 	flags.StringVar((*string)(&b.loadCPUs), "load-cpus", "", "the live load's `cores`")
 	flags.StringVar((*string)(&b.partnerCPUs), "partner-cpus", "", "the partners' `cores`")
-	flags.AddFlagSet(b.nodes.flags)
 	return cmd
 }
 
@@ -96,15 +77,20 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.StringVar(&c.Table, "table", c.Table, "the table's `name`; one that an earlier run left is used again")
 	f.BoolVar(&c.Reload, "reload", c.Reload, "delete that table first")
 	f.Uint64Var(&c.Ledger.Seed, "seed", c.Ledger.Seed, "seed of the rows, the requests and the drops")
-	f.Int64Var(&c.Ledger.Rows, "rows", c.Ledger.Rows, "rows in the table")
+	f.Int64Var(&c.Ledger.Rows, "rows", c.Ledger.Rows, "rows in all tables together")
 	f.IntVar(&c.Ledger.Width, "width", c.Ledger.Width, "mean `bytes` in a row, as NDJSON")
 	f.StringVar((*string)(&c.Ledger.Key), "key-shape", string(c.Ledger.Key), "int, string or composite")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "ranges to split a new table into (default: by its size and the cluster's)")
+	f.IntVar(&c.Replicas, "replicas", c.Replicas, "split new tables so that each storage node has about `N` replicas, in place of --ranges")
+	f.IntVar(&c.Tables, "tables", c.Tables, "divide the rows and the live load among `N` tables")
 
 	l := &c.Load
 	f.Float64Var(&l.Reads, "reads", l.Reads, "point reads a second")
 	f.Float64Var(&l.PlainReads, "plain-reads", l.PlainReads, "the `share` of the reads, from 0 to 1, that goes to random nodes over plain HTTP")
 	f.Float64Var(&l.Writes, "writes", l.Writes, "rows written a second")
+	f.Float64Var(&l.PlainWrites, "plain-writes", l.PlainWrites, "the `share` of the writes that goes to random nodes over plain HTTP")
+	f.Float64Var(&l.JointWrites, "joint-writes", l.JointWrites, "the `share` of the writes that is in transfers over two tables; it needs --tables")
+	f.IntVar(&l.Clients, "clients", l.Clients, "each worker spreads its live load over `N` Go clients, as that many programs would")
 	f.IntVar(&l.TxnRows, "txn-rows", l.TxnRows, "a transaction writes from 1 to this many rows")
 	f.Float64Var(&l.Skew, "skew", l.Skew, "Zipf exponent, below 1; 0 is uniform")
 	f.Var(&l.Mix, "mix", "weights of transfer, update, insert, delete and append")
@@ -157,27 +143,17 @@ func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
 		return 0, errors.New("--coordinator needs --worker")
 	case b.dev.Nodes < 0 || b.dev.Nodes > 0 && (b.coordinator != "" || b.client.url != ""):
 		return 0, errors.New("--dev takes a number of nodes, and goes with neither --url nor --coordinator")
-	case b.dev.Zones < 0 || b.dev.Zones > 0 && b.dev.Nodes == 0:
-		return 0, errors.New("--zones takes a number of zones, and needs --dev")
-	case b.dev.ExportNodes < 0 || b.dev.ExportNodes > 0 && b.dev.Nodes == 0:
-		return 0, errors.New("--export-nodes takes a number of nodes, and needs --dev")
-	case b.dev.Nodes == 0 && (b.dev.Dir != "" || b.dev.Port != 0 || b.dev.TLS || b.hogs != 0 || b.storageCPUs != "" || b.exportCPUs != "" || len(changedArgs(b.nodes.flags)) > 0):
-		return 0, errors.New("--dir, --port, --tls, --hog and the nodes' flags need --dev")
-	case b.killNode < 0 || b.killNode > b.dev.Nodes+b.dev.ExportNodes:
-		return 0, errors.New("--kill-node must name one of the nodes of --dev")
-	case b.hogs < 0 || b.hogs > maxHogs:
-		return 0, fmt.Errorf("--hog must be from 0 to %d", maxHogs)
 	case b.worker != "" && (b.loadCPUs != "" || b.partnerCPUs != ""):
 		return 0, errors.New("--load-cpus and --partner-cpus do not go with --worker; start each worker under taskset")
-	case b.loadCPUs != "" && (b.partnerCPUs == "" || b.dev.Nodes > 0 && b.storageCPUs == ""):
+	case b.loadCPUs != "" && (b.partnerCPUs == "" || b.dev.Nodes > 0 && b.dev.storageCPUs == ""):
 		return 0, errors.New("--load-cpus needs --partner-cpus, and with --dev the nodes' cores too, or they would all share the load's")
 	}
-	for _, cores := range []host.Cores{b.storageCPUs, b.exportCPUs, b.loadCPUs, b.partnerCPUs} {
+	for _, cores := range []host.Cores{b.dev.storageCPUs, b.dev.exportCPUs, b.loadCPUs, b.partnerCPUs} {
 		if err := cores.Check(ctx); err != nil {
 			return 0, err
 		}
 	}
-	return worker, errors.Join(b.nodes.check(), b.night.Validate())
+	return worker, errors.Join(b.dev.validate(), b.night.Validate())
 }
 
 func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
@@ -195,13 +171,19 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 		return err
 	}
 	if b.dev.Nodes > 0 {
-		stop, err := b.startCluster(ctx, &env, cancel)
-		if err != nil {
+		defer b.dev.stop()
+		if err := b.dev.start(ctx, &env, cancel); err != nil {
 			return err
 		}
-		defer stop()
+		env.Cluster.RetryFor = b.client.retryFor
+		b.client.caFile = env.Model.Cluster.CAFile() // for the partners' process
 	} else if env.Cluster, err = b.client.config(); err != nil {
 		return err
+	}
+	if b.unrelayed {
+		env.Cluster.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, localcluster.Unrelayed(addr))
+		}
 	}
 
 	if env.Worker == 0 && b.night.Workers > 1 {
@@ -235,40 +217,6 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 	return b.print(cmd, report)
 }
 
-// startCluster starts the cluster of --dev, and points env at it.
-func (b *benchCommand) startCluster(ctx context.Context, env *bench.Env, fail func(error)) (stop func(), err error) {
-	cfg := b.dev
-	cfg.NodeFlags = changedArgs(b.nodes.flags)
-	cfg.OnExit = func(n *localcluster.Node, _ error) { fail(n.ExitError()) }
-	cfg.OnNew = func(n *localcluster.Node) error {
-		cores := b.storageCPUs
-		if n.Export {
-			cores = cmp.Or(b.exportCPUs, cores)
-		}
-		n.Command = cores.Command(n.Command...)
-		return nil
-	}
-	if b.hogs > 0 {
-		env.Hog = func(ctx context.Context) error { return b.storageCPUs.Hog(ctx, b.hogs) }
-	}
-	c, err := localcluster.Start(ctx, cfg)
-	if err != nil {
-		return nil, err
-	}
-	env.Cluster = client.Config{URLs: c.URLs(), Key: c.AdminKey(), RetryFor: b.client.retryFor, TLS: c.ClientTLS()}
-	b.client.caFile = c.CAFile() // for the partners' process
-	for _, n := range c.AllNodes() {
-		if n.Number == b.killNode {
-			env.Disturb = bench.Crash(n, b.killAfter, b.killFor, env.Logf)
-		}
-	}
-	if b.killNode > 0 && env.Disturb == nil {
-		c.Kill()
-		return nil, usageErrorf("--kill-node %d was removed from this cluster", b.killNode)
-	}
-	return c.Kill, nil
-}
-
 // startPartners starts this program again as worker 1 of 2, at the lowest priority. Partners that shared
 // a Go scheduler or a core with the live load would add their own work to the latency that it measures.
 func (b *benchCommand) startPartners(ctx context.Context, cmd *cobra.Command, env bench.Env, fail func(error)) (wait func(), err error) {
@@ -279,6 +227,7 @@ func (b *benchCommand) startPartners(ctx context.Context, cmd *cobra.Command, en
 	args := b.partnerCPUs.Command(append([]string{
 		"nice", "-n", "19", self, "bench", "--worker=1/2", "--coordinator=" + env.Listener.Addr().String(),
 		"--ca-file=" + b.client.caFile, "--retry-for=" + b.client.retryFor.String(),
+		fmt.Sprint("--unrelayed=", env.Model.Network != nil),
 	}, changedArgs(b.nightFlags)...)...)
 	child := exec.CommandContext(ctx, args[0], args[1:]...)
 	child.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(env.Cluster.URLs, ","), "TIDEMARK_KEY="+env.Cluster.Key)

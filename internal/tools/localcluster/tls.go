@@ -62,7 +62,7 @@ func (c *Cluster) issueCertificates() (authorityPEM []byte, err error) {
 	}
 	leaf, key, err := certify(&x509.Certificate{
 		Subject:     pkix.Name{CommonName: "Tidemark local node"},
-		IPAddresses: []net.IP{net.ParseIP(loopback)}, DNSNames: []string{"localhost"},
+		IPAddresses: []net.IP{net.ParseIP(loopback), net.ParseIP(RelayHost)}, DNSNames: []string{"localhost"},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}, authority, authorityKey)
 	if err != nil {
