@@ -54,6 +54,14 @@ func PressureOf(load meta.Load) Pressure {
 	return NoPins
 }
 
+// SpillBudget returns how much of a node's disk may hold entries for absent members. Those go well before the disk is under any pressure.
+func SpillBudget(load meta.Load) int64 {
+	if reserve, free := headroom(load); free < 2*reserve {
+		return 0
+	}
+	return min(load.DiskBytes/8, 32<<30)
+}
+
 // MustFree returns how many bytes of its live history a node must give up for the sake of its disk.
 // leaving is its other history, which has been released already.
 func MustFree(load meta.Load, live, leaving int64) int64 {

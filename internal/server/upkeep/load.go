@@ -46,6 +46,7 @@ func (k *Keeper) diskLoad() meta.Load {
 	if k.Host.Store.Full() { // a quota does not show in the free space
 		load.DiskFree = 0
 	}
+	k.Host.SetSpillBudget(control.SpillBudget(load))
 	return load
 }
 

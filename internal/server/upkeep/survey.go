@@ -77,7 +77,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 // that must end. On an export node it drops observers.
 func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	pressure := func() control.Pressure { return control.PressureOf(k.diskLoad()) }
-	if pressure() < control.EvictingPins {
+	if pressure() < control.EvictingPins || k.Host.SpilledBytes() > 0 { // the spill is about to go
 		return nil
 	}
 	k.Exports.SetCacheLimit(0) // the budget's own loop may not have dropped the cache yet

@@ -46,6 +46,7 @@ const (
 	changes                    // asks which records of a still have changed since some entry; or, in answer, names them
 	confirmation               // tells a replica that it is confirmed
 	needed                     // a heartbeat for a follower without which the unconfirmed members leave no quorum
+	vacancy                    // asks whether a member is still missing, and has no replica in its way; or, in answer, says so
 )
 
 type message struct {

@@ -53,13 +53,16 @@ func (g *group) declines(m *raftpb.Message) bool {
 	return byRoomy || byLive && m.Commit >= m.Entries[len(m.Entries)-1].Index
 }
 
-// yieldRoom cuts from the log all that the store has durably. Followers that needed it get snapshots.
+// yieldRoom drops the spill, or else cuts from the log all that the store has durably. Followers that needed it get snapshots.
 func (w *logWriter) yieldRoom() {
 	h := w.host
 	if h.Damaged || w.yieldedAt != 0 && h.now()-w.yieldedAt < yieldRoomEvery {
 		return
 	}
-	w.yieldedAt = h.now()
+	if w.yieldedAt = h.now(); h.SpilledBytes() > 0 {
+		h.spill.Clear()
+		return
+	}
 	before, durable := h.Log.Size(), h.durable()
 	if w.cut(func() error { return h.Log.Trim(0, durable.of) }) {
 		w.yieldedFrom.Store(max(before, w.yieldedFrom.Load()))

@@ -152,7 +152,7 @@ func (g *group) receive(m *message) {
 		g.step(m.Message)
 	}
 	if m.Type == raftpb.MsgHeartbeatResp || m.Type == raftpb.MsgAppResp {
-		g.resendTo(base.ReplicaID(m.From))
+		g.resendTo(base.ReplicaID(m.From), m.Commit != 0)
 	}
 	switch {
 	case m.kind == sleepNotice:
@@ -290,7 +290,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgStorageAppend:
 		for i := range m.Responses {
 			if isAgreement(&m.Responses[i]) || m.Responses[i].Reject {
-				g.stamp(&m.Responses[i])
+				g.stamp(g.markSated(&m.Responses[i]))
 			}
 		}
 		// A commit index alone is not worth a write: it goes with the next entries.
@@ -312,7 +312,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
 		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load()
-		g.stepper.out.add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(m))
+		g.stepper.out.add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(g.markSated(m)))
 	case raftpb.MsgHeartbeat:
 		k := plain
 		if g.needs(base.ReplicaID(m.To)) {

@@ -170,7 +170,7 @@ func (g *group) share(made []raftpb.Entry) {
 		lane = transport.Heavy
 	}
 	for _, member := range g.Descriptor().Replicas {
-		if member.ID != g.id {
+		if member.ID != g.id && !member.Demoted { // which is too far behind to use them
 			g.stepper.out.addQuietly(lane, g.rangeID, hints, &raftpb.Message{From: uint64(g.id), To: uint64(member.ID), Entries: made})
 		}
 	}

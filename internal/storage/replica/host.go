@@ -107,6 +107,7 @@ type Host struct {
 	steps        *queue[func()] // run by the Raft goroutine
 	raft         stepper        // owned by the Raft goroutine
 	writer       logWriter
+	spill        spiller
 	toApply      *line[*Replica]
 	proposals    atomic.Uint64                      // the last proposal id
 	sendSlots    *slots                             // for snapshots of tables' ranges
@@ -146,6 +147,11 @@ func Start(cfg Config) (*Host, error) {
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(hugeTurns)),
 		byID: map[base.RangeID]*Replica{},
 	}
+	var err error
+	if h.spill.Spill, err = raftlog.OpenSpill(cfg.Log); err != nil {
+		return nil, err
+	}
+	h.SetSpillBudget(h.SpilledBytes() + 2*cfg.LogBytes) // until someone has looked at the disk
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing
 	h.leaving.Store(cfg.Damaged)
@@ -169,6 +175,7 @@ func Start(cfg Config) (*Host, error) {
 func (h *Host) Close() {
 	h.stop()
 	h.running.Wait()
+	h.spill.Close()
 }
 
 // now is the time since the host started.

@@ -51,6 +51,8 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 		case changes:
 			m, err := h.changes(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, changes, &m), err
+		case vacancy:
+			return appendMessage(answer, q.rangeID, vacancy, &raftpb.Message{Reject: !h.hasVacancy(&q.Message)}), nil
 		case roster:
 			return appendMessage(answer, q.rangeID, roster, new(h.roster(from, &q.Message))), nil
 		default:

@@ -61,7 +61,7 @@ type resend struct {
 
 // isOld reports whether an entry is too old for Raft to read. Raft reads applied entries as a leader only to send them.
 func (g *group) isOld(index uint64) bool {
-	old := index+recentEntries <= g.appliedIndex && !g.resend.finishesUp || index <= g.appliedIndex && g.oversized(index)
+	old := index+recentEntries <= g.appliedIndex && !g.resend.finishesUp || index <= g.appliedIndex && g.oversized(index) || g.longLog().IsSpilled(index)
 	return old && g.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
@@ -75,7 +75,7 @@ func (r *resend) from(lo, hi uint64) []raftpb.Entry {
 
 // resendTo starts reading a follower's next slice, if it needs one and has room for it.
 // It is called for each of the follower's answers, so a slow follower is sent less.
-func (g *group) resendTo(to base.ReplicaID) {
+func (g *group) resendTo(to base.ReplicaID, sated bool) {
 	if !g.leading || g.halted() || slices.Contains(g.resend.reading, to) {
 		return
 	}
@@ -83,8 +83,14 @@ func (g *group) resendTo(to base.ReplicaID) {
 	if next == 0 || !g.isOld(next) {
 		return
 	}
-	g.resend.reading = append(g.resend.reading, to)
+	if g.longLog().IsSpilled(next) {
+		g.keepSpilling()
+	}
 	urgent := g.lacksMajorityWithout(to)
+	if sated && !urgent {
+		return
+	}
+	g.resend.reading = append(g.resend.reading, to)
 	if g.oversized(next) {
 		room := g.host.resendRoom(resendLine{to.Node(), urgent})
 		g.host.running.Go(func() { g.resendOversized(to, next, room) })
@@ -93,10 +99,20 @@ func (g *group) resendTo(to base.ReplicaID) {
 	}
 }
 
+// markSated sets the Commit of a follower's answer if it wants no more old entries until it has applied some.
+// It could otherwise log gigabytes ahead of its store, and its log can drop none of those.
+func (g *group) markSated(m *raftpb.Message) *raftpb.Message {
+	answers := m.Type == raftpb.MsgAppResp || m.Type == raftpb.MsgHeartbeatResp
+	if answers && !g.leading && g.host.logIsLong() && uint64(g.log.BytesAfter(g.appliedIndex)) > g.stepper.applyShare() {
+		m.Commit = 1
+	}
+	return m
+}
+
 // resendOversized is readSlice for a slice that begins with an oversized entry. The room for those takes the place of turns.
 func (g *group) resendOversized(to base.ReplicaID, next uint64, room *semaphore.Weighted) {
 	h := g.host
-	bytes := min(int64(g.log.EntryBytes(next)), h.Memory.Bytes(mostResentBytes))
+	bytes := min(int64(g.longLog().EntryBytes(next)), h.Memory.Bytes(mostResentBytes))
 	ctx, cancel := context.WithTimeout(h.ctx, lineTime)
 	defer cancel()
 	if room.Acquire(ctx, bytes) != nil {
@@ -160,7 +176,7 @@ func (g *group) readSlice(to base.ReplicaID, next uint64, urgent bool) {
 	}
 	// Applied entries never change, so the slice is right whatever happens to the leader meanwhile.
 	began, end := h.now(), g.Progress()+1
-	slice, _ := g.entries(g.log, next, min(next+sliceEntries, end), sliceBytes) // if the log has been cut, Raft asks for a snapshot
+	slice, _ := g.entries(g.longLog(), next, min(next+sliceEntries, end), sliceBytes) // if the log has been cut, Raft asks for a snapshot
 	h.steps.push(func() { g.sendSlice(to, slice, next+uint64(len(slice)) == end) })
 	if !urgent {
 		_ = wait.For(h.ctx, min(restFactor*(h.now()-began), longestRest)) // fails only when the host stops

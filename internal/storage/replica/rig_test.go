@@ -119,11 +119,12 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 // rig is some hosts on disks that can crash, joined by a network that can lose chosen messages.
 // It runs on synctest's clock, so time passes only when nothing is left to do, however busy the machine.
 type rig struct {
-	t        *testing.T
-	disks    map[base.NodeID]*vfs.MemFS
-	began    time.Time
-	logBytes int64
-	damaged  []base.NodeID // which start as such
+	t          *testing.T
+	disks      map[base.NodeID]*vfs.MemFS
+	began      time.Time
+	logBytes   int64
+	spillBytes int64         // the budget of the nodes that start from now on
+	damaged    []base.NodeID // which start as such
 	// Unless unbriefed is set, a node hears at its start who is expelled.
 	expelled  []base.Expulsion
 	unbriefed bool
@@ -205,6 +206,7 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 		Restart: func() { r.restartsAsked.Add(1) },
 	})
 	r.check(err)
+	h.SetSpillBudget(r.spillBytes)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.hosts[id] = h; !r.unbriefed {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -95,6 +97,16 @@ func (h *Host) importSnapshot(body io.Reader) error {
 		files.AwaitRoom(h.ctx)
 	}
 	return h.install(d, rec, files)
+}
+
+// hasVacancy reports whether a member is missing here, and no split can still make it.
+func (h *Host) hasVacancy(q *raftpb.Message) bool {
+	var d base.Descriptor
+	if _, err := d.UnmarshalMsg(q.Context); err != nil || h.overlapsOther(d) { // first, since a split ends the overlap as it makes the member
+		return false
+	}
+	r := h.Replica(d.ID)
+	return r == nil || r.id != base.ReplicaID(q.To)
 }
 
 // admit says whether this node can take on a replica's state.

@@ -144,17 +144,24 @@ func (g *group) shipInTurn(patience context.Context, to base.ReplicaID) (index u
 		return 0, err
 	}
 	defer release()
-	var needed atomic.Bool
+	var needed, missing atomic.Bool
 	err = h.inRaft(func() {
-		if !g.halted() && (g.isMissing(to) || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
+		if missing.Store(g.isMissing(to)); !g.halted() && (missing.Load() || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
 			needed.Store(true)
 			g.shipmentTo(to).from = g.appliedIndex
 		}
 	})
-	if !needed.Load() {
+	if !needed.Load() || missing.Load() && !g.isVacant(to) {
 		return 0, cmp.Or(err, errNotNeeded)
 	}
 	return g.ship(to, h.Network.Pace)
+}
+
+// isVacant asks a missing member's node whether it needs a snapshot. One that is catching up may take minutes to come to the split that makes the member.
+func (r *Replica) isVacant(member base.ReplicaID) bool {
+	question := &raftpb.Message{To: uint64(member), Context: statemachine.Encode(nil, new(r.Descriptor()))}
+	answers, _ := r.host.ask(member.Node(), appendMessage(r.host.newFrame(nil), r.rangeID, vacancy, question), snapshotStall)
+	return len(answers) == 1 && !answers[0].Reject
 }
 
 // ship sends the replica's present state, and returns the index that the addressee has then reached.

@@ -44,6 +44,9 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	return hard, conf, nil
 }
 
+func (s storage) FirstIndex() (uint64, error)       { return s.replica.longLog().FirstIndex() }
+func (s storage) Term(index uint64) (uint64, error) { return s.replica.longLog().Term(index) }
+
 func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	switch g := s.replica.group; {
 	case g == nil:
@@ -56,11 +59,20 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 		g.moreToApply = uint64(len(entries)) < hi-lo
 		return entries, err
 	}
-	return s.replica.entries(s.Group, lo, hi, maxSize)
+	entries, err := s.replica.entries(s.Group, lo, hi, maxSize)
+	if errors.Is(err, raft.ErrCompacted) && s.replica.longLog().IsSpilled(lo) { // just now
+		return nil, nil
+	}
+	return entries, err
+}
+
+// entrySource is a replica's log, with or without what it has spilled.
+type entrySource interface {
+	Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error)
 }
 
 // entries reads the replica's log, and stops the node if that is damaged. Any goroutine may call it.
-func (r *Replica) entries(log *raftlog.Group, lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
+func (r *Replica) entries(log entrySource, lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	entries, err := log.Entries(lo, hi, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		r.host.Fail(fmt.Errorf("read the log of range %d: %w", r.rangeID, err))

@@ -15,7 +15,7 @@ var standIn = []byte{0}
 
 // oversized reports whether an entry is so large that not every range could hold one like it.
 func (g *group) oversized(index uint64) bool {
-	return uint64(g.log.EntryBytes(index)) > min(g.stepper.applyShare(), hugeBytes)
+	return uint64(g.longLog().EntryBytes(index)) > min(g.stepper.applyShare(), hugeBytes)
 }
 
 // readToApply returns some committed entries, from lo on. Only the first may be a stand-in.

@@ -32,6 +32,7 @@ func (h *Host) upkeep() {
 			return
 		case <-grown:
 		case <-ticker.C:
+			h.reviewSpill()
 			if saved := h.saveAll(saveEvery, (*Replica).saveIfRoom); flushed() {
 				durable, flushing, flushed = flushing, saved, h.Store.Mark()
 			}
@@ -48,6 +49,7 @@ func (h *Host) upkeep() {
 func (h *Host) logIsLong() bool { return h.Log.Size() > 2*h.LogBytes }
 
 func (h *Host) shedLog(durable indexes) bool {
+	h.spillBefore(1, durable)
 	spent := durable.without(h.holds(durable))
 	return h.cutLog(func() error { return h.Log.Shed(spent.of) })
 }
@@ -55,9 +57,11 @@ func (h *Host) shedLog(durable indexes) bool {
 // trimLog keeps what members still need. If that is so much that the log cannot be cut, it gives up those furthest behind.
 func (h *Host) trimLog() bool {
 	durable := h.checkpoint((*Replica).save)
+	excess := h.Log.Size() - h.LogBytes
+	h.spillBefore(excess, durable)
 	for holds := h.holds(durable); ; holds = holds[:len(holds)/2] {
 		spent := durable.without(holds)
-		if shorter := h.cutLog(func() error { return h.Log.Trim(h.LogBytes, spent.of) }); shorter || len(holds) == 0 {
+		if shorter := h.cutLog(func() error { return h.Log.Trim(h.Log.Size()-excess, spent.of) }); shorter || len(holds) == 0 {
 			return shorter
 		}
 	}
