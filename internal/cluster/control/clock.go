@@ -34,11 +34,11 @@ type opinion struct {
 }
 
 // hear notes a node's report, and sets the clock if it can.
-func (c *clock) hear(node base.NodeID, r Reckoning, elapsed time.Duration, voters []base.NodeID, era meta.Era) {
+func (c *clock) hear(node base.NodeID, r Reckoning, elapsed time.Duration, voters []base.NodeID, losses uint32) {
 	if c.settled {
 		return
 	}
-	if r.Era != era.Number {
+	if r.Losses != losses {
 		r = Reckoning{}
 	}
 	if slices.Contains(voters, node) {
@@ -116,7 +116,10 @@ func (l *Leader) stamp(c *meta.Command) {
 	walls := l.voterClocks()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.Now, c.Gap, c.Passed = l.clock.at(l.elapsed()), l.clock.gap, walls.Passed()
+	elapsed := l.elapsed()
+	if c.Now, c.Gap, c.Passed = l.clock.at(elapsed), l.clock.gap, walls.Passed(); l.clock.settled {
+		c.Timers = l.timers.Read(elapsed)
+	}
 	c.KeepTables, c.Format = true, meta.CurrentFormat
 }
 
@@ -125,14 +128,14 @@ func (l *Leader) elapsed() time.Duration { return l.Host.Clock() - l.beganOnHost
 
 // tellTime takes in a node's opinion, and puts the time in its briefing, unless it must wait.
 // logged is the last time in the log. The caller holds l.mu.
-func (l *Leader) tellTime(hb *Heartbeat, b *Briefing, era meta.Era, logged base.Time) {
+func (l *Leader) tellTime(hb *Heartbeat, b *Briefing, losses uint32, logged base.Time) {
 	voters := l.voters()
 	if !l.clock.settled {
-		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), voters, era); l.clock.gap != meta.NoGap {
+		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), voters, losses); l.clock.gap != meta.NoGap {
 			l.Logger.Info("the meta group may have been down for longer than it has counted, so the leases that run now also go by its voters' wall clocks")
 		}
 	}
-	b.Clock, b.Era, b.Walls = l.timeToServe(logged), era.Number, l.clocksOf(voters)
+	b.Clock, b.Losses, b.Walls = l.timeToServe(logged), losses, l.clocksOf(voters)
 	l.lastWalls = b.Walls
 }
 

@@ -63,7 +63,7 @@ func TestANewLeaderSetsTheClock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			clock, voters := clock{offset: base.Time(logged)}, []base.NodeID{1, 2, 3, 4, 5}[:c.voters]
 			for _, r := range slices.Concat(c.reports...) {
-				clock.hear(r.node, r.says, r.when, voters, meta.Era{Number: era})
+				clock.hear(r.node, r.says, r.when, voters, era)
 			}
 			if c.want != unset {
 				c.want += time.Minute

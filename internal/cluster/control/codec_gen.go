@@ -46,9 +46,9 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Clock")
 			return
 		}
-		// string "Era"
-		o = append(o, 0xa3, 0x45, 0x72, 0x61)
-		o = msgp.AppendUint32(o, z.Era)
+		// string "Losses"
+		o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+		o = msgp.AppendUint32(o, z.Losses)
 		// string "Walls"
 		o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
 		o, err = z.Walls.MarshalMsg(o)
@@ -224,10 +224,10 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Clock")
 				return
 			}
-		case "Era":
-			z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		case "Losses":
+			z.Losses, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Era")
+				err = msgp.WrapError(err, "Losses")
 				return
 			}
 		case "Walls":
@@ -525,7 +525,7 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Briefing) Msgsize() (s int) {
-	s = 3 + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + z.Clock.Msgsize() + 4 + msgp.Uint32Size + 6 + z.Walls.Msgsize() + 8
+	s = 3 + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + z.Clock.Msgsize() + 7 + msgp.Uint32Size + 6 + z.Walls.Msgsize() + 8
 	if z.Catalog == nil {
 		s += msgp.NilSize
 	} else {
@@ -580,36 +580,36 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	if z.Outages == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.Unconfirmed == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Deleted == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.Survey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.Seat == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -642,9 +642,9 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Clock", "Time")
 			return
 		}
-		// string "Era"
-		o = append(o, 0xa3, 0x45, 0x72, 0x61)
-		o = msgp.AppendUint32(o, z.Clock.Era)
+		// string "Losses"
+		o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+		o = msgp.AppendUint32(o, z.Clock.Losses)
 		// string "Running"
 		o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Clock.Running)
@@ -654,6 +654,13 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Refuses"
 		o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73)
 		o = msgp.AppendBool(o, z.Refuses)
+		// string "Timers"
+		o = append(o, 0xa6, 0x54, 0x69, 0x6d, 0x65, 0x72, 0x73)
+		o, err = z.Timers.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Timers")
+			return
+		}
 		// string "Catalog"
 		o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67)
 		o, err = z.Catalog.MarshalMsg(o)
@@ -668,7 +675,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Map")
 			return
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Parts"
 			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -676,12 +683,12 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.Parts[za0001])[:])
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Outages"
 			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Outages)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Unconfirmed"
 			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
@@ -693,7 +700,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Deleted"
 			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
@@ -712,7 +719,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -725,7 +732,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
 			if z.Seat == nil {
@@ -753,7 +760,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
@@ -832,10 +839,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Clock", "Time")
 						return
 					}
-				case "Era":
-					z.Clock.Era, bts, err = msgp.ReadUint32Bytes(bts)
+				case "Losses":
+					z.Clock.Losses, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Clock", "Era")
+						err = msgp.WrapError(err, "Clock", "Losses")
 						return
 					}
 				case "Running":
@@ -862,6 +869,12 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Refuses, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Refuses")
+				return
+			}
+		case "Timers":
+			bts, err = z.Timers.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timers")
 				return
 			}
 		case "Catalog":
@@ -1066,7 +1079,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 4 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 7 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 7 + z.Timers.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
 	for za0003 := range z.Unconfirmed {
 		s += z.Unconfirmed[za0003].Msgsize()
 	}
@@ -1692,9 +1705,9 @@ func (z *Reckoning) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
-	// string "Era"
-	o = append(o, 0xa3, 0x45, 0x72, 0x61)
-	o = msgp.AppendUint32(o, z.Era)
+	// string "Losses"
+	o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendUint32(o, z.Losses)
 	// string "Running"
 	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Running)
@@ -1725,10 +1738,10 @@ func (z *Reckoning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Time")
 				return
 			}
-		case "Era":
-			z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		case "Losses":
+			z.Losses, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Era")
+				err = msgp.WrapError(err, "Losses")
 				return
 			}
 		case "Running":
@@ -1751,7 +1764,7 @@ func (z *Reckoning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reckoning) Msgsize() (s int) {
-	s = 1 + 5 + z.Time.Msgsize() + 4 + msgp.Uint32Size + 8 + msgp.BoolSize
+	s = 1 + 5 + z.Time.Msgsize() + 7 + msgp.Uint32Size + 8 + msgp.BoolSize
 	return
 }
 

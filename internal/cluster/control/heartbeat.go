@@ -145,7 +145,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	defer l.mu.Unlock()
 	l.record(hb)
 	l.news = append(l.news, news...)
-	l.tellTime(hb, b, catalog.Era, logged)
+	l.tellTime(hb, b, catalog.Losses(), logged)
 	if hb.Outages != l.outages.Hash {
 		b.Outages = new(l.outages)
 	}
@@ -194,6 +194,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
 	n.seat, n.wallAt = hb.Seat, l.Host.Clock()
 	n.unconfirmed, n.deleted = setOf(hb.Unconfirmed), hb.Deleted
+	l.timers.Hear(l.elapsed(), hb.Timers)
 	l.presence.attend()
 	n.absent, n.refuses = l.presence.absent, hb.Refuses
 	for _, a := range hb.Activity {

@@ -73,6 +73,7 @@ type Leader struct {
 
 	mu        sync.Mutex
 	clock     clock
+	timers    meta.Timers // those that nodes have reported, until the log agrees with them
 	presence  presence
 	firstTime base.Time       // at which the clock was settled, or the leader woke from a long stop
 	lastTime  base.Time       // of the last briefing
@@ -197,6 +198,7 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 	})
 	select {
 	case a := <-answered:
+		l.announce(a.result.Granted(c.Now))
 		return a.result, a.err
 	case <-ctx.Done():
 		return meta.Result{}, ctx.Err()

@@ -90,6 +90,8 @@ type Heartbeat struct {
 	Clock   Reckoning // carries the cluster's time over a failover
 	Wall    time.Time // its time of day, for schedules and for leases after an outage
 	Refuses bool      // its view is out of date, so it answers users with 503
+	// Timers is empty if the last heartbeat was answered, and the node's [meta.Timers] agreed with the answer.
+	Timers meta.Remainders `msg:",omitempty"`
 
 	// These are the versions of the catalog and the range map that the node has.
 	Catalog meta.CatalogVersion
@@ -117,8 +119,8 @@ type Seat struct {
 
 // Reckoning is a node's own idea of the cluster's time.
 type Reckoning struct {
-	Time base.Time // zero if it has none
-	Era  uint32    // the number of the [meta.Era] in which it was last told the time
+	Time   base.Time // zero if it has none
+	Losses uint32    // the [meta.Catalog.Losses] when it was last told the time
 	// Running says that this process was told the time. Otherwise its machine has counted on from an earlier one.
 	Running bool
 }
@@ -160,9 +162,9 @@ type Briefing struct {
 	Stranger bool
 	Removed  bool
 	// Clock is zero until a new leader has worked out the time.
-	Clock base.Time
-	Era   uint32          // goes with Clock
-	Walls meta.WallClocks // likewise
+	Clock  base.Time
+	Losses uint32          // goes with Clock
+	Walls  meta.WallClocks // likewise
 	// None of these is set if the node has the latest catalog. An Outline stands in for a large Catalog, and Progress applies after either.
 	Catalog  *meta.Catalog
 	Outline  *Outline

@@ -49,6 +49,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Revocations:
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
+		err = l.logTimers(ctx)
 	case l.now() == 0:
 		err = errors.New("the clock is not set yet")
 	case req.Command != nil && req.Command.Join != nil:

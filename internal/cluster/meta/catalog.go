@@ -34,8 +34,9 @@ type Catalog struct {
 
 	Expelled []base.Expulsion `msg:",omitempty"` // in the order of the rulings, for as long as those replicas exist
 
-	Era        Era
-	Recoveries []Recovery `msg:",omitempty"` // oldest first
+	Era         Era
+	Shortenings uint32     `msg:",omitempty"` // how many commands have shortened leases by the nodes' [Timers]
+	Recoveries  []Recovery `msg:",omitempty"` // oldest first
 
 	Doubt *Doubt `msg:",omitempty"` // only in format 3
 }

@@ -374,8 +374,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -389,13 +389,17 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Recoveries == nil {
+	if z.Shortenings == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Doubt == nil {
+	if z.Recoveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Doubt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -545,6 +549,11 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Shortenings"
+			o = append(o, 0xab, 0x53, 0x68, 0x6f, 0x72, 0x74, 0x65, 0x6e, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendUint32(o, z.Shortenings)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Recoveries"
 			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries)))
@@ -556,7 +565,7 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -842,6 +851,12 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Era", "Began")
 				return
 			}
+		case "Shortenings":
+			z.Shortenings, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shortenings")
+				return
+			}
 		case "Recoveries":
 			var zb0014 uint32
 			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -932,7 +947,7 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0010 := range z.Expelled {
 		s += z.Expelled[za0010].Msgsize()
 	}
-	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 11 + msgp.ArrayHeaderSize
+	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 12 + msgp.Uint32Size + 11 + msgp.ArrayHeaderSize
 	for za0011 := range z.Recoveries {
 		s += z.Recoveries[za0011].Msgsize()
 	}
@@ -1145,8 +1160,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(48)
-	var zb0001Mask uint64 /* 48 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1156,153 +1171,157 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Doubt == nil {
+	if z.Timers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Epoch == (time.Time{}) {
+	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.KeepTables == false {
+	if z.Epoch == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Format == 0 {
+	if z.KeepTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Origin == nil {
+	if z.Format == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.RaiseCeiling == false {
+	if z.Origin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.RaiseCeiling == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
 	if z.BeginPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.Sections == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.Claim == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.Measurement == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	if z.EndExport == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	if z.Confirm == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Sent == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.DeleteSnapshot == "" {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	if z.CreateSchedule == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	if z.DeleteSchedule == "" {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.CreateTable == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.DeleteTable == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.CreateKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.DeleteKey == "" {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	if z.Answering == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.BeginLoad == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x100000000
 	}
 	if z.RenewLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x200000000
 	}
 	if z.FinishLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x400000000
 	}
 	if z.AbandonLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask |= 0x800000000
 	}
 	if z.Verdict == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000
+		zb0001Mask |= 0x1000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000
+		zb0001Mask |= 0x2000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000
+		zb0001Mask |= 0x4000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000
+		zb0001Mask |= 0x8000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000
+		zb0001Mask |= 0x20000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000
+		zb0001Mask |= 0x80000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x400000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask |= 0x800000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1327,6 +1346,54 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendTime(o, z.Passed)
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Timers"
+			o = append(o, 0xa6, 0x54, 0x69, 0x6d, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Timers)))
+			for za0001 := range z.Timers {
+				// map header, size 2
+				// string "Lease"
+				o = append(o, 0x82, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+				// check for omitted fields
+				zb0003Len := uint32(3)
+				var zb0003Mask uint8 /* 3 bits */
+				_ = zb0003Mask
+				if z.Timers[za0001].Lease.Export == "" {
+					zb0003Len--
+					zb0003Mask |= 0x1
+				}
+				if z.Timers[za0001].Lease.Snapshot == "" {
+					zb0003Len--
+					zb0003Mask |= 0x2
+				}
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
+
+				// skip if no fields are to be emitted
+				if zb0003Len != 0 {
+					if (zb0003Mask & 0x1) == 0 { // if not omitted
+						// string "Export"
+						o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+						o = msgp.AppendString(o, string(z.Timers[za0001].Lease.Export))
+					}
+					if (zb0003Mask & 0x2) == 0 { // if not omitted
+						// string "Snapshot"
+						o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+						o = msgp.AppendString(o, z.Timers[za0001].Lease.Snapshot)
+					}
+					// string "TS"
+					o = append(o, 0xa2, 0x54, 0x53)
+					o, err = z.Timers[za0001].Lease.TS.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Timers", za0001, "Lease", "TS")
+						return
+					}
+				}
+				// string "Left"
+				o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
+				o = msgp.AppendDuration(o, z.Timers[za0001].Left)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -1339,22 +1406,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendTime(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Format"
 			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
 			o = msgp.AppendUint8(o, uint8(z.Format))
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Origin"
 			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
 			if z.Origin == nil {
@@ -1367,7 +1434,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
@@ -1379,14 +1446,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Skip")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
-			for za0001 := range z.BeginPin {
-				o, err = z.BeginPin[za0001].MarshalMsg(o)
+			for za0002 := range z.BeginPin {
+				o, err = z.BeginPin[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "BeginPin", za0001)
+					err = msgp.WrapError(err, "BeginPin", za0002)
 					return
 				}
 			}
@@ -1398,7 +1465,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1411,7 +1478,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1431,7 +1498,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1450,7 +1517,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1463,7 +1530,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Measurement"
 			o = append(o, 0xab, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			if z.Measurement == nil {
@@ -1476,7 +1543,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1489,7 +1556,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1504,24 +1571,24 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
-			for za0002 := range z.Sent {
-				o, err = z.Sent[za0002].MarshalMsg(o)
+			for za0003 := range z.Sent {
+				o, err = z.Sent[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0002)
+					err = msgp.WrapError(err, "Sent", za0003)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1534,12 +1601,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1552,12 +1619,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1569,7 +1636,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1582,12 +1649,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1600,7 +1667,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1613,22 +1680,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1654,19 +1721,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
-			for za0003 := range z.Recover {
-				o, err = z.Recover[za0003].MarshalMsg(o)
+			for za0004 := range z.Recover {
+				o, err = z.Recover[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0003)
+					err = msgp.WrapError(err, "Recover", za0004)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -1693,7 +1760,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1713,7 +1780,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1725,7 +1792,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1744,48 +1811,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0004 := range z.Ranges {
-				o, err = z.Ranges[za0004].MarshalMsg(o)
+			for za0005 := range z.Ranges {
+				o, err = z.Ranges[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0004)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
-			// string "Expel"
-			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
-			for za0005 := range z.Expel {
-				// map header, size 2
-				// string "Out"
-				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
-				o, err = z.Expel[za0005].Out.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0005, "Out")
-					return
-				}
-				// string "Survivor"
-				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
-				o, err = z.Expel[za0005].Survivor.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0005, "Survivor")
+					err = msgp.WrapError(err, "Ranges", za0005)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+			// string "Expel"
+			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
+			for za0006 := range z.Expel {
+				// map header, size 2
+				// string "Out"
+				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
+				o, err = z.Expel[za0006].Out.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0006, "Out")
+					return
+				}
+				// string "Survivor"
+				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
+				o, err = z.Expel[za0006].Survivor.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0006, "Survivor")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
-			for za0006 := range z.ForgetExpulsions {
-				o, err = z.ForgetExpulsions[za0006].MarshalMsg(o)
+			for za0007 := range z.ForgetExpulsions {
+				o, err = z.ForgetExpulsions[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0006)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0007)
 					return
 				}
 			}
@@ -1834,6 +1901,93 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Passed")
 				return
 			}
+		case "Timers":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timers")
+				return
+			}
+			if cap(z.Timers) >= int(zb0003) {
+				z.Timers = (z.Timers)[:zb0003]
+			} else {
+				z.Timers = make(Remainders, zb0003)
+			}
+			for za0001 := range z.Timers {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Timers", za0001)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Timers", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Lease":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Timers", za0001, "Lease")
+							return
+						}
+						for zb0005 > 0 {
+							zb0005--
+							field, bts, err = msgp.ReadMapKeyZC(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Timers", za0001, "Lease")
+								return
+							}
+							switch msgp.UnsafeString(field) {
+							case "Export":
+								{
+									var zb0006 string
+									zb0006, bts, err = msgp.ReadStringBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Timers", za0001, "Lease", "Export")
+										return
+									}
+									z.Timers[za0001].Lease.Export = ExportID(zb0006)
+								}
+							case "Snapshot":
+								z.Timers[za0001].Lease.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Timers", za0001, "Lease", "Snapshot")
+									return
+								}
+							case "TS":
+								bts, err = z.Timers[za0001].Lease.TS.UnmarshalMsg(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Timers", za0001, "Lease", "TS")
+									return
+								}
+							default:
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Timers", za0001, "Lease")
+									return
+								}
+							}
+						}
+					case "Left":
+						z.Timers[za0001].Left, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Timers", za0001, "Left")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Timers", za0001)
+							return
+						}
+					}
+				}
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1865,13 +2019,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Format":
 			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0007 uint8
+				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Format")
 					return
 				}
-				z.Format = Format(zb0003)
+				z.Format = Format(zb0007)
 			}
 		case "Origin":
 			if msgp.IsNil(bts) {
@@ -1903,21 +2057,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BeginPin":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BeginPin")
 				return
 			}
-			if cap(z.BeginPin) >= int(zb0004) {
-				z.BeginPin = (z.BeginPin)[:zb0004]
+			if cap(z.BeginPin) >= int(zb0008) {
+				z.BeginPin = (z.BeginPin)[:zb0008]
 			} else {
-				z.BeginPin = make([]base.TableID, zb0004)
+				z.BeginPin = make([]base.TableID, zb0008)
 			}
-			for za0001 := range z.BeginPin {
-				bts, err = z.BeginPin[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.BeginPin {
+				bts, err = z.BeginPin[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "BeginPin", za0001)
+					err = msgp.WrapError(err, "BeginPin", za0002)
 					return
 				}
 			}
@@ -1978,14 +2132,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -2075,14 +2229,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -2091,13 +2245,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0007 string
-							zb0007, bts, err = msgp.ReadStringBytes(bts)
+							var zb0011 string
+							zb0011, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0007)
+							z.Confirm.ID = ExportID(zb0011)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -2115,21 +2269,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0008) {
-				z.Sent = (z.Sent)[:zb0008]
+			if cap(z.Sent) >= int(zb0012) {
+				z.Sent = (z.Sent)[:zb0012]
 			} else {
-				z.Sent = make([]Sent, zb0008)
+				z.Sent = make([]Sent, zb0012)
 			}
-			for za0002 := range z.Sent {
-				bts, err = z.Sent[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Sent {
+				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0002)
+					err = msgp.WrapError(err, "Sent", za0003)
 					return
 				}
 			}
@@ -2256,33 +2410,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0009 string
-				zb0009, bts, err = msgp.ReadStringBytes(bts)
+				var zb0013 string
+				zb0013, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0009)
+				z.RenewLoad = LoadID(zb0013)
 			}
 		case "FinishLoad":
 			{
-				var zb0010 string
-				zb0010, bts, err = msgp.ReadStringBytes(bts)
+				var zb0014 string
+				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishLoad")
 					return
 				}
-				z.FinishLoad = LoadID(zb0010)
+				z.FinishLoad = LoadID(zb0014)
 			}
 		case "AbandonLoad":
 			{
-				var zb0011 string
-				zb0011, bts, err = msgp.ReadStringBytes(bts)
+				var zb0015 string
+				zb0015, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0011)
+				z.AbandonLoad = LoadID(zb0015)
 			}
 		case "Verdict":
 			if msgp.IsNil(bts) {
@@ -2295,14 +2449,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Verdict == nil {
 					z.Verdict = new(Verdict)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Verdict")
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Verdict")
@@ -2337,21 +2491,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Recover":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0013) {
-				z.Recover = (z.Recover)[:zb0013]
+			if cap(z.Recover) >= int(zb0017) {
+				z.Recover = (z.Recover)[:zb0017]
 			} else {
-				z.Recover = make([]Recovery, zb0013)
+				z.Recover = make([]Recovery, zb0017)
 			}
-			for za0003 := range z.Recover {
-				bts, err = z.Recover[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Recover {
+				bts, err = z.Recover[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0003)
+					err = msgp.WrapError(err, "Recover", za0004)
 					return
 				}
 			}
@@ -2366,14 +2520,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -2466,88 +2620,88 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0015) {
-				z.Ranges = (z.Ranges)[:zb0015]
+			if cap(z.Ranges) >= int(zb0019) {
+				z.Ranges = (z.Ranges)[:zb0019]
 			} else {
-				z.Ranges = make([]Range, zb0015)
+				z.Ranges = make([]Range, zb0019)
 			}
-			for za0004 := range z.Ranges {
-				bts, err = z.Ranges[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Ranges {
+				bts, err = z.Ranges[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0004)
+					err = msgp.WrapError(err, "Ranges", za0005)
 					return
 				}
 			}
 		case "Expel":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0016) {
-				z.Expel = (z.Expel)[:zb0016]
+			if cap(z.Expel) >= int(zb0020) {
+				z.Expel = (z.Expel)[:zb0020]
 			} else {
-				z.Expel = make([]Expel, zb0016)
+				z.Expel = make([]Expel, zb0020)
 			}
-			for za0005 := range z.Expel {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Expel {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0005)
+					err = msgp.WrapError(err, "Expel", za0006)
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Expel", za0005)
+						err = msgp.WrapError(err, "Expel", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Out":
-						bts, err = z.Expel[za0005].Out.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0006].Out.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0005, "Out")
+							err = msgp.WrapError(err, "Expel", za0006, "Out")
 							return
 						}
 					case "Survivor":
-						bts, err = z.Expel[za0005].Survivor.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0006].Survivor.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0005, "Survivor")
+							err = msgp.WrapError(err, "Expel", za0006, "Survivor")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0005)
+							err = msgp.WrapError(err, "Expel", za0006)
 							return
 						}
 					}
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0018) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0018]
+			if cap(z.ForgetExpulsions) >= int(zb0022) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0022]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0018)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0022)
 			}
-			for za0006 := range z.ForgetExpulsions {
-				bts, err = z.ForgetExpulsions[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.ForgetExpulsions {
+				bts, err = z.ForgetExpulsions[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0006)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0007)
 					return
 				}
 			}
@@ -2565,7 +2719,11 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 3 + 4 + z.Now.Msgsize() + 4 + msgp.Uint8Size + 7 + msgp.TimeSize + 6
+	s = 3 + 4 + z.Now.Msgsize() + 4 + msgp.Uint8Size + 7 + msgp.TimeSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Timers {
+		s += 1 + 6 + 1 + 7 + msgp.StringPrefixSize + len(string(z.Timers[za0001].Lease.Export)) + 9 + msgp.StringPrefixSize + len(z.Timers[za0001].Lease.Snapshot) + 3 + z.Timers[za0001].Lease.TS.Msgsize() + 5 + msgp.DurationSize
+	}
+	s += 6
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
@@ -2578,8 +2736,8 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Origin.Msgsize()
 	}
 	s += 13 + msgp.BoolSize + 5 + z.Skip.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.BeginPin {
-		s += z.BeginPin[za0001].Msgsize()
+	for za0002 := range z.BeginPin {
+		s += z.BeginPin[za0002].Msgsize()
 	}
 	s += 4 + z.Cut.Msgsize() + 9
 	if z.Sections == nil {
@@ -2624,8 +2782,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Confirm.ID)) + 7 + msgp.Int64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0002 := range z.Sent {
-		s += z.Sent[za0002].Msgsize()
+	for za0003 := range z.Sent {
+		s += z.Sent[za0003].Msgsize()
 	}
 	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
 	if z.CreateSchedule == nil {
@@ -2664,8 +2822,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 12 + z.Verdict.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.Verdict.TS.Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Recover {
-		s += z.Recover[za0003].Msgsize()
+	for za0004 := range z.Recover {
+		s += z.Recover[za0004].Msgsize()
 	}
 	s += 15
 	if z.FinishRecovery == nil {
@@ -2685,16 +2843,16 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + z.GiveUp.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Ranges {
-		s += z.Ranges[za0004].Msgsize()
+	for za0005 := range z.Ranges {
+		s += z.Ranges[za0005].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Expel {
-		s += 1 + 4 + z.Expel[za0005].Out.Msgsize() + 9 + z.Expel[za0005].Survivor.Msgsize()
+	for za0006 := range z.Expel {
+		s += 1 + 4 + z.Expel[za0006].Out.Msgsize() + 9 + z.Expel[za0006].Survivor.Msgsize()
 	}
 	s += 17 + msgp.ArrayHeaderSize
-	for za0006 := range z.ForgetExpulsions {
-		s += z.ForgetExpulsions[za0006].Msgsize()
+	for za0007 := range z.ForgetExpulsions {
+		s += z.ForgetExpulsions[za0007].Msgsize()
 	}
 	return
 }
@@ -5568,6 +5726,105 @@ func (z KeyID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LeaseID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Export == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Snapshot == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Export"
+			o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+			o = msgp.AppendString(o, string(z.Export))
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Snapshot)
+		}
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LeaseID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Export":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Export")
+					return
+				}
+				z.Export = ExportID(zb0002)
+			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LeaseID) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 3 + z.TS.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -7617,6 +7874,293 @@ func (z *Recovery) Msgsize() (s int) {
 		s += z.Sources[za0002].Msgsize()
 	}
 	s += 5 + msgp.StringPrefixSize + len(z.Plan) + 5 + z.Loss.Msgsize() + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Remainder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Lease"
+	o = append(o, 0x82, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	// check for omitted fields
+	zb0002Len := uint32(3)
+	var zb0002Mask uint8 /* 3 bits */
+	_ = zb0002Mask
+	if z.Lease.Export == "" {
+		zb0002Len--
+		zb0002Mask |= 0x1
+	}
+	if z.Lease.Snapshot == "" {
+		zb0002Len--
+		zb0002Mask |= 0x2
+	}
+	// variable map header, size zb0002Len
+	o = append(o, 0x80|uint8(zb0002Len))
+
+	// skip if no fields are to be emitted
+	if zb0002Len != 0 {
+		if (zb0002Mask & 0x1) == 0 { // if not omitted
+			// string "Export"
+			o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+			o = msgp.AppendString(o, string(z.Lease.Export))
+		}
+		if (zb0002Mask & 0x2) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Lease.Snapshot)
+		}
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.Lease.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lease", "TS")
+			return
+		}
+	}
+	// string "Left"
+	o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
+	o = msgp.AppendDuration(o, z.Left)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Remainder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Lease":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lease")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Export":
+					{
+						var zb0003 string
+						zb0003, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lease", "Export")
+							return
+						}
+						z.Lease.Export = ExportID(zb0003)
+					}
+				case "Snapshot":
+					z.Lease.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lease", "Snapshot")
+						return
+					}
+				case "TS":
+					bts, err = z.Lease.TS.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lease", "TS")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lease")
+						return
+					}
+				}
+			}
+		case "Left":
+			z.Left, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Remainder) Msgsize() (s int) {
+	s = 1 + 6 + 1 + 7 + msgp.StringPrefixSize + len(string(z.Lease.Export)) + 9 + msgp.StringPrefixSize + len(z.Lease.Snapshot) + 3 + z.Lease.TS.Msgsize() + 5 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Remainders) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// map header, size 2
+		// string "Lease"
+		o = append(o, 0x82, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		// check for omitted fields
+		zb0002Len := uint32(3)
+		var zb0002Mask uint8 /* 3 bits */
+		_ = zb0002Mask
+		if z[za0001].Lease.Export == "" {
+			zb0002Len--
+			zb0002Mask |= 0x1
+		}
+		if z[za0001].Lease.Snapshot == "" {
+			zb0002Len--
+			zb0002Mask |= 0x2
+		}
+		// variable map header, size zb0002Len
+		o = append(o, 0x80|uint8(zb0002Len))
+
+		// skip if no fields are to be emitted
+		if zb0002Len != 0 {
+			if (zb0002Mask & 0x1) == 0 { // if not omitted
+				// string "Export"
+				o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+				o = msgp.AppendString(o, string(z[za0001].Lease.Export))
+			}
+			if (zb0002Mask & 0x2) == 0 { // if not omitted
+				// string "Snapshot"
+				o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+				o = msgp.AppendString(o, z[za0001].Lease.Snapshot)
+			}
+			// string "TS"
+			o = append(o, 0xa2, 0x54, 0x53)
+			o, err = z[za0001].Lease.TS.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, za0001, "Lease", "TS")
+				return
+			}
+		}
+		// string "Left"
+		o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
+		o = msgp.AppendDuration(o, z[za0001].Left)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Remainders) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Remainders, zb0002)
+	}
+	for zb0001 := range *z {
+		var field []byte
+		_ = field
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			zb0003--
+			field, bts, err = msgp.ReadMapKeyZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			switch msgp.UnsafeString(field) {
+			case "Lease":
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Lease")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, zb0001, "Lease")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Export":
+						{
+							var zb0005 string
+							zb0005, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, zb0001, "Lease", "Export")
+								return
+							}
+							(*z)[zb0001].Lease.Export = ExportID(zb0005)
+						}
+					case "Snapshot":
+						(*z)[zb0001].Lease.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, zb0001, "Lease", "Snapshot")
+							return
+						}
+					case "TS":
+						bts, err = (*z)[zb0001].Lease.TS.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, zb0001, "Lease", "TS")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, zb0001, "Lease")
+							return
+						}
+					}
+				}
+			case "Left":
+				(*z)[zb0001].Left, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Left")
+					return
+				}
+			default:
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Remainders) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0006 := range z {
+		s += 1 + 6 + 1 + 7 + msgp.StringPrefixSize + len(string(z[zb0006].Lease.Export)) + 9 + msgp.StringPrefixSize + len(z[zb0006].Lease.Snapshot) + 3 + z[zb0006].Lease.TS.Msgsize() + 5 + msgp.DurationSize
+	}
 	return
 }
 

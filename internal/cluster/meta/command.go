@@ -14,6 +14,8 @@ type Command struct {
 	Gap Gap `msg:",omitempty"` // goes with Now
 	// Passed is a time of day that most voters' wall clocks have reached, or zero.
 	Passed time.Time `msg:",omitempty"`
+	// Timers says what the nodes' own timers leave of some leases at Now.
+	Timers Remainders `msg:",omitempty"`
 	// Only format 3 has these: see [Doubt].
 	Doubt *Doubt    `msg:",omitempty"`
 	Epoch time.Time `msg:",omitempty"`

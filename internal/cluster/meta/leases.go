@@ -11,6 +11,7 @@ import (
 // A lease that has crossed such a [Gap] therefore also goes by the wall clocks of the meta group's voters. It is served only
 // while most of those are before its ExpiresAt, ends once most are past it, and otherwise is neither served nor ended.
 // If the clocks were evenly split when it was granted, it has two expiries, a Leeway apart. It is served by either, and ends by the later.
+// A node that has run through the outage also brings the Deadline forward: see [Timers].
 
 // Gap says what a new leader knows of the time since the last one.
 type Gap uint8

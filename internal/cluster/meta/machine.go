@@ -132,6 +132,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.expireLeases()
 	m.crossGap(term, c.Gap)
 	m.expireByWall(c.Passed)
+	m.hearTimers(c.Timers)
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
 	apply := m.dispatch

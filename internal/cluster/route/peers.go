@@ -22,6 +22,7 @@ const (
 	MethodObserve  transport.Method = 8  // an export node asks for new entries, or for a snapshot
 	MethodRecovery transport.Method = 9  // a question about the copies of a lost range
 	MethodWitness  transport.Method = 10 // MethodReport between members, so that it can go round a cut link
+	MethodLeases   transport.Method = 14 // these leases have just been granted: time them
 
 	MethodMeta    = transport.Prompt | 1 // a request to the meta group's leader
 	MethodRunning = transport.Prompt | 2 // which of these attempts is the coordinator still running?

@@ -39,6 +39,12 @@ func (c *clocks) resume() {
 	c.change(func() { c.made, c.stoppedAt = c.made.Add(time.Since(c.now())), time.Time{} })
 }
 
+// Leap moves the machine's uptime and time of day on at once, though no time has passed.
+func (m *Machine) Leap(by time.Duration) {
+	c := &m.clocks
+	m.do("its clocks leap", func() { c.change(func() { c.made, c.skew = c.made.Add(-by), c.skew+by }) }, " by ", by)
+}
+
 // now returns the true time, or that at which the clocks stopped. The caller holds c.mu.
 func (c *clocks) now() time.Time {
 	if c.stoppedAt.IsZero() {

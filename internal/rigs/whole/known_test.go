@@ -10,28 +10,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
-// The third voter has run throughout, so its count shows that the lease has run out.
-func TestAVoterThatKeptRunningShowsAnOutageThatTwoWrongClocksHide(t *testing.T) {
-	const outage = 25 * time.Second
-	var answer error
-	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.addCounter("counter")
-		path, wrong := c.lease(20*time.Second), c.Storage[:2]
-		for _, m := range wrong {
-			m.SetSkew(-outage)
-		}
-		cutPower(outage, wrong...)
-		c.MustServe(HealTime)
-		answer = wrong[0].Call(http.MethodGet, path, "", nil)
-	})
-	known.Bug(t, "clock-behind-revives-lease", func() error {
-		if answer == nil {
-			return known.Broken("an export is served after its lease ran out in an outage")
-		}
-		return nil
-	})
-}
-
 // The two nodes outside the range saw both logs go further, and answer. But the third member has heard the new runs first, and has briefed them as the meta leader.
 func TestAWitnessStillKnowsOfTwoOldDisksAfterItHasHeardOfTheirNewRuns(t *testing.T) {
 	needLongStories(t)

@@ -155,6 +155,105 @@ func TestALoneNodesClockThatIsBehindRevivesNoLease(t *testing.T) {
 	})
 }
 
+// hideOutage has some machines lose their power for a while, and their wall clocks lose that time.
+func hideOutage(length time.Duration, machines ...*Machine) {
+	for _, m := range machines {
+		m.PowerOff()
+		m.clocks.change(func() { m.clocks.skew -= length })
+	}
+	cutPower(length, machines...)
+}
+
+func (c *Cluster) wantLeaseToEndAt(path string, end time.Time) {
+	time.Sleep(time.Until(end.Add(-2 * time.Second)))
+	c.wantLease(path, served)
+	time.Sleep(time.Until(end.Add(2 * time.Second)))
+	c.wantLease(path, ended)
+}
+
+// The third voter has run throughout, so its count shows that the lease has run out. The power fails the moment that the lease is granted.
+func TestAVoterThatKeptRunningShowsAnOutageThatTwoWrongClocksHide(t *testing.T) {
+	const outage = 25 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		path, wrong := c.lease(20*time.Second), c.Storage[:2]
+		for _, m := range wrong {
+			m.SetSkew(-outage)
+		}
+		cutPower(outage, wrong...)
+		c.wantLease(path, ended)
+	})
+}
+
+func TestAVoterThatIsHeardLateShowsTwoHiddenOutagesAndShortensNoLaterLease(t *testing.T) {
+	const outage, length = 12 * time.Second, 55 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		c.addCounter("counter")
+		pair, third := c.Storage[:2], c.Storage[2]
+		short, long, longEnd := c.lease(30*time.Second), c.lease(length), time.Now().Add(length)
+		time.Sleep(time.Second)
+		c.Isolate(third)
+		for range 2 {
+			for _, m := range pair {
+				m.Suspend()
+			}
+			time.Sleep(outage)
+			for _, m := range pair {
+				m.Resume()
+			}
+			time.Sleep(4 * time.Second)
+		}
+		later, laterEnd := c.lease(30*time.Second), time.Now().Add(30*time.Second)
+		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, short, "", nil) }) // the pair cannot know better
+		c.Heal()
+		Await(HealTime, func() bool { return third.Call(http.MethodGet, "/healthz", "", nil) == nil })
+		c.wantLease(short, ended)
+		c.wantLeaseToEndAt(long, longEnd)
+		c.wantLeaseToEndAt(later, laterEnd)
+		c.Clients.Rest(false)
+	})
+}
+
+func TestHiddenOutagesAddUpThoughNoVoterRanThroughBoth(t *testing.T) {
+	const length = 50 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		path, end := c.lease(length), time.Now().Add(length)
+		for _, pair := range [][]*Machine{c.Storage[:2], c.Storage[1:]} {
+			hideOutage(10*time.Second, pair...)
+			c.wantLease(path, served)
+		}
+		c.wantLeaseToEndAt(path, end)
+	})
+}
+
+func TestAnExportNodeShowsAnOutageThatEveryVotersClockHides(t *testing.T) {
+	Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+		c.addCounter("counter")
+		path := c.lease(20 * time.Second)
+		time.Sleep(time.Second)
+		hideOutage(25*time.Second, c.Storage...)
+		Await(HealTime, func() bool { return c.Export[0].Call(http.MethodGet, "/healthz", "", nil) == nil })
+		c.wantLease(path, ended)
+	})
+}
+
+func TestAVoterWhoseUptimeLeapsCostsNoLease(t *testing.T) {
+	const length = 30 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		path, end := c.lease(length), time.Now().Add(length)
+		wrong := Without(c.Storage, c.Oracle())[0]
+		wrong.Leap(time.Hour)
+		time.Sleep(time.Second)
+		c.wantLease(path, served)
+		time.AfterFunc(time.Second, func() { wrong.Leap(time.Hour) })
+		cutPower(5*time.Second, Without(c.Storage, wrong)...)
+		c.wantLeaseToEndAt(path, end)
+	})
+}
+
 // A client counts through an outage that the cluster leaves out. A proxy holds its first copy until the cluster's time has caught up with that.
 func TestACopyThatWasDatedAcrossAnOutageIsNeverApplied(t *testing.T) {
 	const outage, add = 20 * time.Second, `{"ops":[{"op":"add","table":"counter","key":{"id":1},"column":"n","delta":1}]}`

@@ -20,7 +20,7 @@ type clock struct {
 // setting is how the clock was last set.
 type setting struct {
 	offset base.Time
-	era    uint32
+	losses uint32          // see [meta.Catalog.Losses]
 	told   base.Time       // by the meta leader, or zero if the count is from before the process started
 	walls  meta.WallClocks // as they were then
 }
@@ -38,10 +38,10 @@ func (c *clock) now() base.Time { return c.setting().offset.Add(c.machine.Now())
 // A clock that fits that is left alone, since an answer that was slow to come would otherwise set it back.
 func (c *clock) hear(b *control.Briefing, roundTrip time.Duration) {
 	now := b.Clock
-	if s := c.setting(); s.told != 0 && s.era == b.Era {
+	if s := c.setting(); s.told != 0 && s.losses == b.Losses {
 		now = min(max(c.now(), b.Clock), b.Clock.Add(roundTrip))
 	}
-	c.last.Store(&setting{now.Add(-c.machine.Now()), b.Era, b.Clock, b.Walls})
+	c.last.Store(&setting{now.Add(-c.machine.Now()), b.Losses, b.Clock, b.Walls})
 }
 
 // stamp returns the time to send to ranges. logged is a time that is known to have passed.
@@ -56,13 +56,13 @@ func (c *clock) reckoning() control.Reckoning {
 	if s == nil {
 		return control.Reckoning{}
 	}
-	return control.Reckoning{Time: s.offset.Add(c.machine.Now()), Era: s.era, Running: s.told != 0}
+	return control.Reckoning{Time: s.offset.Add(c.machine.Now()), Losses: s.losses, Running: s.told != 0}
 }
 
 // resume goes on with the count of an earlier process, if the machine has kept running since.
 func (c *clock) resume(last folder.Boot) {
 	if last.ID != "" && last.ID == c.machine.Boot() {
-		c.last.Store(&setting{offset: last.Began.Add(c.machine.Uptime() - c.machine.Now()), era: last.Era})
+		c.last.Store(&setting{offset: last.Began.Add(c.machine.Uptime() - c.machine.Now()), losses: last.Era})
 	}
 }
 
@@ -72,7 +72,7 @@ func (c *clock) boot() folder.Boot {
 	if r.Time == 0 {
 		return folder.Boot{}
 	}
-	return folder.Boot{ID: c.machine.Boot(), Began: r.Time.Add(-c.machine.Uptime()), Era: r.Era}
+	return folder.Boot{ID: c.machine.Boot(), Began: r.Time.Add(-c.machine.Uptime()), Era: r.Losses}
 }
 
 // upToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.

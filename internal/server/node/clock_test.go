@@ -13,8 +13,8 @@ const day = 24 * time.Hour
 
 func days(t base.Time) int { return int(time.Duration(t).Round(day) / day) }
 
-func (c *clock) hearDays(told, roundTrip time.Duration, era uint32) {
-	c.hear(&control.Briefing{Clock: base.Time(told * day), Era: era}, roundTrip*day)
+func (c *clock) hearDays(told, roundTrip time.Duration, losses uint32) {
+	c.hear(&control.Briefing{Clock: base.Time(told * day), Losses: losses}, roundTrip*day)
 }
 
 func TestASlowAnswerDoesNotSetTheClockBack(t *testing.T) {
@@ -38,7 +38,7 @@ func TestACountOutlastsItsProcessButNotItsMachinesRun(t *testing.T) {
 	run := before.boot()
 	restarted.resume(run)
 	r := restarted.reckoning()
-	must.Equal(t, "after a restart", []any{days(r.Time), r.Era, r.Running}, []any{10, uint32(3), false})
+	must.Equal(t, "after a restart", []any{days(r.Time), r.Losses, r.Running}, []any{10, uint32(3), false})
 	run.ID = "another"
 	rebooted.resume(run)
 	must.Equal(t, "on a machine that has started again", rebooted.reckoning(), control.Reckoning{})

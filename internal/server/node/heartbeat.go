@@ -82,7 +82,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	hb.Seat, hb.Outages, hb.Unconfirmed = n.reportedSeat(), m.router.Outages.Hash(), m.host.Unconfirmed()
-	hb.Parts, hb.News = x.catalog.Has(), x.news.page(hb.Survey)
+	hb.Parts, hb.News, hb.Timers = x.catalog.Has(), x.news.page(hb.Survey), n.timers.report(sent)
 	old := n.briefing.view.Load()
 	if old != nil {
 		hb.Catalog, hb.Deleted = old.Version, m.deletedReplicas(old.Expelled)
@@ -119,6 +119,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		return partial
 	}
 	n.briefing.view.Store(n.clock.upToNow(n.briefing.view.Load()))
+	n.timers.brief(n.Clock.Now(), &n.briefing.view.Load().Catalog, resp.Briefing.Clock)
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
 	if !resp.Briefing.More || int64(sent) < n.briefing.goodTo.Load() {
 		n.briefing.goodTo.Store(int64(sent + control.ViewTime))

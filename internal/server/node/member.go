@@ -88,6 +88,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter,
 	})
 	go n.heartbeatLoop(m)
+	go n.timeLeases()
 	go n.keepFolder(m, id.LoneVoter)
 	go n.keepRoster()
 	go m.scrubber.Run(n.life)

@@ -94,6 +94,7 @@ type Node struct {
 	exports   *export.Service
 	metrics   *prometheus.Registry
 	clock     clock
+	timers    leaseTimers
 	briefing  briefing
 	bigFrames bigFrames
 	governor  *governor.Governor

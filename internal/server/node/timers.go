@@ -1,0 +1,78 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	tickEvery = meta.Agreement / 4
+	// longestStep is the most that counts between two looks at the machine's clock. A process cannot
+	// tell a pause from a leap of that clock, and one machine's leap must not shorten any lease.
+	longestStep = 3 * tickEvery
+)
+
+// leaseTimers are a node's [meta.Timers]. They count only the time through which this process has run. Each method takes a reading of [boottime.Now].
+type leaseTimers struct {
+	mu     sync.Mutex
+	timers meta.Timers
+	looked time.Duration // the last reading
+	ran    time.Duration
+	asked  time.Duration // what ran was at the last heartbeat
+	agreed bool          // that was answered, and no timer disputed the answer
+}
+
+// advance brings t.ran up to the present. The caller holds t.mu.
+func (t *leaseTimers) advance(now time.Duration) time.Duration {
+	if now > t.looked {
+		t.ran, t.looked = t.ran+min(now-t.looked, longestStep), now
+	}
+	return t.ran
+}
+
+// hear counts on, and starts timers for any leases that the meta leader has announced.
+func (t *leaseTimers) hear(now time.Duration, granted meta.Remainders) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timers.Hear(t.advance(now), granted)
+}
+
+// report returns what a heartbeat should carry, which is nothing while all is well.
+func (t *leaseTimers) report(now time.Duration) meta.Remainders {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.asked = t.advance(now); t.agreed {
+		t.agreed = false
+		return nil
+	}
+	return t.timers.Read(t.ran)
+}
+
+// brief takes in the catalog and the time that answered the last report.
+func (t *leaseTimers) brief(now time.Duration, c *meta.Catalog, told base.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timers.KeepDisputed(t.asked, t.advance(now), c, told)
+	t.agreed = t.timers.Len() == 0
+	t.timers.HearCatalog(t.ran, c, told)
+}
+
+// timeLeases keeps the timers counting, whatever the heartbeats are waiting for.
+func (n *Node) timeLeases() {
+	for wait.For(n.life, tickEvery) == nil {
+		n.timers.hear(n.Clock.Now(), nil)
+	}
+}
+
+func (n *Node) serveLeases(body []byte, _ func([]byte, error)) {
+	var granted meta.Remainders
+	if _, err := granted.UnmarshalMsg(body); err != nil {
+		n.Logger.Warn("could not decode the meta leader's news of leases", "error", err)
+		return
+	}
+	n.timers.hear(n.Clock.Now(), granted)
+}
