@@ -40,6 +40,8 @@ type Config struct {
 	MaxExports  int
 	MemoryLimit int64         // of this node, in bytes
 	DeadAfter   time.Duration // how long a node may be silent before its replicas are rebuilt
+	// ExportDeadAfter, unless it is zero, takes its place for export nodes.
+	ExportDeadAfter time.Duration
 }
 
 // Leader leads the meta group for one Raft term.

@@ -65,7 +65,7 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 		if itself := r.Running && r.Addr == m.Addr; !itself && l.Occupant(ctx, m.Addr) == m.Token {
 			return meta.Result{Err: base.Errorf(base.InUse, "node %d is running at %s from another folder, so keep this one stopped", m.ID, m.Addr)}, nil
 		}
-		if r.Addr != m.Addr && m.Staying() && !l.isLongSilent(m.ID) { // it may only be restarting
+		if r.Addr != m.Addr && m.Staying() && !l.isLongSilent(m) { // it may only be restarting
 			return meta.Result{Err: base.Errorf(base.InUse, "node %d was at %s lately, and may have another folder there, so it is not given up before --dead-after", m.ID, m.Addr)}, nil
 		}
 		r.Node = m.ID
@@ -76,10 +76,10 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 	return result, err
 }
 
-func (l *Leader) isLongSilent(id base.NodeID) bool {
+func (l *Leader) isLongSilent(n meta.Node) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.silence(id) > l.DeadAfter
+	return l.silence(n.ID) > l.deadAfter(n)
 }
 
 // giveUp applies a command that marks some members as lost, unless one of them is needed.

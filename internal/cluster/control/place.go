@@ -66,8 +66,17 @@ func (s situation) want(r meta.Range) int {
 	return s.replicas
 }
 
+func (l *Leader) deadAfter(n meta.Node) time.Duration {
+	if n.Role == meta.ExportNode {
+		return cmp.Or(l.ExportDeadAfter, l.DeadAfter)
+	}
+	return l.DeadAfter
+}
+
 // leaving reports whether a member's replicas belong elsewhere. The caller holds l.mu.
-func (l *Leader) leaving(n meta.Node) bool { return !n.Staying() || l.wholeSilence(n.ID) > l.DeadAfter }
+func (l *Leader) leaving(n meta.Node) bool {
+	return !n.Staying() || l.wholeSilence(n.ID) > l.deadAfter(n)
+}
 
 // forPlanner returns the planner's input, and whether anything is under way. The caller holds l.mu.
 func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []placement.Range, busy bool) {

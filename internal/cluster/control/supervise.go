@@ -109,7 +109,7 @@ func (l *Leader) mayBeAsking(r *exportReport, e meta.Export, n meta.Node) bool {
 	default:
 		// Of an older export, this leader does not know whether the node was down already.
 		unused := r.via == nil && e.Created >= l.firstTime
-		return unused && n.Role == meta.ExportNode || silence <= l.DeadAfter
+		return unused && n.Role == meta.ExportNode || silence <= l.deadAfter(n)
 	}
 }
 

@@ -85,7 +85,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 
 	go n.meta.Lead(n.life, control.Config{
 		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
-		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter,
+		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
 	})
 	go n.heartbeatLoop(m)
 	go n.timeLeases()

@@ -72,6 +72,8 @@ type Config struct {
 	DeadAfter  time.Duration
 	CacheBytes int64 // of rendered pieces on disk; zero for a share of the disk
 	Memory     memory.Plan
+	// ExportDeadAfter, unless it is zero, takes the place of DeadAfter for export nodes.
+	ExportDeadAfter time.Duration
 	// ExportDiskBytes bounds the files of history and of the cache together. Zero is a third of the disk, or all of an export node's.
 	ExportDiskBytes int64
 

@@ -99,6 +99,9 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 		return err
 	}
 	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter = int64(s.splitBytes), s.maxExports, s.deadAfter
+	if !s.flags.Changed("dead-after") {
+		cfg.ExportDeadAfter = exportDeadAfter
+	}
 	cfg.CacheBytes, cfg.Memory, cfg.TrustDisks = int64(s.cacheBytes), s.memory, s.trustDisks
 	cfg.PublicURL, cfg.ExportDiskBytes = s.publicURL.URL, int64(s.exportDiskBytes)
 	secret, err := os.ReadFile(f.secretFile)

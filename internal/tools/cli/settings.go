@@ -21,6 +21,9 @@ const (
 	sharedMemory = "none, but the nodes' rows share an eighth of the machine's"
 )
 
+// exportDeadAfter is the default for export nodes. It is short, since storage nodes do their scans until others have taken over.
+const exportDeadAfter = time.Minute
+
 // nodeSettings are the flags that tune a node. The commands that start nodes check them, and hand them on.
 type nodeSettings struct {
 	flags                               *pflag.FlagSet
@@ -39,7 +42,7 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.Var(&s.splitBytes, "split-bytes", "split a range above this many bytes of rows")
 	s.flags.Lookup("split-bytes").DefValue = "256MiB"
 	s.flags.IntVar(&s.maxExports, "max-exports", 2048, "most active exports in the cluster")
-	s.flags.DurationVar(&s.deadAfter, "dead-after", time.Minute, "rebuild a node's replicas once it has been silent this long")
+	s.flags.DurationVar(&s.deadAfter, "dead-after", 15*time.Minute, "rebuild a node's replicas once it has been silent this long; unless this is given, an export node's after a minute")
 	// With this, a cluster that has lost power comes back by itself although a node stays dead. It is off because a disk that is put back from an image
 	// can then lose acknowledged writes. Turn it on where images are never restored. journal/demoting-silent-voters.md has the cases.
 	s.flags.BoolVar(&s.trustDisks, "trust-disks", false, "vouch at every start that this node's disk was not put back from an image")
