@@ -24,6 +24,7 @@ type Node struct {
 	Full    bool // too short of disk to take more, or damaged
 	Damaged bool
 	Choked  bool // so full that it takes no writes
+	Yields  bool // it should lead nothing
 }
 
 // takes reports whether the node may be given more.
@@ -108,6 +109,7 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 		p.start(r, m)
 		moves = append(moves, m)
 	}
+	handovers, mostHandovers := 0, max(leaderMoves, len(nodes)/2)
 	for n, r := range ranges {
 		if !p.nodes[r.Leader].Up {
 			continue
@@ -118,6 +120,9 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 			continue
 		} else if m, ok := p.repair(r); ok {
 			start(r, m)
+		} else if m, ok := p.unseat(r); ok && handovers < mostHandovers {
+			handovers++
+			start(r, m)
 		} else {
 			steady[n] = p.isSteady(r)
 		}
@@ -125,7 +130,6 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	// Moves that only improve the balance must not compete with those that restore a range's replicas.
 	repairing := slices.ContainsFunc(moves, func(m Move) bool { return m.Add != 0 }) ||
 		slices.ContainsFunc(ranges, func(r Range) bool { return r.Moving != nil && r.Moving.Add != 0 })
-	handovers := 0
 	for n, r := range scattered(ranges) {
 		if !steady[n] {
 			continue
@@ -136,7 +140,7 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 			start(r, m)
 		} else if m, ok := p.spread(r, n); ok && !repairing {
 			start(r, m)
-		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < max(leaderMoves, len(nodes)/2) {
+		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < mostHandovers {
 			handovers++
 			start(r, m)
 		}
@@ -202,7 +206,7 @@ func (p *planner) isSteady(r Range) bool {
 func (p *planner) shiftLeader(r Range) (Move, bool) {
 	to := r.Leader
 	for _, member := range r.Descriptor.Replicas {
-		if node := member.ID.Node(); !p.behind[node] && !p.nodes[node].Choked && p.led[node] < p.led[to] {
+		if node := member.ID.Node(); !p.behind[node] && !p.nodes[node].Yields && !p.nodes[node].Choked && p.led[node] < p.led[to] {
 			to = node
 		}
 	}

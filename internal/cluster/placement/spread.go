@@ -75,7 +75,7 @@ func (s *sets) adjust(r Range, set, by int) {
 
 // open reports whether a set's nodes may be given more.
 func (p *planner) open(set int) bool {
-	return !slices.ContainsFunc(p.sets.all[set], func(node base.NodeID) bool { return !p.nodes[node].takes() })
+	return !slices.ContainsFunc(p.sets.all[set], func(node base.NodeID) bool { return !p.nodes[node].takes() || p.nodes[node].Yields })
 }
 
 // emptiestSet returns the open set that holds least of r's table, or -1
