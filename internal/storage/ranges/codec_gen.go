@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -512,6 +512,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.KeepUntil.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "KeepUntil")
+		return
+	}
+	o, err = z.Sweep.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sweep")
 		return
 	}
 	return
@@ -851,6 +856,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Sweep.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sweep")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -910,7 +923,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Vote.Msgsize()
 	}
-	s += z.KeepUntil.Msgsize()
+	s += z.KeepUntil.Msgsize() + z.Sweep.Msgsize()
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields from OnePhase to Close, and Vote, is set.
+// and at most one of the fields from OnePhase to Close, Vote and Sweep is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -35,6 +35,9 @@ type Command struct {
 
 	// KeepUntil is a time before which no outcome is dropped. Only format 3 set it, since its time could leap. Formats 1 and 2 lack it.
 	KeepUntil base.Time
+
+	// Sweep is refused if the range may yet need the verdict on a joint attempt that began before then.
+	Sweep base.Time
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`

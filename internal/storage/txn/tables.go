@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -52,5 +53,17 @@ func (c *Coordinator) appeal(ctx context.Context, o ranges.Orphan) (base.Timesta
 	if vote.Status != ranges.OK { // the range has split, or has heard the outcome meanwhile
 		return 0, ErrRefused
 	}
-	return c.cluster.Arbitrate(ctx, o.Txn, vote.TS)
+	verdict, err := c.cluster.Arbitrate(ctx, o.Txn, vote.TS)
+	if errors.Is(err, ErrForgotten) { // the range knows the outcome by now, or else a recovery has lost that with its last writes
+		return 0, nil
+	}
+	return verdict, err
+}
+
+// ErrForgotten is how [Cluster.Arbitrate] answers for an attempt that began before the horizon of a [Sweep].
+var ErrForgotten = errors.New("the attempt is too old to have a verdict")
+
+// Sweep returns nil if no range in the spans will ever need the verdict on an attempt that began before a time.
+func Sweep(ctx context.Context, cluster Cluster, spans []base.Span, horizon base.Time) error {
+	return Broadcast(ctx, cluster, spans, ranges.Command{Sweep: horizon}, nil)
 }
