@@ -184,6 +184,8 @@ type Outage struct {
 	GiveUp bool `json:"give_up"`
 	// WentBack has the ids of voters whose disks have gone back together, so that acknowledged writes may be missing.
 	WentBack []uint32 `json:"went_back,omitempty"`
+	// LostState has the ids of voters that have lost their saved states of these ranges to bad blocks, so that the ranges need a recovery.
+	LostState []uint32 `json:"lost_state,omitempty"`
 }
 
 // Node describes one node.

@@ -951,6 +951,7 @@ components:
           vouch: {type: boolean, description: "They can do without those nodes, given a vouch, and the give-up if that is set too."}
           give_up: {type: boolean, description: "They can do without that node once it is given up, and after the vouch if that is set too."}
           went_back: {type: array, items: {type: integer}, description: "The ids of voters whose disks have gone back together, so that acknowledged writes may be missing."}
+          lost_state: {type: array, items: {type: integer}, description: "The ids of voters that have lost their saved states of these ranges to bad blocks, so that the ranges need a recovery."}
     Runs:
       type: object
       additionalProperties: false

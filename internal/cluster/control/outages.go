@@ -21,9 +21,11 @@ const unledAfter = 2 * downAfter
 // liveness says which of some members are up. It knows of no expulsion, since a range that has had one is not down for long. The caller holds l.mu.
 func (l *Leader) liveness(members []meta.Node) placement.Liveness {
 	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}, WentBack: map[base.NodeID]bool{}}
+	live.Stateless = map[base.NodeID][]base.RangeID{}
 	for _, n := range members {
 		if live.Up[n.ID] = l.up(n); l.nodes[n.ID] != nil {
 			live.Unconfirmed[n.ID], live.WentBack[n.ID] = l.nodes[n.ID].unconfirmed, l.nodes[n.ID].load.WentBack
+			live.Stateless[n.ID] = l.nodes[n.ID].load.Stateless
 		}
 	}
 	return live
@@ -108,6 +110,7 @@ func summarize(out []base.Descriptor, live placement.Liveness, tables []TableNam
 		g.Table, g.Ranges, g.Vouch, g.GiveUp = name, g.Ranges+1, o.Vouch, o.GiveUp
 		g.WaitingFor = slices.Compact(slices.Sorted(slices.Values(append(g.WaitingFor, o.Absent...))))
 		g.WentBack = slices.Compact(slices.Sorted(slices.Values(append(g.WentBack, o.WentBack...))))
+		g.LostState = slices.Compact(slices.Sorted(slices.Values(append(g.LostState, o.LostState...))))
 	}
 	var all []meta.Outage
 	for g := range maps.Values(groups) {

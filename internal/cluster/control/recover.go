@@ -55,7 +55,11 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	for i, planned := range l.plannerNodes(members) {
 		if n := members[i]; planned.Up || !planned.Leaving {
 			storage := n.Role == meta.StorageNode
-			s.Nodes[n.ID] = recovery.Node{Up: planned.Up, Damaged: planned.Damaged, Storage: storage, Roomy: storage && !planned.Leaving && !planned.Full}
+			node := recovery.Node{Up: planned.Up, Damaged: planned.Damaged, Storage: storage, Roomy: storage && !planned.Leaving && !planned.Full}
+			if report := l.nodes[n.ID]; report != nil {
+				node.Stateless = report.load.Stateless
+			}
+			s.Nodes[n.ID] = node
 		}
 	}
 	return s

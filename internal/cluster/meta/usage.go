@@ -29,6 +29,7 @@ type Outage struct {
 	// These say which words of an operator would end the outage without those nodes.
 	Vouch, GiveUp bool
 	WentBack      []base.NodeID `msg:",omitempty"` // voters whose disks have gone back together, in order
+	LostState     []base.NodeID `msg:",omitempty"` // voters that have lost their saved states, in order, if they leave no majority
 }
 
 // Unavailable returns how many ranges cannot serve, the meta group included.
@@ -87,6 +88,8 @@ type Load struct {
 	DiskReturning int64
 	// DiskOwed is the room that writes which have been accepted have yet to take. It is measured only on a disk that is short.
 	DiskOwed int64 `msg:",omitempty"`
+	// Stateless has the ranges whose saved state it has lost to a bad block, and cannot get from a peer.
+	Stateless []base.RangeID `msg:",omitempty"`
 }
 
 // Budget is a node's disk for exports, and the bytes of files that count against it.

@@ -12,7 +12,8 @@ type Liveness struct {
 	Up          map[base.NodeID]bool
 	Unconfirmed map[base.NodeID]map[base.RangeID]bool
 	Expelled    map[base.Expulsion]bool
-	WentBack    map[base.NodeID]bool // their disks have been shown to have gone back
+	WentBack    map[base.NodeID]bool           // their disks have been shown to have gone back
+	Stateless   map[base.NodeID][]base.RangeID // their saved states are lost
 }
 
 // State returns how a node's replica of a range would take part in a vote.
@@ -68,6 +69,8 @@ type Outage struct {
 	GiveUp bool
 	// WentBack has its voters whose disks have gone back, in order, if there are several.
 	WentBack []base.NodeID
+	// LostState has its voters that have lost their saved states, if the others that are up are no majority.
+	LostState []base.NodeID
 }
 
 // Explain describes the outage of a range that cannot serve.
@@ -84,10 +87,25 @@ func (l Liveness) Explain(d base.Descriptor) (o Outage) {
 		return o
 	}
 	o.WentBack = nil
+	if o.LostState = l.lostStates(d); o.LostState != nil {
+		return o
+	}
 	vouched := Liveness{Up: l.Up, Expelled: l.Expelled}
 	_, survives := l.survivorOf(d)
 	_, wouldSurvive := vouched.survivorOf(d)
 	o.Vouch = !l.Serves(d) && !survives && (vouched.Serves(d) || wouldSurvive)
 	o.GiveUp = wouldSurvive && d.ID == base.MetaRange // for any other range, the meta group decides by itself
 	return o
+}
+
+func (l Liveness) lostStates(d base.Descriptor) (voters []base.NodeID) {
+	for _, member := range d.Replicas {
+		if node := member.ID.Node(); !member.Learner && slices.Contains(l.Stateless[node], d.ID) {
+			voters = append(voters, node)
+		}
+	}
+	if d.HasQuorum(func(node base.NodeID) bool { return l.Up[node] && !slices.Contains(voters, node) }) {
+		return nil
+	}
+	return voters
 }

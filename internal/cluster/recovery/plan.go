@@ -15,6 +15,8 @@ import (
 type Node struct {
 	Up      bool
 	Damaged bool
+	// Stateless has the ranges whose saved state it has lost. It may have dropped the bad block since, and so no longer be damaged.
+	Stateless []base.RangeID
 	// Roomy says that it is a storage node that may be given replicas.
 	Roomy bool
 	// Storage says that it could be given one, if no node is roomy.
@@ -30,6 +32,11 @@ type Situation struct {
 
 func (s Situation) isUp(id base.NodeID) bool { return s.Nodes[id].Up }
 
+// runs returns a test of whether a node is up, and has not lost a range's state.
+func (s Situation) runs(d base.Descriptor) func(base.NodeID) bool {
+	return func(id base.NodeID) bool { return s.isUp(id) && !slices.Contains(s.Nodes[id].Stateless, d.ID) }
+}
+
 func (s Situation) remains(id base.NodeID) bool { _, remains := s.Nodes[id]; return remains }
 
 // unfinished returns the recovery that is making a range, or nil.
@@ -42,7 +49,9 @@ func (s Situation) unfinished(d base.Descriptor) *meta.Recovery {
 
 // hasSoundVoter reports whether a range has a voter from which it heals by itself. A learner may have no copy yet.
 func (s Situation) hasSoundVoter(d base.Descriptor) bool {
-	return slices.ContainsFunc(d.Replicas, func(r base.Replica) bool { return !r.Learner && s.isUp(r.ID.Node()) && !s.Nodes[r.ID.Node()].Damaged })
+	return slices.ContainsFunc(d.Replicas, func(r base.Replica) bool {
+		return !r.Learner && s.runs(d)(r.ID.Node()) && !s.Nodes[r.ID.Node()].Damaged
+	})
 }
 
 // Suspects returns the ranges that may be lost. Only their copies can tell.
@@ -51,7 +60,7 @@ func (s Situation) Suspects() []base.Descriptor {
 		if r := s.unfinished(d); r != nil {
 			return !slices.ContainsFunc(r.Needs(), func(id base.NodeID) bool { return !s.isUp(id) })
 		}
-		return d.HasQuorum(s.isUp) && s.hasSoundVoter(d)
+		return d.HasQuorum(s.runs(d)) && s.hasSoundVoter(d)
 	})
 }
 
@@ -87,14 +96,14 @@ func (s Situation) isLost(d base.Descriptor, copies []Copy) bool {
 	}
 	members := slices.DeleteFunc(overlapping(copies, d.Span), func(c Copy) bool { return c.Observer })
 	for _, c := range members { // the map may lag
-		if c.Descriptor.Generation > d.Generation && c.Descriptor.HasQuorum(s.isUp) && s.hasSoundVoter(c.Descriptor) {
+		if c.Descriptor.Generation > d.Generation && c.Descriptor.HasQuorum(s.runs(c.Descriptor)) && s.hasSoundVoter(c.Descriptor) {
 			return false
 		}
 	}
 	unreadable := func(part Stretch) bool {
 		return !slices.ContainsFunc(part.Copies, func(c *Copy) bool { return !c.doubts(part.Start) })
 	}
-	return !d.HasQuorum(s.isUp) || !slices.ContainsFunc(members, func(c Copy) bool { return !c.Stuck }) ||
+	return !d.HasQuorum(s.runs(d)) || !slices.ContainsFunc(members, func(c Copy) bool { return !c.Stuck }) ||
 		slices.ContainsFunc(Stretches(d.Span, members), unreadable)
 }
 

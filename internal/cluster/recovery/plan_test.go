@@ -104,6 +104,10 @@ func TestPlans(t *testing.T) {
 		"a sound learner has one": {
 			Situation{Ranges: []base.Descriptor{learning}, Nodes: nodes([]base.NodeID{2}, 1)}, []Copy{stuck(copyOf(learning, 1, 1, 8, "bc")), copyOf(learning, 2, 1, 9)}, nil,
 		},
+		"the only voter has lost its state and dropped the block, and its learner is too far behind": {
+			Situation{Ranges: []base.Descriptor{learning}, Nodes: map[base.NodeID]Node{1: {Up: true, Stateless: []base.RangeID{learning.ID}}, 2: {Up: true, Storage: true}, 9: {Up: true}}},
+			[]Copy{copyOf(learning, 2, 1, 9)}, []string{"{a z} era 2 from [2] on 2 {[] []}"},
+		},
 		"every member is stuck": {
 			Situation{Ranges: one, Nodes: allDamaged}, []Copy{stuck(copyOf(whole, 1, 1, 8, "bc")), stuck(copyOf(whole, 2, 1, 9, "de"))},
 			[]string{"{a z} era 2 from [2 1] on 1 {[] [{d e}]}"},

@@ -143,10 +143,7 @@ func spoilStates(m *Machine) {
 	m.EditDisk(func(fs vfs.FS) {
 		for _, path := range filesUnder(fs, fs.PathJoin(Dir, "data", "store")) {
 			if strings.HasSuffix(path, ".sst") && strings.HasPrefix(firstKeyOf(fs, path), statemachine.StateSpace) {
-				file, b := must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
-				must.Get(file.ReadAt(b, 10))
-				must.Get(file.WriteAt([]byte{b[0] ^ 1}, 10))
-				must.Do(file.Sync(), file.Close())
+				flipBit(fs, path, 10)
 			}
 		}
 	})

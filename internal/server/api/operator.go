@@ -109,6 +109,9 @@ func describeOutages(outages []meta.Outage) []client.Outage {
 		for _, id := range o.WentBack {
 			outage.WentBack = append(outage.WentBack, uint32(id))
 		}
+		for _, id := range o.LostState {
+			outage.LostState = append(outage.LostState, uint32(id))
+		}
 		described = append(described, outage)
 	}
 	return described

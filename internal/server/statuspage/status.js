@@ -5,7 +5,7 @@
  * @typedef {{id: number, url: string, role: string, zone: string, state: string, replicas: number, leaders: number, oracle: boolean,
  *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
  *   export_bytes_per_s: number}} ClusterNode
- * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean}} Outage
+ * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean, lost_state?: number[]}} Outage
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
  *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
@@ -148,7 +148,8 @@ function outageItem(o) {
   const ranges = `${o.ranges} ${o.ranges === 1 ? "range" : "ranges"} of the table ${o.table}`;
   const cause = o.waiting_for.length ? `waiting for ${o.waiting_for.length === 1 ? "node" : "nodes"} ${o.waiting_for.join(", ")}` : "no leader";
   const word = o.vouch ? ", or for 'tidemark nodes vouch' if no running node's disk was put back from an image" : "";
-  return element("li", "", `${ranges} cannot serve: ${cause}${word}.`);
+  const remedy = o.lost_state ? " A bad block has taken a saved state: see 'tidemark ranges recover'." : "";
+  return element("li", "", `${ranges} cannot serve: ${cause}${word}.${remedy}`);
 }
 
 /** @param {ClusterNode} n */

@@ -17,6 +17,7 @@ const saturatedCore = 800 * time.Millisecond
 func (k *Keeper) Load() meta.Load {
 	load := k.diskLoad()
 	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), k.ProcessCPU()
+	load.Stateless = k.Host.Stateless()
 	return load
 }
 

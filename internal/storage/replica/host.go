@@ -123,6 +123,7 @@ type Host struct {
 	seeding      sync.Mutex                         // held while sending an observer its snapshot
 	leaving      atomic.Bool                        // the node is shutting down or damaged, and wants no leadership
 	full         atomic.Pointer[[]base.NodeID]      // see [Host.SetFull]
+	stateless    atomic.Pointer[[]base.RangeID]     // see [Host.Stateless]
 	briefing     atomic.Pointer[[]base.Expulsion]   // the last that [Host.Brief] was given
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split

@@ -142,7 +142,11 @@ func (h *Host) open(id base.RangeID, rec record) *Replica {
 	return r
 }
 
-func (h *Host) add(id base.RangeID, rec record) *Replica { return h.enter(h.open(id, rec)) }
+func (h *Host) add(id base.RangeID, rec record) *Replica {
+	r := h.open(id, rec)
+	h.Store.NoteOwned(r.machine.Intervals())
+	return h.enter(r)
+}
 
 func (h *Host) enter(r *Replica) *Replica {
 	h.mu.Lock()
@@ -256,7 +260,9 @@ func (r *Replica) split(c *statemachine.Child) {
 	rec := record{r.id, origin, c.State}
 	if !r.Observes() && h.hasOutgrown(c.Descriptor.ID, rec) {
 		r.publish()
-		for _, in := range h.open(c.Descriptor.ID, rec).machine.Intervals() {
+		orphaned := h.open(c.Descriptor.ID, rec).machine.Intervals()
+		h.Store.NoteOrphaned(orphaned)
+		for _, in := range orphaned {
 			r.buffer.DeleteRange(in.Start, in.End)
 		}
 		r.save()

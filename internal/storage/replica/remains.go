@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"io/fs"
 	"iter"
 	"math"
 	"slices"
@@ -33,11 +31,7 @@ func (m *Remains) Page(in statemachine.Interval) store.Page { return m.unsaved.P
 
 // Leftovers returns the first of the records in an interval that this node had before a [salvage] which left some replica missing. There may be none.
 func (h *Host) Leftovers(in statemachine.Interval) (store.Page, error) {
-	page, err := h.Store.KeepsakePage(in, tileBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return store.Page{Next: in.End}, nil
-	}
-	return page, err
+	return h.Store.KeepsakePage(in, tileBytes)
 }
 
 // Remains returns nil if the replica has been removed.

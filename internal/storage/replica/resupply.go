@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -19,7 +20,9 @@ var errInTheWay = errors.New("a peer has a lost state from before a split, and t
 // So two nodes supply each other, although each has started without the other's answer.
 func (h *Host) resupply() {
 	for pause := firstMendPause; wait.For(h.ctx, pause) == nil; {
-		done, err := (&salvage{Host: h, late: true}).resume()
+		s := &salvage{Host: h, late: true}
+		done, err := s.resume()
+		h.stateless.Store(new(s.missing()))
 		switch pause = min(2*pause, longestMendPause); {
 		case done:
 			return
@@ -34,6 +37,15 @@ func (h *Host) resupply() {
 			h.Logger.Warn("could not take a lost state from a peer yet", "error", err)
 		}
 	}
+}
+
+// Stateless returns the ranges whose saved state this node has lost to a bad block, and which no peer has supplied when asked.
+func (h *Host) Stateless() []base.RangeID {
+	missing := h.stateless.Load()
+	if missing == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(*missing), func(id base.RangeID) bool { return h.Replica(id) != nil })
 }
 
 // resume takes what the peers offer now, and reports whether the salvage has ended.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -130,5 +131,57 @@ func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
 		r.heal()
 		r.leader("b", 1)
 		r.awaitRows(1, nil)
+	})
+}
+
+// leftovers returns the rows that a recovery would find on node 1.
+func (r *rig) leftovers() string {
+	left := must.Get(r.host(1).Leftovers(wholeSpace(statemachine.RowSpace)))
+	return fmt.Sprintf("%s %s", left.Keys, left.Values)
+}
+
+// No peer supplies any state, and only the states are in bad blocks.
+func TestARecoveryFindsTheLatestRowsOfEachLostState(t *testing.T) {
+	withPair(t, []string{"b 1", "c 1", "g 1", "x 1", "split m", "split f"}, func(r *rig) {
+		for _, key := range []base.Key{"b", "g", "x"} {
+			r.write(key, "keep "+stateText(key))
+		}
+		r.crash(2)
+		r.cutLog(firstRange)
+		r.loseState("x")
+		r.start(1)
+		r.write("g", "g 2")
+		r.write("b", "b 2", "erase c", "d 1", "keep "+stateText("c"))
+		r.cutLog(firstRange)
+		r.loseState("c")
+		r.servesAfterRestarts(map[base.Key]string{"g": "12"})
+		r.write("g", "g 3", "keep "+stateText("h"))
+		r.loseState("h")
+		r.start(1)
+		must.Equal(r.t, "replicas", len(r.host(1).Replicas()), 0)
+		must.Equal(r.t, "what a recovery finds", r.leftovers(), "[cb cd cg cx] [12 1 123 1]")
+		_, err := r.disks[1].Stat("/store/before-salvage-4")
+		must.Equal(r.t, "whether a plain restart has kept files too", err == nil, false)
+		for _, id := range r.host(1).Log.Groups() {
+			r.host(1).Abandon(id)
+		}
+		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+	})
+}
+
+// The first range comes back from before the split, and so has the other's keys for a moment, with older rows.
+func TestRowsThatAReplayedSplitLeavesOutOutlastASecondLostState(t *testing.T) {
+	withPair(t, []string{"b 1", "x 1"}, func(r *rig) {
+		r.write("b", "split m", "keep "+stateText("b"))
+		r.write("x", "x 2", "keep "+stateText("x"))
+		r.cutLog(secondRange)
+		r.crash(2)
+		r.loseState("b", "x")
+		r.start(1)
+		r.write("b", "b 2", "keep "+stateText("c"))
+		r.cutLog(firstRange)
+		r.loseState("c")
+		r.start(1)
+		must.Equal(r.t, "what a recovery finds", r.leftovers(), "[cb cx] [12 12]")
 	})
 }

@@ -24,6 +24,7 @@ type salvage struct {
 	placed map[base.RangeID]snapshot // the replicas that have a record, without their states
 	// patient says to fail, and so be run again, if a peer that answers may soon supply more. That saves copying the rows that are here.
 	patient bool
+	resumed bool // no state has been lost since the last start
 	late    bool // the replicas are running
 }
 
@@ -51,7 +52,7 @@ func (h *Host) salvageIfNeeded() (salvaged bool, _ error) {
 		return false, nil
 	}
 	for try := 0; ; try++ {
-		err := (&salvage{Host: h, placed: map[base.RangeID]snapshot{}, patient: try < patientTries}).run()
+		err := (&salvage{Host: h, placed: map[base.RangeID]snapshot{}, patient: try < patientTries, resumed: bad == nil}).run()
 		if err == nil || errors.Is(err, errNoMetaState) {
 			return true, err
 		}
@@ -67,8 +68,10 @@ var errNoMetaState = errors.New("the meta group's state is in a bad block, and t
 // run takes what the peers offer now. It waits for none that is silent, since that one may be waiting for this node.
 func (s *salvage) run() error {
 	offers, _, catchingUp := s.askPeers()
-	if err := s.Store.MakeKeepsake(); err != nil {
-		return fmt.Errorf("keep the store as it was: %w", err)
+	if !s.resumed {
+		if err := s.Store.MakeKeepsake(); err != nil {
+			return fmt.Errorf("keep the store as it was: %w", err)
+		}
 	}
 	if err := s.keepReadable(); err != nil {
 		return err
@@ -109,7 +112,7 @@ func (h *Host) dropKeepsake() {
 			return
 		}
 	}
-	if err := h.Store.DropKeepsake(); err != nil {
+	if err := h.Store.DropKeepsakes(); err != nil {
 		h.Logger.Warn("could not delete the store as it was before a salvage", "error", err)
 	}
 }
@@ -267,6 +270,7 @@ func (s *salvage) deleteRest() {
 	}
 	s.deleteRecords(statemachine.Without(all, owned))
 	s.Store.Flush()
+	s.Store.NoteOwned(owned) // in one write, where each replica would make its own
 }
 
 func (s *salvage) deleteRecords(intervals []statemachine.Interval) {

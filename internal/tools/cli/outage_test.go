@@ -9,9 +9,10 @@ import (
 
 func TestAnOutageWithNoNodeDownNamesItsCause(t *testing.T) {
 	for want, outage := range map[string]client.Outage{
-		"the disks of nodes 1, 2 have gone back": {WentBack: []uint32{1, 2}},
-		"wait for 'tidemark nodes vouch'":        {Vouch: true},
-		"no leader has been elected":             {},
+		"the disks of nodes 1, 2 have gone back":                                            {WentBack: []uint32{1, 2}},
+		"wait for 'tidemark nodes vouch'":                                                   {Vouch: true},
+		"state on node 2, and no running node can supply it: see 'tidemark ranges recover'": {LostState: []uint32{2}},
+		"no leader has been elected":                                                        {},
 	} {
 		if got := describeOutage(outage); !strings.Contains(got, want) {
 			t.Errorf("%q lacks %q", got, want)

@@ -64,7 +64,7 @@ func outageLines(status client.Status) (lines [][]string) {
 // describeOutageAmong also names the last resort, if none of the nodes that the ranges wait for is a member any more.
 func describeOutageAmong(o client.Outage, members []client.Node) string {
 	mayReturn := slices.ContainsFunc(members, func(n client.Node) bool { return slices.Contains(o.WaitingFor, n.ID) })
-	if len(o.WaitingFor) > 1 && !mayReturn && !o.Vouch && o.Table != "" {
+	if len(o.WaitingFor) > 1 && !mayReturn && !o.Vouch && o.Table != "" && len(o.LostState) == 0 {
 		return describeOutage(o) + ", which are gone for good: see 'tidemark ranges recover'"
 	}
 	return describeOutage(o)
@@ -79,6 +79,13 @@ func describeOutage(o client.Outage) string {
 	if len(o.WentBack) > 0 {
 		return text + ": the disks of " + nameNodes(o.WentBack) + " have gone back, so acknowledged writes may be missing. " +
 			"Start every node, each on the latest folder that it has, and then run 'tidemark nodes vouch' to go on from the latest copy that is left"
+	}
+	if len(o.LostState) > 0 {
+		text += ": a bad block has taken the saved state on " + nameNodes(o.LostState) + ", and no running node can supply it"
+		if len(o.WaitingFor) > 0 {
+			return text + ". Start " + nameNodes(o.WaitingFor) + ", or else see 'tidemark ranges recover'"
+		}
+		return text + ": see 'tidemark ranges recover'"
 	}
 	if len(o.WaitingFor) == 0 && o.Vouch {
 		return text + ": its voters have restarted and cannot confirm each other, and wait for 'tidemark nodes vouch' if no running node's disk was put back from an image"

@@ -1,0 +1,141 @@
+package whole
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+var metaStateKey = string(binary.BigEndian.AppendUint64([]byte(statemachine.StateSpace), uint64(base.MetaRange)))
+
+// spoilBlocks flips a bit in each block of a machine's store that has a chosen record.
+func spoilBlocks(m *Machine, chosen func(key string, value []byte) bool) {
+	m.EditDisk(func(fs vfs.FS) {
+		dir, spoilt := fs.PathJoin(Dir, "data", "store"), 0
+		for _, name := range must.Get(fs.List(dir)) {
+			if !strings.HasSuffix(name, ".sst") {
+				continue
+			}
+			for end := range endsOfBlocks(fs, fs.PathJoin(dir, name), chosen) {
+				flipBit(fs, fs.PathJoin(dir, name), end-10)
+				spoilt++
+			}
+		}
+		if spoilt == 0 {
+			panic(fmt.Sprintf("%v has none of the chosen records", m))
+		}
+	})
+}
+
+func flipBit(fs vfs.FS, path string, at int64) {
+	file, b := must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+	must.Get(file.ReadAt(b, at))
+	must.Get(file.WriteAt([]byte{b[0] ^ 1}, at))
+	must.Do(file.Sync(), file.Close())
+}
+
+func endsOfBlocks(fs vfs.FS, path string, chosen func(key string, value []byte) bool) map[int64]bool {
+	file := must.Get(sstable.NewSimpleReadable(must.Get(fs.Open(path))))
+	table, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{})
+	if err != nil { // the node stopped while it was writing this one
+		must.Do(file.Close())
+		return nil
+	}
+	defer table.Close()
+	records, ends := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)), map[int64]bool{}
+	defer records.Close()
+	for kv := records.First(); kv != nil; kv = records.Next() {
+		if value, _, err := kv.Value(nil); err == nil && chosen(string(kv.K.UserKey), value) {
+			ends[int64(must.Get(table.EstimateDiskUsage(nil, kv.K.UserKey, sstable.NoReadEnv)))] = true
+		}
+	}
+	return ends
+}
+
+// wideTable creates a table whose definition, and so its range's state, takes blocks of its own. It returns a text that is in that definition alone.
+func (c *Cluster) wideTable(name string) (mark []byte) {
+	columns := `{"name":"id","type":"int64"},{"name":"n","type":"int64"}`
+	for range 200 {
+		mark = fmt.Appendf(nil, "c%016x%016x%016x", c.Rand.Uint64(), c.Rand.Uint64(), c.Rand.Uint64())
+		columns += fmt.Sprintf(`,{"name":"%s","type":"int64","nullable":true}`, mark)
+	}
+	c.Must(func(m *Machine) error {
+		return m.Change(http.MethodPost, "/v1/tables", fmt.Sprintf(`{"name":%q,"primary_key":["id"],"columns":[%s]}`, name, columns), nil)
+	})
+	return mark
+}
+
+func (c *Cluster) commit(ops ...string) {
+	c.Must(func(m *Machine) error {
+		return m.Change(http.MethodPost, "/v1/txn", `{"ops":[`+strings.Join(ops, ",")+`]}`, nil)
+	})
+}
+
+func putOp(table string, id, n int) string {
+	return fmt.Sprintf(`{"op":"put","table":%q,"row":{"id":%d,"n":%d}}`, table, id, n)
+}
+
+// column returns n of a table's first three rows, with zero for one that is absent.
+func (c *Cluster) column(table string) (values [3]int) {
+	for id := range values {
+		var got struct{ Row struct{ N int } }
+		c.Must(func(m *Machine) error {
+			if err := m.Call(http.MethodGet, fmt.Sprintf("/v1/tables/%s/row?id=%d", table, id), "", &got); err != nil && !strings.Contains(err.Error(), "row_not_found") {
+				return err
+			}
+			return nil
+		})
+		values[id] = got.Row.N
+	}
+	return values
+}
+
+// The node drops each bad block by itself, and so counts as sound by the time of the recovery.
+func TestStatesThatAreLostInTurnAreRecoveredWithTheirLatestRows(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		only, serving, marks := c.Storage[0], []string{"w0", "w1", "w2", "w3"}, map[string][]byte{}
+		for _, table := range serving {
+			marks[table] = c.wideTable(table)
+			c.commit(putOp(table, 0, 1), putOp(table, 1, 1))
+		}
+		loseState := func(table string) { // and maybe those beside it
+			only.Stop()
+			spoilBlocks(only, func(key string, value []byte) bool {
+				return bytes.Contains(value, marks[table]) && !strings.HasPrefix(key, metaStateKey)
+			})
+			only.Start()
+			time.Sleep(outageTime)
+			for _, o := range c.Status().Outages {
+				serving = slices.DeleteFunc(serving, func(name string) bool { return name == o.Table && len(o.LostState) == 1 })
+			}
+			if slices.Contains(serving, table) {
+				c.Fatalf("the status does not name the lost state of %s", table)
+			}
+		}
+		c.CutLogs(outageTime) // or the ranges would be founded again
+		c.Clients.Rest(true)  // a state takes its locks with it
+		time.Sleep(outageTime)
+		loseState("w0")
+		second := serving[0]
+		c.commit(putOp(second, 0, 2), fmt.Sprintf(`{"op":"delete","table":%q,"key":{"id":1}}`, second), putOp(second, 2, 2))
+		loseState(second)
+		c.recoverAll(func() {})
+		c.Clients.Rest(false)
+		if got := fmt.Sprint(c.column("w0"), c.column(second)); got != "[1 1 0] [2 0 2]" {
+			c.Fatalf("the tables have %s", got)
+		}
+	})
+}
