@@ -135,8 +135,23 @@ The outcomes were readable in `before-salvage`, but only the lost state listed t
 
 **Cost.** A range that is supplied late is copied whole and unpaced, where a start copies only the differences, and the node installs no snapshot meanwhile.
 The parts of a split go on while their parent is missing. If their logs are cut before a peer with only the older state returns, that state is of no use, and the parent needs a recovery.
-There is only one `before-salvage`. If a second state is lost while a replica is still missing from the first time, and no peer ever supplies it, a recovery finds that range's rows as they were the first time.
-The later rows were readable, so no proof covers that. It is the known issue second-lost-state, which `replica.TestARecoveryFindsTheLatestRowsOfASecondLostState` shows.
+
+## A second lost state
+
+**How it showed.** There was only one `before-salvage`. If a second state was lost while the first was still missing, a recovery found that range's rows as they had been at the first loss.
+
+**Fix.** Each loss keeps its own links (`store/keepsake.go`). The newest set lists the intervals that a replica has had since it was made. There the next set replaces it, deletions included, and elsewhere the next set's rows are ignored.
+
+| Design | Why not |
+|---|---|
+| Take each key from the newest set that has it | A row that was deleted between the two losses would come back. |
+| Let a set answer for the keys that its salvage deleted | A range can be supplied, change, and be lost again. |
+| Strike a replica's keys from the older sets for good | A parent from before a split has its missing part's keys for a moment, with older rows. |
+
+**What the test of whole nodes found.** A lone node drops the bad block and counts as sound again, so `ranges recover` saw nothing lost. Nodes now report their lost states, and a voter without its state does not count towards a majority in the plan.
+And in two seeds of four, a state was given up although it was sound, even the meta group's. The lookup of its absent further parts ran into the next block, which was bad. The start now asks each file, and can tell those two apart.
+
+**Test.** `replica.TestARecoveryFindsTheLatestRowsOfEachLostState`, `replica.TestRowsThatAReplayedSplitLeavesOutOutlastASecondLostState` and `whole.TestStatesThatAreLostInTurnAreRecoveredWithTheirLatestRows`.
 
 ## Recovered ranges that held up every rebuild
 

@@ -5828,8 +5828,8 @@ func (z *LeaseID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
@@ -5846,6 +5846,10 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DiskOwed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Stateless == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5928,6 +5932,18 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DiskOwed"
 			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendInt64(o, z.DiskOwed)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Stateless"
+			o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Stateless)))
+			for za0001 := range z.Stateless {
+				o, err = z.Stateless[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Stateless", za0001)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -6106,6 +6122,25 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskOwed")
 				return
 			}
+		case "Stateless":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stateless")
+				return
+			}
+			if cap(z.Stateless) >= int(zb0003) {
+				z.Stateless = (z.Stateless)[:zb0003]
+			} else {
+				z.Stateless = make([]base.RangeID, zb0003)
+			}
+			for za0001 := range z.Stateless {
+				bts, err = z.Stateless[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stateless", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6120,7 +6155,10 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Stateless {
+		s += z.Stateless[za0001].Msgsize()
+	}
 	return
 }
 
@@ -6988,12 +7026,16 @@ func (z *Origin) Msgsize() (s int) {
 func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.WentBack == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.LostState == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7030,6 +7072,18 @@ func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.WentBack[za0002].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "WentBack", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "LostState"
+			o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x53, 0x74, 0x61, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostState)))
+			for za0003 := range z.LostState {
+				o, err = z.LostState[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LostState", za0003)
 					return
 				}
 			}
@@ -7118,6 +7172,25 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "LostState":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostState")
+				return
+			}
+			if cap(z.LostState) >= int(zb0004) {
+				z.LostState = (z.LostState)[:zb0004]
+			} else {
+				z.LostState = make([]base.NodeID, zb0004)
+			}
+			for za0003 := range z.LostState {
+				bts, err = z.LostState[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostState", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7139,6 +7212,10 @@ func (z *Outage) Msgsize() (s int) {
 	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.WentBack {
 		s += z.WentBack[za0002].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.LostState {
+		s += z.LostState[za0003].Msgsize()
 	}
 	return
 }

@@ -155,7 +155,10 @@ func (s *salvage) lookUpRecord(id base.RangeID) map[string][]byte {
 	stored, found, readable := s.Store.NewBuffer(), map[string][]byte{}, true
 	has := func(key string) bool {
 		value, err := stored.TryGet(key)
-		if readable = readable && err == nil; value != nil {
+		if err != nil && readable {
+			value, readable = s.Store.FindInFiles(key)
+		}
+		if value != nil {
 			found[key] = value
 		}
 		return value != nil

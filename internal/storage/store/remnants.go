@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -69,11 +70,33 @@ func (s *Store) remnants(in statemachine.Interval, room int) (map[string][]byte,
 }
 
 func (s *Store) mergeFiles(in statemachine.Interval, room int) *merger {
-	for {
+	return s.mergeFilesLike(merger{in: in}, room)
+}
+
+// FindInFiles looks up a record that has not changed since the last flush, and reports whether it is certain.
+// For a key that is absent from the end of a block, Pebble reads the next block too, and fails if that is bad. This does not.
+func (s *Store) FindInFiles(key string) (value []byte, certain bool) {
+	records, page := s.mergeFilesLike(merger{in: statemachine.Interval{Start: key, End: key + "\x00"}, oneKey: true}, math.MaxInt).result()
+	return records[key], len(page.Doubtful) == 0
+}
+
+// endsBlock reports whether a key would be in a sound block, after all of its records, and the next block is bad.
+func endsBlock(reader *sstable.Reader, key string) bool {
+	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return false
+	}
+	defer iter.Close()
+	return iter.SeekLT([]byte(key), 0) != nil && iter.Next() == nil && iter.Error() != nil // SeekLT reads the key's own block first
+}
+
+func (s *Store) mergeFilesLike(empty merger, room int) *merger {
+	for in := empty.in; ; {
 		levels, err := s.db.SSTables()
 		s.check(err)
 		tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return !overlap(boundsOf(t), in) })
-		m := &merger{in: in, newest: map[string]version{}}
+		m := new(empty)
+		m.newest = map[string]version{}
 		if !slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return !s.addTable(m, t, room/len(tables)) }) {
 			return m
 		}
@@ -99,6 +122,7 @@ type merger struct {
 	in                statemachine.Interval
 	newest            map[string]version
 	deleted, doubtful []dated
+	oneKey            bool // the interval has room for no other
 }
 
 type version struct {
@@ -141,7 +165,7 @@ func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 		doubt(in, err)
 	}
 	for in.Start < in.End {
-		if in.Start, room, err = m.addPoints(reader, in, room, seqOf); err == nil {
+		if in.Start, room, err = m.addPoints(reader, in, room, seqOf); err == nil || m.oneKey && endsBlock(reader, in.Start) {
 			break
 		}
 		next := nextBlock(reader, in)
