@@ -94,7 +94,7 @@ const (
 func DefaultConfig() Config {
 	return Config{
 		Table: "bench_ledger", Tables: 1,
-		Ledger: ledger.Spec{Seed: 1, Rows: 5_000_000, Width: 256, Key: ledger.IntKey},
+		Ledger: ledger.Spec{Seed: 1, Rows: 5_000_000, Width: 256, Key: ledger.IntKey, Shape: ledger.Accounts},
 		Load: Load{
 			Reads: 10_000, Writes: 10_000, Clients: 1, TxnRows: 8, Skew: 0.99, LargeRows: maxOps, Timeout: 10 * time.Second,
 			Mix: Mix{Transfer: 90, Insert: 5, Delete: 5},

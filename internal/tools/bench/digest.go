@@ -30,6 +30,14 @@ type lineSum struct {
 // sumLine returns the digest of one line, which is given without its LF.
 func sumLine(line []byte) lineSum { return lineSum{xxhash.Sum64(line), int64(len(line)) + 1} }
 
+// sumRow returns the digest of a row, which is given without its last LF. In CSV it may have others.
+func sumRow(row []byte) (d Digest) {
+	for line := range bytes.SplitSeq(row, []byte("\n")) {
+		d = d.add(sumLine(line))
+	}
+	return d
+}
+
 func (d Digest) add(line lineSum) Digest {
 	return Digest{d.Lines + 1, d.Bytes + line.bytes, d.Hash*digestBase + line.hash}
 }

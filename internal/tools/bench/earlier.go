@@ -13,7 +13,7 @@ import (
 // was loaded, except that a share of the rows, drawn at random, has another balance. All partners have the same one.
 func earlierCopy(l *ledger.Ledger, format base.Format, changed float64) io.Reader {
 	const rowsAtOnce = 64
-	random, text := rand.New(rand.NewPCG(l.Seed, 2)), bytes.NewBuffer(ledger.Header(format))
+	random, text := rand.New(rand.NewPCG(l.Seed, 2)), bytes.NewBuffer(l.Header(format))
 	var next int64
 	return base.ReaderFunc(func(p []byte) (int, error) {
 		for end := min(next+rowsAtOnce, l.Rows); text.Len() < len(p) && next < end; next++ {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,7 +137,8 @@ func (w *worker) connect(ctx context.Context) error {
 }
 
 func (w *worker) run(ctx context.Context) (*Report, error) {
-	r := &Report{Config: w.cfg, Model: w.env.Model}
+	r := &Report{Config: w.cfg, Model: w.env.Model, TLS: strings.HasPrefix(w.plain.nodes[0], "https:")}
+	r.Config.Ledger.Width = w.tables[0].Width // a shape may have its own
 	if err := w.setUp(ctx, r); err != nil {
 		return nil, err
 	}

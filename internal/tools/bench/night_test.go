@@ -179,3 +179,17 @@ func TestWorkersShareANight(t *testing.T) {
 		t.Errorf("the workers are %+v", r.Cores)
 	}
 }
+
+func TestEveryShapeIsCheckedInBothFormats(t *testing.T) {
+	for _, shape := range []ledger.Shape{ledger.Tickets, ledger.Events, ledger.Orders, ledger.Features, ledger.Articles} {
+		t.Run(string(shape), func(t *testing.T) {
+			t.Parallel()
+			cfg := shortNight()
+			cfg.Ledger.Shape, cfg.Ledger.Key, cfg.Ledger.Rows = shape, ledger.UUIDKey, 200
+			cfg.Partners = Partners{Count: 3, Start: staggered, Spread: time.Millisecond, Format: mixed}
+			r := runNight(t, cfg, startFake(t, bugs{}))
+			requireCorrect(t, r)
+			must.Equal(t, "the last copy's format", r.Copies[2].Format, "csv")
+		})
+	}
+}

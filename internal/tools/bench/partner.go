@@ -56,11 +56,7 @@ func (c *Copy) instant() instant {
 
 // check compares a copy that was made without error with the replay.
 func (c *Copy) check(t truth) error {
-	want := t.digests[c.instant()]
-	rows := want.Lines
-	if c.instant().format == base.CSV {
-		rows--
-	}
+	want, rows := t.digests[c.instant()].Digest, t.digests[c.instant()].rows
 	switch {
 	case c.SnapshotTS < c.Floor:
 		return fmt.Errorf("its instant %d is before %d, which was acknowledged before it asked", c.SnapshotTS, c.Floor)
@@ -178,7 +174,7 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 	cfg, rec := p.worker.cfg.Partners, p.worker.rec
 	wireBytes := float64(export.Bytes)
 	if !p.Plain {
-		wireBytes = float64(export.Rows) * float64(p.worker.cfg.Ledger.Width) / ledgerRatio
+		wireBytes = float64(export.Rows) * float64(p.worker.tables[p.Table].Width) / ledgerRatio
 		if cfg.BaseChanged > 0 {
 			wireBytes *= cfg.BaseChanged
 		}

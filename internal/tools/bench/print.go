@@ -26,8 +26,8 @@ func (r *Report) Print(out io.Writer) error {
 	if cfg.isControl() {
 		partners = fmt.Sprintf("a control night of %v", cfg.Duration)
 	}
-	line("%s, %s rows of %d bytes, %s reads/s, %s row writes/s, skew %v, %s", r.topology(),
-		grouped(cfg.Ledger.Rows), cfg.Ledger.Width, grouped(int64(cfg.Load.Reads)), grouped(int64(cfg.Load.Writes)), cfg.Load.Skew, partners)
+	line("%s, %s rows of %d bytes (%s), %s reads/s, %s row writes/s, skew %v, %s", r.topology(),
+		grouped(cfg.Ledger.Rows), cfg.Ledger.Width, cfg.Ledger.Shape, grouped(int64(cfg.Load.Reads)), grouped(int64(cfg.Load.Writes)), cfg.Load.Skew, partners)
 
 	line("\nLatency, ms\tbaseline p50\tp99\tworst window\tnight p50\tp99\tworst window\tafter p99\tworst window\tin the bench's queue, p50\tp99")
 	for s := range streams {
@@ -110,7 +110,11 @@ func (r *Report) Print(out io.Writer) error {
 }
 
 func (r *Report) topology() string {
-	return fmt.Sprintf("%d storage and %d export nodes", r.StorageNodes, r.ExportNodes)
+	nodes := fmt.Sprintf("%d storage and %d export nodes", r.StorageNodes, r.ExportNodes)
+	if r.TLS {
+		nodes += " over TLS"
+	}
+	return nodes
 }
 
 // printMachines gives each role one line, so that the report of a large cluster stays short. The JSON has every machine.

@@ -27,9 +27,19 @@ type instant struct {
 	format base.Format
 }
 
+// content is what an export holds.
+type content struct {
+	Digest
+	rows int64
+}
+
+func (c content) join(next content) content {
+	return content{c.Digest.join(next.Digest), c.rows + next.rows}
+}
+
 // truth is what a record implies.
 type truth struct {
-	digests map[instant]Digest
+	digests map[instant]content
 	newest  base.Timestamp // of any acknowledged transaction
 	reads   int64
 	wrong   findings // about the reads
@@ -55,7 +65,7 @@ func (f *findings) merge(other findings) {
 // It digests the table at each wanted instant, and checks every recorded read of it.
 func replay(l *table, rec *record, wanted map[instant]bool) truth {
 	instants := slices.SortedFunc(maps.Keys(wanted), func(a, b instant) int { return cmp.Compare(a.ts, b.ts) })
-	t := truth{digests: map[instant]Digest{}}
+	t := truth{digests: map[instant]content{}}
 	end, oldest := l.End(), base.Timestamp(math.MaxUint64)
 	for _, chunk := range rec.Writes {
 		for _, w := range chunk {
@@ -69,7 +79,7 @@ func replay(l *table, rec *record, wanted map[instant]bool) truth {
 	writes := partition(rec.Writes, blocks, func(w *write) (int64, bool) { return w.ID, w.Table == l.index })
 	reads := partition(rec.Reads, blocks, func(r *read) (int64, bool) { return r.ID, r.Table == l.index })
 
-	digests, wrong := make([][]Digest, blocks), make([]findings, blocks)
+	digests, wrong := make([][]content, blocks), make([]findings, blocks)
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -86,8 +96,8 @@ func replay(l *table, rec *record, wanted map[instant]bool) truth {
 
 	for j, at := range instants {
 		var header digester
-		_, _ = header.Write(ledger.Header(at.format)) // it is short
-		d := header.digest()
+		_, _ = header.Write(l.Header(at.format)) // it is short
+		d := content{Digest: header.digest()}
 		for i := range blocks {
 			d = d.join(digests[i][j])
 		}
@@ -134,7 +144,7 @@ type block struct {
 	rows     [blockIDs]ledger.Row
 	versions [blockIDs]base.Timestamp
 	present  [blockIDs]bool
-	lines    [2][blockIDs]lineSum // by format; zero until rendered
+	lines    [2][blockIDs]Digest // by format; zero until rendered
 	buf      []byte
 }
 
@@ -168,27 +178,27 @@ func (b *block) advance(ts base.Timestamp) {
 			b.present[i] = false
 		}
 		b.versions[i] = w.TS
-		b.lines[base.NDJSON][i], b.lines[base.CSV][i] = lineSum{}, lineSum{}
+		b.lines[base.NDJSON][i], b.lines[base.CSV][i] = Digest{}, Digest{}
 	}
 }
 
 // digests takes instants in timestamp order.
-func (b *block) digests(instants []instant) []Digest {
+func (b *block) digests(instants []instant) []content {
 	b.rewind()
-	digests := make([]Digest, len(instants))
+	digests := make([]content, len(instants))
 	for j, at := range instants {
 		b.advance(at.ts)
-		var d Digest
+		var d content
 		lines := &b.lines[at.format]
 		for i := range lines {
 			if !b.present[i] {
 				continue
 			}
-			if lines[i].bytes == 0 {
+			if lines[i].Bytes == 0 {
 				b.buf = b.ledger.AppendLine(b.buf[:0], at.format, b.rows[i])
-				lines[i] = sumLine(b.buf)
+				lines[i] = sumRow(b.buf)
 			}
-			d = d.add(lines[i])
+			d = d.join(content{lines[i], 1})
 		}
 		digests[j] = d
 	}

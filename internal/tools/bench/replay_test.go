@@ -37,7 +37,7 @@ func TestReplayEqualsANaiveTable(t *testing.T) {
 	for n := range l.Rows {
 		table[l.ID(n)] = l.Row(l.ID(n), 0)
 	}
-	want, wanted := map[instant]Digest{}, map[instant]bool{}
+	want, wanted := map[instant]content{}, map[instant]bool{}
 	var writes []write
 	for n, txn := range history(l, 0.99, 5000) {
 		writes = append(writes, txn...)
@@ -56,7 +56,7 @@ func TestReplayEqualsANaiveTable(t *testing.T) {
 			continue
 		}
 		at := instant{base.Timestamp(n + 1), base.Format(n % 2)}
-		file := ledger.Header(at.format)
+		file := l.Header(at.format)
 		for _, id := range slices.Sorted(maps.Keys(table)) {
 			file = append(l.AppendLine(file, at.format, table[id]), '\n')
 		}
@@ -64,7 +64,7 @@ func TestReplayEqualsANaiveTable(t *testing.T) {
 		for part := range slices.Chunk(file, 1+rng.IntN(700)) {
 			must.Get(d.Write(part))
 		}
-		want[at], wanted[at] = d.digest(), true
+		want[at], wanted[at] = content{d.digest(), int64(len(table))}, true
 	}
 	rng.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
 	if got := replay(l, &record{Writes: chunks[write]{writes}}, wanted).digests; !maps.Equal(got, want) {

@@ -64,6 +64,7 @@ type Report struct {
 	Nodes        int      `json:"nodes"`
 	StorageNodes int      `json:"storage_nodes"`
 	ExportNodes  int      `json:"export_nodes"`
+	TLS          bool     `json:"tls"`
 	Copies       []Copy   `json:"copies"`
 	Final        Copy     `json:"final_export"`
 	OtherFinals  []Copy   `json:"other_final_exports,omitempty"` // of the tables after the first

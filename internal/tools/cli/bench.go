@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/tools/bench"
+	"github.com/quarrytide/tidemark/internal/tools/ledger"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -78,8 +79,9 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.BoolVar(&c.Reload, "reload", c.Reload, "delete that table first")
 	f.Uint64Var(&c.Ledger.Seed, "seed", c.Ledger.Seed, "seed of the rows, the requests and the drops")
 	f.Int64Var(&c.Ledger.Rows, "rows", c.Ledger.Rows, "rows in all tables together")
-	f.IntVar(&c.Ledger.Width, "width", c.Ledger.Width, "mean `bytes` in a row, as NDJSON")
-	f.StringVar((*string)(&c.Ledger.Key), "key-shape", string(c.Ledger.Key), "int, string or composite")
+	f.IntVar(&c.Ledger.Width, "width", c.Ledger.Width, "mean `bytes` in a row of the ledger, as NDJSON")
+	f.StringVar((*string)(&c.Ledger.Key), "key-shape", string(c.Ledger.Key), "int, string, uuid or composite")
+	f.StringVar((*string)(&c.Ledger.Shape), "shape", string(c.Ledger.Shape), "the table's columns: ledger, tickets or events to tune on; orders, features or articles only to report on")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "ranges to split a new table into (default: by its size and the cluster's)")
 	f.IntVar(&c.Replicas, "replicas", c.Replicas, "split new tables so that each storage node has about `N` replicas, in place of --ranges")
 	f.IntVar(&c.Tables, "tables", c.Tables, "divide the rows and the live load among `N` tables")
@@ -143,6 +145,8 @@ func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
 		return 0, errors.New("--coordinator needs --worker")
 	case b.dev.Nodes < 0 || b.dev.Nodes > 0 && (b.coordinator != "" || b.client.url != ""):
 		return 0, errors.New("--dev takes a number of nodes, and goes with neither --url nor --coordinator")
+	case b.nightFlags.Changed("width") && b.night.Ledger.Shape != ledger.Accounts:
+		return 0, errors.New("--width goes only with --shape ledger, since every other shape has its own")
 	case b.worker != "" && (b.loadCPUs != "" || b.partnerCPUs != ""):
 		return 0, errors.New("--load-cpus and --partner-cpus do not go with --worker; start each worker under taskset")
 	case b.loadCPUs != "" && (b.partnerCPUs == "" || b.dev.Nodes > 0 && b.dev.storageCPUs == ""):

@@ -1,4 +1,4 @@
-// Package ledger makes up a table of accounts for benchmarks and demos.
+// Package ledger makes up a table of accounts, in one of several shapes, for benchmarks and demos.
 //
 // A row is a pure function of the seed, its id, its revision and its balance, so a table of any size
 // can be rendered again without being stored. Keys sort as ids do, whatever their shape.
@@ -8,6 +8,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -20,6 +21,7 @@ type KeyShape string
 const (
 	IntKey       KeyShape = "int"       // id
 	StringKey    KeyShape = "string"    // id, as text such as "acct-000000000042"
+	UUIDKey      KeyShape = "uuid"      // id, as a UUID that rises with it
 	CompositeKey KeyShape = "composite" // tenant, id
 )
 
@@ -35,14 +37,18 @@ const (
 type Spec struct {
 	Seed  uint64   `json:"seed"`
 	Rows  int64    `json:"rows"`  // at the start
-	Width int      `json:"width"` // the mean length of an NDJSON line
+	Width int      `json:"width"` // the mean length of an NDJSON line. Every shape but the ledger has its own, which New sets
 	Key   KeyShape `json:"key"`
+	Shape Shape    `json:"shape,omitempty"` // the ledger if empty
+	// SkewedTenants, if not 0, is how many tenants there are, of which the first has a quarter of the rows. Otherwise there are 1,000 of equal size.
+	SkewedTenants int `json:"skewed_tenants,omitempty"`
 }
 
 // Ledger renders the rows of one [Spec]. It is safe for concurrent use.
 type Ledger struct {
 	Spec
-	memoLen int
+	columns      []column
+	tenantBounds []float64 // nil unless they are skewed
 }
 
 // New returns the ledger that spec describes.
@@ -52,17 +58,36 @@ func New(spec Spec) (*Ledger, error) {
 		return nil, fmt.Errorf("a ledger has %d to %d rows, not %d", MinRows, MaxRows, spec.Rows)
 	case spec.Width < MinWidth || spec.Width > MaxWidth:
 		return nil, fmt.Errorf("a row is %d to %d bytes wide, not %d", MinWidth, MaxWidth, spec.Width)
-	case spec.Key != IntKey && spec.Key != StringKey && spec.Key != CompositeKey:
-		return nil, fmt.Errorf("unknown key shape %q: use int, string or composite", spec.Key)
+	case spec.Key != IntKey && spec.Key != StringKey && spec.Key != UUIDKey && spec.Key != CompositeKey:
+		return nil, fmt.Errorf("unknown key shape %q: use int, string, uuid or composite", spec.Key)
+	case spec.SkewedTenants < 0 || spec.SkewedTenants > MaxTenants:
+		return nil, fmt.Errorf("a ledger has at most %d tenants, not %d", MaxTenants, spec.SkewedTenants)
 	}
-	l := &Ledger{Spec: spec}
-	const samples = 64
-	var lines []byte
-	for i := range int64(samples) {
-		lines = l.AppendJSON(lines, l.Row(i*l.End()/samples, 0))
+	spec.Shape = cmp.Or(spec.Shape, Accounts)
+	memoLen := new(int)
+	l := &Ledger{Spec: spec, columns: spec.Shape.columns(memoLen)}
+	if l.columns == nil {
+		return nil, fmt.Errorf("unknown shape %q: use ledger, tickets, events, orders, features or articles", spec.Shape)
 	}
-	l.memoLen = spec.Width - len("\n") - len(lines)/samples
+	if spec.SkewedTenants > 0 {
+		l.tenantBounds = skewedBounds(spec.SkewedTenants)
+	}
+	if spec.Shape == Accounts {
+		*memoLen = spec.Width - l.meanWidth(64)
+	} else {
+		l.Width = l.meanWidth(2048)
+	}
 	return l, nil
+}
+
+func (l *Ledger) meanWidth(samples int64) int {
+	var line []byte
+	sum := 0
+	for i := range samples {
+		line = l.AppendJSON(line[:0], l.Row(i*l.End()/samples, 0))
+		sum += len(line) + len("\n")
+	}
+	return sum / int(samples)
 }
 
 // Table returns the definition of a table that holds the ledger.
@@ -71,18 +96,20 @@ func (l *Ledger) Table(name string) schema.Definition {
 		{Name: "id", Type: schema.Int64},
 		{Name: "revision", Type: schema.Int64},
 		{Name: BalanceColumn, Type: schema.Int64},
-		{Name: "tenant", Type: schema.String},
-		{Name: "currency", Type: schema.String},
-		{Name: "status", Type: schema.String},
-		{Name: "updated_at", Type: schema.Timestamp},
-		{Name: "reference", Type: schema.String},
-		{Name: "memo", Type: schema.String},
+		{Name: TenantColumn, Type: schema.String},
 	}}
+	for _, c := range l.columns {
+		if !c.hidden {
+			def.Columns = append(def.Columns, c.Column)
+		}
+	}
 	switch l.Key {
 	case StringKey:
 		def.Columns[0].Type = schema.String
+	case UUIDKey:
+		def.Columns[0].Type = schema.UUID
 	case CompositeKey:
-		def.PrimaryKey = []string{"tenant", "id"}
+		def.PrimaryKey = []string{TenantColumn, "id"}
 	}
 	return def
 }

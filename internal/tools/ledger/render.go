@@ -3,104 +3,154 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 const (
-	csvHeader     = "id,revision,balance,tenant,currency,status,updated_at,reference,memo\n"
 	accountPrefix = "acct-"
-	tenants       = 1000
+	// A UUID key is of version 7. Its time, in milliseconds, is firstMilli plus idMillis for each id, and a little.
+	firstMilli, idMillis = 1_767_225_600_000, 8
 )
 
-// punctuation is what a format puts before each column's value.
-type punctuation struct {
-	id, revision, balance, tenant, currency, status, updatedAt, reference, memo string
+// Without returns a ledger that renders its rows without some of the shape's own columns.
+func (l *Ledger) Without(names ...string) *Ledger {
+	narrow := *l
+	narrow.columns = slices.Clone(l.columns)
+	for i := range narrow.columns {
+		c := &narrow.columns[i]
+		c.hidden = c.hidden || slices.Contains(names, c.Name)
+	}
+	return &narrow
 }
-
-var (
-	inJSON = punctuation{`{"id":`, `,"revision":`, `,"balance":`, `,"tenant":"`, `","currency":"`,
-		`","status":"`, `","updated_at":"`, `","reference":"`, `","memo":"`}
-	inCSV = punctuation{"", ",", ",", ",", ",", ",", ",", ",", ","}
-
-	currencies = [...]string{"USD", "EUR", "GBP", "JPY", "CHF"}
-	statuses   = [...]string{"active", "active", "active", "frozen", "closed"}
-)
 
 // Header returns what comes before the first row of an export.
-func Header(f base.Format) []byte {
-	if f == base.CSV {
-		return []byte(csvHeader)
+func (l *Ledger) Header(f base.Format) (header []byte) {
+	if f != base.CSV {
+		return nil
 	}
-	return nil
-}
-
-// AppendLine appends a row as an export holds it, without the final LF.
-func (l *Ledger) AppendLine(dst []byte, f base.Format, row Row) []byte {
-	if f == base.NDJSON {
-		return l.AppendJSON(dst, row)
+	for _, c := range l.Table("").Columns {
+		header = append(append(header, c.Name...), ',')
 	}
-	dst, memo := l.appendColumns(dst, &inCSV, row)
-	if bytes.IndexByte(dst[memo:], ',') < 0 { // the only special character that a ledger holds
-		return dst
-	}
-	dst = append(dst, `""`...)
-	copy(dst[memo+1:], dst[memo:len(dst)-2])
-	dst[memo] = '"'
-	return dst
+	header[len(header)-1] = '\n'
+	return header
 }
 
 // AppendJSON appends a row as a JSON object.
-func (l *Ledger) AppendJSON(dst []byte, row Row) []byte {
-	dst, _ = l.appendColumns(dst, &inJSON, row)
-	return append(dst, `"}`...)
+func (l *Ledger) AppendJSON(dst []byte, row Row) []byte { return l.AppendLine(dst, base.NDJSON, row) }
+
+// AppendLine appends a row as an export holds it, without the final LF. In CSV it may span lines.
+func (l *Ledger) AppendLine(dst []byte, f base.Format, row Row) []byte {
+	p, r := &inJSON, l.random(row.ID, row.Revision)
+	if f == base.CSV {
+		p = &inCSV
+	}
+	r.next() // the opening balance
+	dst = l.appendID(dst, p, row.ID)
+	dst = strconv.AppendUint(append(dst, p.revision...), uint64(row.Revision), 10)
+	dst = strconv.AppendInt(append(dst, p.balance...), row.Balance, 10)
+	dst = append(appendTenant(append(dst, p.tenant...), l.Tenant(row.ID)), p.quote...)
+	for i := range l.columns {
+		c, before := &l.columns[i], len(dst)
+		if dst = c.append(dst, f, &r); c.hidden { // it is made up all the same, since later columns draw after it
+			dst = dst[:before]
+		}
+	}
+	return append(dst, p.end...)
+}
+
+// punctuation is what a format puts around the columns that every shape has.
+type punctuation struct{ id, revision, balance, tenant, quote, end string }
+
+var (
+	inJSON = punctuation{`{"id":`, `,"revision":`, `,"balance":`, `,"tenant":"`, `"`, "}"}
+	inCSV  = punctuation{"", ",", ",", ",", "", ""}
+)
+
+// append appends a comma and the column's cell.
+func (c *column) append(dst []byte, f base.Format, r *random) []byte {
+	null := c.Nullable && r.below(100) >= c.filledPercent
+	if f == base.CSV {
+		if dst = append(dst, ','); null {
+			return dst
+		}
+		return quoteField(c.value(dst, r), len(dst))
+	}
+	dst = append(append(append(dst, `,"`...), c.Name...), `":`...)
+	switch {
+	case null:
+		return append(dst, "null"...)
+	case c.Type == schema.Int64 || c.Type == schema.Float64 || c.Type == schema.Bool || c.Type == schema.JSON:
+		return c.value(dst, r)
+	}
+	return appendString(dst, r, c.value)
+}
+
+// appendString appends a value as a JSON string. The only control character that values have is LF.
+func appendString(dst []byte, r *random, v value) []byte {
+	start := len(dst) + 1
+	dst = v(append(dst, '"'), r)
+	if text := dst[start:]; hasAny(text, '"', '\n', '\\') {
+		for _, b := range text {
+			switch b {
+			case '\n':
+				dst = append(dst, `\n`...)
+			case '"', '\\':
+				dst = append(dst, '\\', b)
+			default:
+				dst = append(dst, b)
+			}
+		}
+		dst = slices.Delete(dst, start, start+len(text))
+	}
+	return append(dst, '"')
+}
+
+// quoteField makes a CSV field of the text from start on. No value is empty.
+func quoteField(dst []byte, start int) []byte {
+	text := dst[start:]
+	if !hasAny(text, ',', '"', '\n') {
+		return dst
+	}
+	dst = append(dst, '"')
+	for part := range bytes.SplitAfterSeq(text, []byte(`"`)) {
+		dst = append(append(dst, part...), '"') // which doubles a quote, or ends the field
+	}
+	return slices.Delete(dst, start, start+len(text))
+}
+
+func hasAny(text []byte, a, b, c byte) bool {
+	return bytes.IndexByte(text, a) >= 0 || bytes.IndexByte(text, b) >= 0 || bytes.IndexByte(text, c) >= 0
 }
 
 // AppendKey appends a row's primary key as a JSON object.
 func (l *Ledger) AppendKey(dst []byte, id int64) []byte {
 	dst = l.appendID(dst, &inJSON, id)
 	if l.Key == CompositeKey {
-		dst = append(l.appendTenant(append(dst, inJSON.tenant...), id), '"')
+		dst = append(appendTenant(append(dst, inJSON.tenant...), l.Tenant(id)), '"')
 	}
 	return append(dst, '}')
 }
 
-// appendColumns also returns where the value of the last column, the memo, begins.
-func (l *Ledger) appendColumns(dst []byte, p *punctuation, row Row) (_ []byte, memo int) {
-	r := l.random(row.ID, row.Revision)
-	r.next() // the opening balance
-	dst = l.appendID(dst, p, row.ID)
-	dst = strconv.AppendUint(append(dst, p.revision...), uint64(row.Revision), 10)
-	dst = strconv.AppendInt(append(dst, p.balance...), row.Balance, 10)
-	dst = l.appendTenant(append(dst, p.tenant...), row.ID)
-	dst = append(append(dst, p.currency...), currencies[r.below(uint64(len(currencies)))]...)
-	dst = append(append(dst, p.status...), statuses[r.below(uint64(len(statuses)))]...)
-	dst = appendTime(append(dst, p.updatedAt...), &r)
-	dst = appendUUID(append(dst, p.reference...), &r)
-	dst = append(dst, p.memo...)
-	return appendText(dst, &r, l.memoLen), len(dst)
-}
-
 func (l *Ledger) appendID(dst []byte, p *punctuation, id int64) []byte {
-	dst = append(dst, p.id...)
-	switch {
-	case l.Key != StringKey:
-		return strconv.AppendInt(dst, id, 10)
-	case p == &inJSON:
-		return append(appendDigits(append(dst, `"`+accountPrefix...), uint64(id), 12), '"')
+	switch dst = append(dst, p.id...); l.Key {
+	case StringKey:
+		dst = appendDigits(append(append(dst, p.quote...), accountPrefix...), uint64(id), 12)
+	case UUIDKey:
+		r := l.random(^id, 0)
+		dst = appendUUID(append(dst, p.quote...), &r)
+		text, milli := dst[len(dst)-uuidLen:], uint64(firstMilli+id*idMillis)+r.below(idMillis)
+		for _, place := range slices.Backward(uuidPlaces[:12]) {
+			text[place], milli = hexDigits[milli&15], milli>>4
+		}
+		text[14] = '7'
 	default:
-		return appendDigits(append(dst, accountPrefix...), uint64(id), 12)
+		return strconv.AppendInt(dst, id, 10)
 	}
-}
-
-func (l *Ledger) appendTenant(dst []byte, id int64) []byte {
-	r := l.random(id, 0)
-	tenant := r.next() % tenants
-	if l.Key == CompositeKey { // it must rise with the id
-		tenant = uint64(min(id*tenants/l.End(), tenants-1))
-	}
-	return appendDigits(append(dst, "tenant-"...), tenant, 4)
+	return append(dst, p.quote...)
 }
 
 // ParseJSON recovers a row from what AppendJSON wrote. It reads only the first three columns.
@@ -110,11 +160,19 @@ func ParseJSON(line []byte) (Row, error) {
 	for i, before := range [...]string{inJSON.id, inJSON.revision[1:], inJSON.balance[1:]} {
 		var field []byte
 		field, rest, _ = bytes.Cut(rest, []byte(","))
-		field = bytes.Trim(bytes.TrimPrefix(field, []byte(before)), `"`)
 		var err error
-		if numbers[i], err = strconv.ParseInt(string(bytes.TrimPrefix(field, []byte(accountPrefix))), 10, 64); err != nil {
+		if numbers[i], err = parseNumber(bytes.Trim(bytes.TrimPrefix(field, []byte(before)), `"`)); err != nil {
 			return Row{}, fmt.Errorf("not a ledger row: %.80q", line)
 		}
 	}
 	return Row{ID: numbers[0], Revision: uint32(numbers[1]), Balance: numbers[2]}, nil
+}
+
+// parseNumber reads a number, or an id in any key shape.
+func parseNumber(field []byte) (int64, error) {
+	if len(field) == uuidLen {
+		milli, err := strconv.ParseInt(string(field[:8])+string(field[9:13]), 16, 64)
+		return (milli - firstMilli) / idMillis, err
+	}
+	return strconv.ParseInt(string(bytes.TrimPrefix(field, []byte(accountPrefix))), 10, 64)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/bits"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -56,12 +57,16 @@ func appendTime(dst []byte, r *random) []byte {
 	return append(appendDigits(dst, r.below(1e6), 6), 'Z')
 }
 
+const uuidLen = 36
+
+// uuidPlaces are those of a UUID's text that are not fixed.
+var uuidPlaces = [...]uint8{0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 15, 16, 17, 20, 21, 22, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 35}
+
 func appendUUID(dst []byte, r *random) []byte {
 	dst = append(dst, "xxxxxxxx-xxxx-4xxx-8xxx-xxxxxxxxxxxx"...)
-	id, a, b := dst[len(dst)-36:], r.next(), r.next()
-	places := [...]uint8{0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 15, 16, 17, 20, 21, 22, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 35}
-	for i := 0; i < len(places); i += 2 {
-		id[places[i]], id[places[i+1]] = hexDigits[a&15], hexDigits[b&15]
+	id, a, b := dst[len(dst)-uuidLen:], r.next(), r.next()
+	for i := 0; i < len(uuidPlaces); i += 2 {
+		id[uuidPlaces[i]], id[uuidPlaces[i+1]] = hexDigits[a&15], hexDigits[b&15]
 		a, b = a>>4, b>>4
 	}
 	return dst
@@ -97,4 +102,111 @@ func appendText(dst []byte, r *random, n int) []byte {
 		dst = append(dst, words[r.next()>>(64-wordBits)]...)
 	}
 	return dst[:end]
+}
+
+// value appends a made-up value's text, which is not empty and has no escapes.
+type value func(dst []byte, r *random) []byte
+
+// skewed draws below n. Each doubling of the result is about as likely as the last, as in Zipf's law.
+func (r *random) skewed(n uint64) uint64 {
+	least := uint64(1) << r.below(uint64(bits.Len64(n)))
+	return least - 1 + r.below(min(least, n-least+1))
+}
+
+func literal(s string) value {
+	return func(dst []byte, _ *random) []byte { return append(dst, s...) }
+}
+
+// anyOf draws evenly.
+func anyOf(choices ...string) value {
+	return func(dst []byte, r *random) []byte { return append(dst, choices[r.below(uint64(len(choices)))]...) }
+}
+
+// oneOf prefers the first choices.
+func oneOf(choices ...string) value {
+	return func(dst []byte, r *random) []byte { return append(dst, choices[r.skewed(uint64(len(choices)))]...) }
+}
+
+func either(values ...value) value {
+	return func(dst []byte, r *random) []byte { return values[r.skewed(uint64(len(values)))](dst, r) }
+}
+
+// recurring gives only n of v's values, and a few of them most of the time, as a foreign key does.
+func recurring(n uint64, v value) value {
+	return func(dst []byte, r *random) []byte {
+		seed := random(n<<32 | r.skewed(n))
+		resume := *r
+		*r = seed
+		dst = v(dst, r)
+		*r = resume
+		return dst
+	}
+}
+
+func join(values ...value) value {
+	return func(dst []byte, r *random) []byte {
+		for _, v := range values {
+			dst = v(dst, r)
+		}
+		return dst
+	}
+}
+
+func number(below uint64) value {
+	return func(dst []byte, r *random) []byte { return strconv.AppendUint(dst, r.skewed(below), 10) }
+}
+
+func digits(n int) value {
+	return func(dst []byte, r *random) []byte { return appendDigits(dst, r.next(), n) }
+}
+
+func hexadecimal(n int) value {
+	return func(dst []byte, r *random) []byte {
+		for range n {
+			dst = append(dst, hexDigits[r.below(16)])
+		}
+		return dst
+	}
+}
+
+// fraction gives a multiple of 1/steps between 0.01 and 4, which no format writes with an exponent.
+func fraction(steps uint64) value {
+	return func(dst []byte, r *random) []byte {
+		return strconv.AppendFloat(dst, float64(steps/100+r.below(4*steps-steps/100))/float64(steps), 'f', -1, 64)
+	}
+}
+
+func appendAmount(dst []byte, r *random) []byte {
+	return appendDigits(append(strconv.AppendUint(dst, r.skewed(20_000), 10), '.'), r.next(), 2)
+}
+
+func appendDate(dst []byte, r *random) []byte {
+	return appendTime(dst, r)[:len(dst)+len(time.DateOnly)]
+}
+
+// The values below are JSON text.
+
+func quoted(v value) value {
+	return func(dst []byte, r *random) []byte { return appendString(dst, r, v) }
+}
+
+// list has from 1 to most items.
+func list(most uint64, item value) value {
+	return func(dst []byte, r *random) []byte {
+		dst = item(append(dst, '['), r)
+		for range r.skewed(most) {
+			dst = item(append(dst, ','), r)
+		}
+		return append(dst, ']')
+	}
+}
+
+func member(name string, v value) value { return join(literal(`"`+name+`":`), v) }
+
+func object(members ...value) value {
+	parts := []value{literal("{"), members[0]}
+	for _, m := range members[1:] {
+		parts = append(parts, literal(","), m)
+	}
+	return join(append(parts, literal("}"))...)
 }
