@@ -84,6 +84,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 	}
 	retry := c.newRetrier()
 	uncertain, redated := false, false
+	var pending error // the last answer that said so
 	callersKey := call.idempotencyKey
 	if call.admin {
 		if err := c.readClock(ctx); err != nil {
@@ -111,6 +112,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		if uncertain && call.effect == deletion && isNotFound(f.code) {
 			return nil, nil
 		}
+		if f.code == Pending {
+			pending = f.err
+		}
 		uncertain = uncertain || (f.uncertain && call.effect >= idempotent)
 		err := f.err
 		// If a node did run the call although a proxy answered in its place, the repeat fails, and the outcome is reported as unknown.
@@ -122,9 +126,13 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		if err == nil && call.tooLate() {
 			uncertain, err = true, fmt.Errorf("%w: %w", errTooLate, f.err)
 		}
-		if err != nil && uncertain {
+		switch {
+		case err == nil:
+		case pending != nil && !errors.Is(err, pending):
+			return nil, fmt.Errorf("%w; the wait for that ended: %w", pending, err)
+		case pending == nil && uncertain:
 			return nil, &UnknownOutcomeError{IdempotencyKey: callersKey, Last: err}
-		} else if err != nil {
+		default:
 			return nil, err
 		}
 	}
@@ -165,6 +173,9 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	body, err := readAnswer(resp)
 	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)
+	}
+	if f := pendingAnswer(n, resp, body); f != nil {
+		return nil, f
 	}
 	if call.accept == nil && resp.StatusCode != http.StatusNoContent || call.accept != nil && !call.accept(body) {
 		return nil, foreignAnswer(n, resp, body)

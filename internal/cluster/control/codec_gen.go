@@ -2529,8 +2529,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -2544,21 +2544,25 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Lapsed == false {
+	if z.WaitingFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
+	if z.Lapsed == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
 	if z.Briefing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	if z.Recovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2595,6 +2599,18 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "WaitingFor"
+			o = append(o, 0xaa, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingFor)))
+			for za0001 := range z.WaitingFor {
+				o, err = z.WaitingFor[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "WaitingFor", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Lapsed"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Lapsed)
@@ -2606,7 +2622,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Result")
 			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Briefing"
 			o = append(o, 0xa8, 0x42, 0x72, 0x69, 0x65, 0x66, 0x69, 0x6e, 0x67)
 			if z.Briefing == nil {
@@ -2626,7 +2642,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sections")
 			return
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			if z.Usage == nil {
@@ -2639,7 +2655,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Recovery"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
@@ -2703,6 +2719,25 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Logged")
 				return
+			}
+		case "WaitingFor":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitingFor")
+				return
+			}
+			if cap(z.WaitingFor) >= int(zb0002) {
+				z.WaitingFor = (z.WaitingFor)[:zb0002]
+			} else {
+				z.WaitingFor = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.WaitingFor {
+				bts, err = z.WaitingFor[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WaitingFor", za0001)
+					return
+				}
 			}
 		case "Lapsed":
 			z.Lapsed, bts, err = msgp.ReadBoolBytes(bts)
@@ -2787,7 +2822,11 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + z.Logged.Msgsize() + 7 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
+	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + z.Logged.Msgsize() + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.WaitingFor {
+		s += z.WaitingFor[za0001].Msgsize()
+	}
+	s += 7 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
 	if z.Briefing == nil {
 		s += msgp.NilSize
 	} else {

@@ -68,6 +68,8 @@ type Leader struct {
 
 	sets placement.Sets // only within place
 
+	revocations revocations
+
 	pinner  pinner
 	lobby   lobby
 	surveys sync.Map           // the *survey of each table's lost ranges
@@ -115,6 +117,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	}
 	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
 	l.inherited = c.told.Load().inherit(cfg.Host.Clock())
+	l.revocations.wanted = make(chan struct{}, 1)
 	l.pinner.wake, l.losing = make(chan struct{}, 1), semaphore.NewWeighted(1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}
@@ -135,6 +138,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 
 	var loops sync.WaitGroup
 	loops.Go(l.pinLoop)
+	loops.Go(l.revocationLoop)
 	loops.Go(l.runSchedules)
 	loops.Go(func() { every(ctx, recoverEvery, l.finishRecoveries) })
 	loops.Go(func() { every(ctx, placeEvery, l.place) })

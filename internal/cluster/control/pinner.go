@@ -100,7 +100,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 // awaitPin queues a request, and returns its answer. While a range of its tables is down, it waits outside the queue for up to pinTime.
 func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, error) {
 	for {
-		if refusal := l.outageIn(w.tables); refusal != nil {
+		if refusal := cmp.Or(l.outageIn(w.tables), l.withheld(w.tables)); refusal != nil {
 			if time.Since(w.came) > pinTime || wait.For(ctx, outageEvery) != nil {
 				return meta.Result{Err: refusal}, nil //nolint:nilerr // the refusal says more than the end of the wait
 			}

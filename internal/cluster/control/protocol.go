@@ -71,6 +71,8 @@ type Response struct {
 	Revoked meta.CatalogVersion `msg:",omitempty"`
 	// Logged is a time that the cluster had reached before the request came. It is seldom a second old.
 	Logged base.Time `msg:",omitempty"`
+	// WaitingFor, unless it is nil, says that the command is pending until these nodes hear of it.
+	WaitingFor []base.NodeID `msg:",omitempty"`
 	// Lapsed says that the lease of the export which was asked for may have run out.
 	Lapsed bool `msg:",omitempty"`
 

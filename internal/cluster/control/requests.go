@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -64,6 +65,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result.Err = l.disown(req.Member)
 	case req.Spare != nil:
 		resp.Result.Err = l.objectToLoss(*req.Spare, l.callRollToSpare(ctx, *req.Spare))
+	case req.Command != nil && req.Command.Revokes() != "":
+		resp, err = l.revoke(ctx, req.Command)
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil:
@@ -96,17 +99,12 @@ func (l *Leader) export(id meta.ExportID) meta.Result {
 // command applies a user's change, and tells the nodes.
 func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
 	result, err := l.apply(ctx, c)
-	for err == nil && result.Early {
-		result, err = l.apply(ctx, c)
-	}
 	if err != nil || result.Err != nil || c.Confirm != nil || c.Verdict != nil {
 		return result, err
 	}
 	l.requestHeartbeats()
-	if c.CreateTable != nil || c.FinishLoad != "" || c.DeleteTable != "" || c.DeleteKey != "" { // once these are answered, no node may act as if they had not been made
-		var version meta.CatalogVersion
-		l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
-		err = l.awaitNodes(ctx, version)
+	if c.CreateTable != nil {
+		err = l.awaitNodes(ctx, l.catalogVersion())
 	}
 	return result, err
 }
@@ -114,21 +112,17 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 // apply fills in what only the leader knows, and proposes a command. A repeat gets its first result, whatever would refuse it by now.
 func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error) {
 	var answer *meta.Result
-	l.inspect(func(m *meta.Machine) {
-		if answer = m.Screen(c); c.CreateTable != nil {
-			c.CreateTable.Known = m.Freed(c.CreateTable.Definition.Name)
-		}
-	})
+	l.inspect(func(m *meta.Machine) { answer = m.Screen(c) })
 	var refusal meta.Result
 	switch {
 	case answer != nil:
 		return *answer, nil
 	case c.CreateTable != nil:
-		// A node that still took the name to mean a deleted table would read from that, and acknowledge writes that nobody can read.
-		if err := l.awaitNodes(ctx, c.CreateTable.Known); err != nil {
+		taken, err := l.awaitName(ctx, c)
+		if err != nil {
 			return meta.Result{}, err
 		}
-		refusal.Err = l.placeTable(c.CreateTable)
+		refusal.Err = cmp.Or(taken, l.placeTable(c.CreateTable))
 	case c.BeginLoad != nil:
 		refusal.Err = l.placeTable(&c.BeginLoad.Table)
 	case c.CreateSchedule != nil:
@@ -153,6 +147,11 @@ func (l *Leader) poke(members []meta.Node) {
 			l.Book.Transport.Send(n.Addr, route.MethodPoke, nil)
 		}
 	}
+}
+
+func (l *Leader) catalogVersion() (version meta.CatalogVersion) {
+	l.inspect(func(m *meta.Machine) { version = m.Catalog.Version })
+	return version
 }
 
 // awaitNodes returns once every node has a version of the catalog, or has stopped serving because it lacks it.

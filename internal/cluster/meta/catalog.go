@@ -32,6 +32,8 @@ type Catalog struct {
 	Schedules []Schedule `msg:",omitempty"`
 	Exports   []Export   // the active ones, and the last few to end
 
+	Revocations []Revocation `msg:",omitempty"` // those that are pending, oldest first
+
 	Expelled []base.Expulsion `msg:",omitempty"` // in the order of the rulings, for as long as those replicas exist
 
 	Era         Era

@@ -61,6 +61,8 @@ type Command struct {
 	AbandonLoad LoadID     `msg:",omitempty"`
 
 	Verdict *Verdict `msg:",omitempty"`
+	// Complete names the revocations that every range concerned has heard of.
+	Complete []CatalogVersion `msg:",omitempty"`
 
 	Recover        []Recovery      `msg:",omitempty"`
 	FinishRecovery *FinishRecovery `msg:",omitempty"`
@@ -134,7 +136,7 @@ type CreateTable struct {
 	Range      base.RangeID
 	Nodes      []base.NodeID
 	Demoted    []base.NodeID `msg:",omitempty"` // those of the nodes that begin without a vote
-	// Known is a version of the catalog that every node has, unless it has stopped serving.
+	// Known, which only formats before 4 have, is a version of the catalog that every node that served had.
 	Known CatalogVersion `msg:",omitempty"`
 }
 
@@ -150,7 +152,7 @@ type Result struct {
 	Schedule *Schedule      `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
 	Load     LoadID         `msg:",omitempty"`
-	// Early says that a table was not created, because a node may still take its name to mean a deleted one.
+	// Early, in formats before 4, says that a table was not created, because a node may still take its name to mean a deleted one.
 	Early bool `msg:",omitempty"`
 	// Answering is only in the recorded results of disk format 3.
 	Answering *Answering `msg:",omitempty"`

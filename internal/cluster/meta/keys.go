@@ -56,6 +56,6 @@ func (m *Machine) deleteKey(name string) Result {
 	m.Catalog.Keys = slices.DeleteFunc(m.Catalog.Keys, func(k Key) bool { return k.ID == id })
 	m.endExports(base.EndReleased, func(e Export) bool { return e.Owner == id })
 	m.changed()
-	m.noteRevocation()
+	m.revoke(subject("key", name))
 	return Result{}
 }

@@ -3,6 +3,7 @@ package meta
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -13,6 +14,11 @@ type LoadID string
 
 // NewLoadID returns an id for a load into a table.
 func NewLoadID(table, random string) LoadID { return LoadID(table + "~" + random) }
+
+func (id LoadID) table() string {
+	name, _, _ := strings.Cut(string(id), "~")
+	return name
+}
 
 // HiddenTable is a table that a load is filling. Nothing can pin it. It either takes its definition's name in one command, or is deleted.
 type HiddenTable struct {
@@ -102,6 +108,7 @@ func (m *Machine) finishLoad(id LoadID) Result {
 	}
 	name := l.Table.Definition.Name
 	if old := m.table(name); old != nil {
+		defer m.revokeIn(old.ID, subject("table", name))
 		m.replaceTable(old, l.Table)
 	} else {
 		m.nameTable(l.Table)

@@ -65,6 +65,7 @@ func TestASwapKeepsGrantsSchedulesAndPins(t *testing.T) {
 	r.elapse(base.OutcomeLifetime)
 	must.Equal(t, "the old ranges are needed while an export runs", r.Needs(r.Catalog.Closing[0]), true)
 	r.expect("", end("before"))
+	r.completeAll()
 	must.Equal(t, "the old ranges are needed afterwards", r.Needs(r.Catalog.Closing[0]), false)
 }
 
@@ -75,6 +76,7 @@ func TestAReplacedTableKeepsItsOutcomesUntilItsNameIsDeleted(t *testing.T) {
 	must.Equal(t, "the old ranges are needed for the last repeat", r.Needs(r.Catalog.Closing[0]), true)
 	r.expect("", Command{DeleteTable: "t", CloseFirst: true})
 	r.createTableNamed("t")
+	r.completeAll()
 	must.Equal(t, "the old ranges are needed", r.Needs(r.Catalog.Closing[0]), false)
 	must.Equal(t, "the next table's predecessors", len(NewView(r.Catalog).Table("t").Predecessors), 0)
 }

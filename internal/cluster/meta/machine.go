@@ -201,6 +201,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.beginRecoveries(term, c.Recover)
 	case c.FinishRecovery != nil:
 		m.finishRecovery(c.FinishRecovery)
+	case c.Complete != nil:
+		m.completeRevocations(c.Complete)
 	case c.Verdict != nil:
 		return m.judge(*c.Verdict)
 	case c.Join != nil:

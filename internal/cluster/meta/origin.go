@@ -144,7 +144,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		return Result{Err: tooLate(fmt.Sprintf("%s was created after this request was sent", s))}
 	case !deletes && !h.Exists && h.Deleted > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was deleted after this request was sent", s))}
-	case c.CreateTable != nil && c.CreateTable.Known < h.Freed:
+	case m.Format < 4 && c.CreateTable != nil && c.CreateTable.Known < h.Freed:
 		return Result{Early: true}
 	case c.CreateSchedule != nil && m.squatter(c.CreateSchedule) != nil && m.Catalog.Schedule(c.CreateSchedule.Name) == nil:
 		return failure(base.AlreadyExists, "the live snapshot %q has a name that the schedule may need: delete it, or choose another name", m.squatter(c.CreateSchedule).Name)

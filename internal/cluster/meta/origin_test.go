@@ -130,7 +130,7 @@ func TestADeletedKeyChangesNothing(t *testing.T) {
 	must.Equal(t, "keys, tables and snapshots", []int{len(r.Catalog.Keys), len(r.Catalog.Tables), len(r.Catalog.Snapshots)}, []int{1, 1, 0})
 }
 
-func TestATablesNameIsNotUsedAgainUntilEveryNodeKnowsThatItIsFree(t *testing.T) {
+func TestAnOldLogsCreationThatCameTooEarlyStillDoesNothing(t *testing.T) {
 	r := newRig(t)
 	r.expect("", r.from("1", Command{DeleteTable: "t", CloseFirst: true}))
 	create := &CreateTable{Definition: definition, Range: 3, Nodes: []base.NodeID{1}, Known: r.Catalog.Version - 1}

@@ -42,7 +42,7 @@ func (c *Catalog) holdsName(name string) bool {
 
 // Needs reports whether a table that is closing must keep its ranges, even if they hold no decision. Once it is false, it stays so.
 func (m *Machine) Needs(closing Table) bool {
-	return m.Now < closing.Until || m.Catalog.isPinned(closing.ID)
+	return m.Now < closing.Until || m.Catalog.isPinned(closing.ID) || m.Catalog.MayBeRead(closing.ID)
 }
 
 // pinnedTable returns a table that is pinned, and so cannot have been deleted.

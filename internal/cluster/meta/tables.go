@@ -94,7 +94,7 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 		m.purgeTable(ids[0])
 	}
 	m.changed()
-	m.noteRevocation()
+	m.revokeIn(ids[0], subject("table", name))
 	return Result{}
 }
 

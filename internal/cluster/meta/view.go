@@ -32,7 +32,8 @@ type OpenTable struct {
 	Succeeded base.Time // see [Table]
 	ETag      ETag
 
-	Hidden bool // it is a load's
+	Hidden   bool // it is a load's
+	Withheld bool // see [Catalog.Withholds]
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
 	Predecessors []Predecessor
 	closing      bool
@@ -58,7 +59,8 @@ func NewView(c Catalog) *View {
 		return v.byID[t.ID]
 	}
 	for _, t := range c.Tables {
-		v.tables[t.Definition.Name] = open(t)
+		named := open(t)
+		named.Withheld, v.tables[t.Definition.Name] = c.Withholds(t), named
 	}
 	for _, l := range c.Loads {
 		hidden := open(l.Table)

@@ -73,16 +73,17 @@ func TestNoOrderOfEventsGivesAWrongRead(t *testing.T) {
 		scenario
 		long bool
 	}{
-		"three voters":               {scenario: three},
-		"a pair and its survivor":    {scenario: pair},
-		"a split":                    {scenario: split},
-		"a lone voter that grows":    {scenario: growth},
-		"a recovery":                 {scenario: recovered},
-		"nodes that are given up":    {scenario: scenario{generations: generations("vvv"), giveUp: true}},
-		"two restarts":               {scenario{generations: generations("vvv"), restarts: 2, oldDisk: true, clone: true}, true},
-		"a demotion and a promotion": {scenario{generations: generations("vvv", "vvd", "vvl", "vvj", "vvv"), restarts: 1, oldDisk: true}, true},
-		"a move":                     {move, true},
-		"five voters":                {five, true},
+		"three voters":            {scenario: three},
+		"a pair and its survivor": {scenario: pair},
+		"a split":                 {scenario: split},
+		"a lone voter that grows": {scenario: growth},
+		"a recovery":              {scenario: recovered},
+		"nodes that are given up": {scenario: scenario{generations: generations("vvv"), giveUp: true}},
+		"two restarts":            {scenario{generations: generations("vvv"), restarts: 2, oldDisk: true, clone: true}, true},
+		"a demotion":              {scenario{generations: generations("vvv", "vvd", "vvl"), restarts: 1, oldDisk: true}, true},
+		"a promotion":             {scenario{generations: generations("vvl", "vvj", "vvv"), restarts: 1, oldDisk: true}, true},
+		"a move":                  {move, true},
+		"five voters":             {five, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.long {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -148,11 +149,9 @@ func TestAFrozenNodeThatWakesAloneServesNoEndedExport(t *testing.T) {
 	asking.Wait()
 }
 
-// Of five nodes, two that hold a range are frozen. They wake once the other three have died, so neither hears of the deletion.
-func TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile(t *testing.T) {
-	t.Parallel()
-	r := newSuspendableRig(t, 5, faults.BuildFreezable)
-	key := r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
+// freezeMajority freezes the first range's leader and one of its followers, of five nodes.
+func (r *rig) freezeMajority() (frozen, others []*localcluster.Node, wake func() error) {
+	t := r.t
 	await(t, "the meta group to have five replicas", func() bool {
 		return !gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/status", "").is(200).body, "meta_under_replicated").Bool()
 	})
@@ -165,13 +164,49 @@ func TestTwoFrozenNodesRefuseAKeyThatWasDeletedMeanwhile(t *testing.T) {
 	if follower == leader {
 		follower = r.NodeAt(first.Get("replicas.1").Str)
 	}
-	others := slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == leader || n == follower })
+	others = slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n == leader || n == follower })
 	wakeLeader, wakeFollower := must.Get(faults.Suspend(leader)), must.Get(faults.Suspend(follower))
-	r.insist(others[0], http.MethodDelete, "/v1/keys/doomed", "").is(204)
+	return []*localcluster.Node{leader, follower}, others, func() error { return errors.Join(wakeFollower(), wakeLeader()) }
+}
+
+// Two frozen nodes of a range could confirm each other's reads when they wake. The second time, they wake once the other three have died.
+func TestADeletionWaitsForTwoFrozenNodesWhichThenNeverServeTheKey(t *testing.T) {
+	t.Parallel()
+	r := newSuspendableRig(t, 5, faults.BuildFreezable)
+	key := "Bearer " + r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
+	etag := r.insist(r.Nodes()[0], http.MethodGet, "/v1/keys", "").is(200).text(`keys.#(name=="doomed").etag`)
+	remove := func(at *localcluster.Node) answer {
+		a, _ := r.try(15*time.Second, at, http.MethodDelete, "/v1/keys/doomed", "", "If-Match", etag)
+		return a
+	}
+
+	frozen, others, wake := r.freezeMajority()
+	var pending answer
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) || pending.status == 0; time.Sleep(100 * time.Millisecond) {
+		if a := remove(others[0]); !notYet(a) {
+			pending = a.is(202)
+		}
+	}
+	var ids []string
+	for _, n := range gjson.Get(r.insist(others[0], http.MethodGet, "/v1/status", "").is(200).body, "nodes").Array() {
+		if slices.Contains(frozen, r.NodeAt(n.Get("url").Str)) {
+			ids = append(ids, n.Get("id").Raw)
+		}
+	}
+	pending.has("waiting_for", "["+strings.Join(ids, ",")+"]")
+	for _, n := range others {
+		must.Get(r.try(10*time.Second, n, http.MethodGet, firstRow, "", "Authorization", key)).fails(401, "unauthorized")
+	}
+
+	must.Do(wake())
+	await(t, "the deletion to be complete", func() bool { return remove(others[0]).status == 204 })
+	wakeLeader, wakeFollower := must.Get(faults.Suspend(frozen[0])), must.Get(faults.Suspend(frozen[1]))
 	time.Sleep(5 * time.Second)
 	killNodes(others...)
 	must.Do(wakeFollower(), wakeLeader())
-	if a, _ := r.try(10*time.Second, leader, http.MethodGet, firstRow, "", "Authorization", "Bearer "+key); a.status == 200 {
-		t.Fatal("a key reads a row over 5 s after its deletion")
+	for _, n := range frozen {
+		if a, _ := r.try(10*time.Second, n, http.MethodGet, firstRow, "", "Authorization", key); a.status != 401 && a.status != 503 {
+			t.Fatalf("after its deletion was complete, a key gets %d %s", a.status, a.body)
+		}
 	}
 }

@@ -84,6 +84,9 @@ func (c *caller) open(ctx context.Context, node string, r request) (call history
 		return call, nil
 	}
 	c.dates.Note(resp)
+	if resp.StatusCode == http.StatusAccepted && r.method == http.MethodDelete {
+		call.Code = history.Pending
+	}
 	if call.Status = resp.StatusCode; call.OK() {
 		return call, resp
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 // Call sends one request to a machine with the admin key, and decodes a 2xx's JSON into answer, unless that is nil.
-// Any other status is an error. Headers are given as pairs of a name and a value.
+// Any other status is an error, and so is a change that is pending. Headers are given as pairs of a name and a value.
 func (m *Machine) Call(method, path, body string, answer any, headers ...string) error {
 	_, err := m.call(method, path, body, answer, headers...)
 	return err
@@ -49,7 +49,7 @@ func (m *Machine) call(method, path, body string, answer any, headers ...string)
 	text, err := io.ReadAll(resp.Body)
 	switch {
 	case err != nil:
-	case resp.StatusCode/100 != 2:
+	case resp.StatusCode/100 != 2, resp.StatusCode == http.StatusAccepted && strings.HasPrefix(string(text), `{"waiting_for"`):
 		err = fmt.Errorf("%s %s at %v: %d %s", method, path, m, resp.StatusCode, strings.TrimSpace(string(text)))
 	case answer != nil:
 		err = json.Unmarshal(text, answer)

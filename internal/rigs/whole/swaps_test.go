@@ -170,7 +170,7 @@ func TestATableThatHasLostARangeTakesWritesOnceItIsReplaced(t *testing.T) {
 			c.Retire(m)
 		}
 		for _, id := range ids {
-			c.Remove(id)
+			c.GiveUp(id)
 		}
 		began := time.Now()
 		if err = swapCounter(c.Storage, 1); err == nil {

@@ -21,7 +21,7 @@ func (s *server) beginChange(c *call, what string, details ...any) (end func(mad
 	s.audit(c, "change begun", named...)
 	return func(made bool, err error, more ...any) error {
 		s.tellTime(c) // again, or a request that is dated by this answer would seem to have been sent before the change
-		if code := base.CodeOf(err); code != base.OutcomeUnknown && (err != nil || !made) {
+		if code := base.CodeOf(err); code != base.OutcomeUnknown && (err != nil && code != base.Pending || !made) {
 			s.audit(c, "change not made", append(named, "code", code)...)
 		}
 		return s.auditChange(c, made, err, what, append(details, more...)...)
@@ -33,6 +33,8 @@ func (s *server) auditChange(c *call, made bool, err error, what string, details
 	switch {
 	case base.CodeOf(err) == base.OutcomeUnknown:
 		s.audit(c, what, append(details, "outcome", "unknown")...)
+	case base.CodeOf(err) == base.Pending && made:
+		s.audit(c, what, append(details, "outcome", "pending")...)
 	case err == nil && made:
 		s.audit(c, what, details...)
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"strconv"
@@ -122,8 +123,12 @@ func (c *call) replyEncoded(status int, body []byte) {
 	_, _ = c.w.Write(body) // if the client has gone, there is nobody to tell
 }
 
-// replyDone answers 204 unless the work failed.
+// replyDone answers 204 unless the work failed, or 202 if it is pending.
 func (c *call) replyDone(err error) error {
+	if pending, ok := errors.AsType[*base.PendingError](err); ok {
+		c.w.Header().Set("Retry-After", "1")
+		return c.reply(http.StatusAccepted, pending)
+	}
 	if err == nil {
 		c.w.WriteHeader(http.StatusNoContent)
 	}

@@ -37,6 +37,9 @@ func (n *Node) change(ctx context.Context, req *control.Request) (meta.Result, e
 		return resp.Result, err
 	}
 	_, _ = n.Refresh(ctx) // the change stands even if this fails
+	if resp.WaitingFor != nil {
+		return resp.Result, &base.PendingError{WaitingFor: resp.WaitingFor}
+	}
 	return resp.Result, nil
 }
 

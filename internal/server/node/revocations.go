@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // The deletion of a key or a table is answered once every node knows of it, or has been silent for so long that its view has
@@ -28,4 +31,24 @@ func (n *Node) catchUpTo(ctx context.Context, revoked meta.CatalogVersion) error
 	}
 	_, err := n.Refresh(ctx)
 	return err
+}
+
+// A request waits up to withheldTime for a table that is withheld, and looks every withheldPause. It is longer than a swap takes while all ranges work.
+const withheldTime, withheldPause = 2 * time.Second, 2 * time.Millisecond
+
+// awaitTable returns once no node can serve the table that one has replaced.
+func (n *Node) awaitTable(ctx context.Context, id base.TableID) error {
+	for waited := time.Duration(0); ; {
+		view := n.briefing.view.Load()
+		if len(view.Revocations) == 0 {
+			return nil
+		}
+		t, pause := view.TableByID(id), max(withheldPause, waited/8)
+		if t == nil || !t.Withheld {
+			return nil
+		}
+		if waited += pause; waited > withheldTime || wait.For(ctx, pause) != nil {
+			return meta.ErrWithheld(t.Schema.Definition().Name)
+		}
+	}
 }

@@ -87,7 +87,7 @@ func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(ke
 
 // Read implements [api.Cluster].
 func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
-	if err := n.outageAt(key); err != nil {
+	if err := cmp.Or(n.awaitTable(ctx, key.Table()), n.outageAt(key)); err != nil {
 		return nil, 0, 0, err
 	}
 	asked := n.meta.AskRevocations()
@@ -106,6 +106,11 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 	// A repeat over several tables gets one attempt, since any of them may have its outcome.
 	if err := n.outageIn(req.Ops); err != nil && (req.Repeat == "" || !spansTables(req.Ops)) {
 		return 0, err
+	}
+	for _, op := range req.Ops {
+		if err := n.awaitTable(client, op.Key.Table()); err != nil {
+			return 0, err
+		}
 	}
 	req.FormerKeys = n.formerKeys
 	if err := cmp.Or(n.checkHidden(req.Ops), n.checkRoom(req)); err != nil {

@@ -82,13 +82,13 @@ func newClient(cfg client.Config) (*client.Client, error) {
 // noContactNotice is how long a command tries to reach its first node before it says that it cannot.
 const noContactNotice = time.Second
 
-// retryReporter passes failed attempts on to onRetry. It also says, once, if no node has answered at all,
-// since a wrong URL would otherwise look like a hang for the whole of --retry-for.
+// retryReporter passes failed attempts on to onRetry. It also says, once, if no node has answered at all or a change is pending,
+// since either would otherwise look like a hang for the whole of --retry-for.
 func (f *clientFlags) retryReporter() func(error, time.Duration) {
 	began, onRetry := time.Now(), f.onRetry
 	var notice sync.Once
 	return func(err error, wait time.Duration) {
-		if errors.Is(err, client.ErrNoContact) && time.Since(began) > noContactNotice {
+		if (errors.Is(err, client.ErrNoContact) || client.CodeOf(err) == client.Pending) && time.Since(began) > noContactNotice {
 			notice.Do(func() {
 				if _, isTerminal := terminalOf(f.stderr()); isTerminal {
 					fmt.Fprint(f.stderr(), clearLine) // a progress bar may be there

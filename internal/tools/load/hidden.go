@@ -30,9 +30,9 @@ var (
 // writeWhole puts all rows into a table, or none.
 func (j *job) writeWhole(ctx context.Context, table string) error {
 	err := j.writeHidden(ctx, table)
-	if err == nil {
+	if err == nil || client.CodeOf(err) == client.Pending {
 		j.report.Created, j.report.Replaced = j.missing, !j.missing
-		return nil
+		return err
 	}
 	written := j.report.Rows
 	if j.report.Tally = (Tally{}); errors.Is(err, errUnsettled) {
@@ -63,8 +63,8 @@ func (j *job) writeHidden(ctx context.Context, table string) error {
 		_ = j.abandon(ctx, load) // otherwise its lease runs out
 		return err
 	}
-	if err = j.cluster.FinishLoad(ctx, load); err == nil {
-		return nil
+	if err = j.cluster.FinishLoad(ctx, load); err == nil || client.CodeOf(err) == client.Pending {
+		return err
 	}
 	// The answer may have been lost. An abandoned load can never finish, so this settles it either way.
 	switch settled := j.abandon(ctx, load); {

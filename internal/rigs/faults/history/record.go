@@ -53,6 +53,9 @@ const NotSent = "not_sent"
 // TableMissing is the code of a transaction that found the [PassingTable] deleted.
 const TableMissing = "passing_table_missing"
 
+// Pending is the code of a deletion that got 202.
+const Pending = "pending"
+
 // Refused reports whether the answer says that nothing was done, and that a later try may succeed.
 func (c Call) Refused() bool {
 	return c.Status == 429 || c.Status == 503 || c.Code == "conflict" || c.Code == NotSent || c.Code == TableMissing
@@ -62,7 +65,7 @@ func (c Call) Refused() bool {
 func (c Call) InDoubt() bool { return c.Status == 0 && c.Code != NotSent || c.Status == 504 }
 
 // Final reports whether repeating the request would be pointless.
-func (c Call) Final() bool { return !c.Refused() && !c.InDoubt() }
+func (c Call) Final() bool { return !c.Refused() && !c.InDoubt() && c.Code != Pending }
 
 func (c Call) String() string {
 	return fmt.Sprintf("%s %s: %d %s %s", c.Span, c.Node, c.Status, c.Code, c.Message)

@@ -1,0 +1,76 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Revocation is a change that takes a right away, and is still pending. A point read hears only from a majority of its own range,
+// so the change is complete once a quorum of every range that it concerns has it.
+type Revocation struct {
+	Version CatalogVersion // the first that shows the change; it also names the revocation
+	Subject Subject
+	// Table, unless it is zero, is the only table whose ranges are concerned.
+	Table base.TableID `msg:",omitempty"`
+}
+
+// Revokes returns the name from which a command may take a right, or "". The command, and any repeat, is pending for as long as that name has a revocation.
+func (c *Command) Revokes() Subject {
+	switch {
+	case c.DeleteKey != "":
+		return subject("key", c.DeleteKey)
+	case c.DeleteTable != "":
+		return subject("table", c.DeleteTable)
+	case c.FinishLoad != "":
+		return subject("table", c.FinishLoad.table())
+	}
+	return ""
+}
+
+// revoke follows [Machine.changed], for a change that takes a right from a key.
+func (m *Machine) revoke(s Subject) { m.revokeIn(0, s) }
+
+// revokeIn is [Machine.revoke] for a change that concerns one table.
+func (m *Machine) revokeIn(table base.TableID, s Subject) {
+	if m.noteRevocation(); m.Format < 4 {
+		return
+	}
+	others := slices.DeleteFunc(m.Catalog.Revocations, func(r Revocation) bool { return r.Subject == s && r.Table == table })
+	m.Catalog.Revocations = append(others, Revocation{m.Catalog.Version, s, table})
+}
+
+func (m *Machine) completeRevocations(versions []CatalogVersion) {
+	m.Catalog.Revocations = slices.DeleteFunc(m.Catalog.Revocations, func(r Revocation) bool { return slices.Contains(versions, r.Version) })
+	m.changed()
+}
+
+// MayBeRead reports whether some node could still serve a table's rows.
+func (c *Catalog) MayBeRead(table base.TableID) bool {
+	return !c.Deleted(table) || slices.ContainsFunc(c.Revocations, func(r Revocation) bool { return r.Table == table })
+}
+
+// Withholds reports whether a table must not be used yet, because an earlier one of its name could still be read.
+func (c *Catalog) Withholds(t Table) bool {
+	return slices.ContainsFunc(c.Revocations, func(r Revocation) bool {
+		return r.Table != 0 && r.Table != t.ID && r.Subject == subject("table", t.Definition.Name)
+	})
+}
+
+// ErrWithheld is the answer to a request for such a table.
+func ErrWithheld(name string) *base.Error {
+	return base.Errorf(base.Unavailable, "table %q has been replaced, and waits until no node can serve its old rows: a range of those lacks its majority, "+
+		"so start its nodes, or run 'tidemark nodes give-up' for those that will never run again", name)
+}
+
+// Concerned returns the ranges that a revocation with the given [Revocation.Table] must reach.
+func (m *Machine) Concerned(table base.TableID) (ranges []base.Descriptor) {
+	for _, t := range m.Catalog.Stored() {
+		if t.ID == table || table == 0 && m.Catalog.MayBeRead(t.ID) {
+			for _, r := range m.Ranges.Overlapping(base.TableSpan(t.ID)) {
+				ranges = append(ranges, r.Descriptor)
+			}
+		}
+	}
+	return ranges
+}
