@@ -374,8 +374,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -385,21 +385,25 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Expelled == nil {
+	if z.Revocations == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Shortenings == 0 {
+	if z.Expelled == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x10000
 	}
-	if z.Recoveries == nil {
+	if z.Shortenings == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Doubt == nil {
+	if z.Recoveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Doubt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -527,13 +531,25 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Revocations"
+			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
+			for za0010 := range z.Revocations {
+				o, err = z.Revocations[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Revocations", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Expelled"
 			o = append(o, 0xa8, 0x45, 0x78, 0x70, 0x65, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expelled)))
-			for za0010 := range z.Expelled {
-				o, err = z.Expelled[za0010].MarshalMsg(o)
+			for za0011 := range z.Expelled {
+				o, err = z.Expelled[za0011].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expelled", za0010)
+					err = msgp.WrapError(err, "Expelled", za0011)
 					return
 				}
 			}
@@ -548,24 +564,24 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Era", "Began")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Shortenings"
 			o = append(o, 0xab, 0x53, 0x68, 0x6f, 0x72, 0x74, 0x65, 0x6e, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.Shortenings)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Recoveries"
 			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries)))
-			for za0011 := range z.Recoveries {
-				o, err = z.Recoveries[za0011].MarshalMsg(o)
+			for za0012 := range z.Recoveries {
+				o, err = z.Recoveries[za0012].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recoveries", za0011)
+					err = msgp.WrapError(err, "Recoveries", za0012)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -811,34 +827,53 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Expelled":
+		case "Revocations":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revocations")
+				return
+			}
+			if cap(z.Revocations) >= int(zb0012) {
+				z.Revocations = (z.Revocations)[:zb0012]
+			} else {
+				z.Revocations = make([]Revocation, zb0012)
+			}
+			for za0010 := range z.Revocations {
+				bts, err = z.Revocations[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revocations", za0010)
+					return
+				}
+			}
+		case "Expelled":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expelled")
 				return
 			}
-			if cap(z.Expelled) >= int(zb0012) {
-				z.Expelled = (z.Expelled)[:zb0012]
+			if cap(z.Expelled) >= int(zb0013) {
+				z.Expelled = (z.Expelled)[:zb0013]
 			} else {
-				z.Expelled = make([]base.Expulsion, zb0012)
+				z.Expelled = make([]base.Expulsion, zb0013)
 			}
-			for za0010 := range z.Expelled {
-				bts, err = z.Expelled[za0010].UnmarshalMsg(bts)
+			for za0011 := range z.Expelled {
+				bts, err = z.Expelled[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expelled", za0010)
+					err = msgp.WrapError(err, "Expelled", za0011)
 					return
 				}
 			}
 		case "Era":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Era")
 				return
 			}
-			if zb0013 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0013}
+			if zb0014 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0014}
 				return
 			}
 			z.Era.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -858,21 +893,21 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Recoveries":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recoveries")
 				return
 			}
-			if cap(z.Recoveries) >= int(zb0014) {
-				z.Recoveries = (z.Recoveries)[:zb0014]
+			if cap(z.Recoveries) >= int(zb0015) {
+				z.Recoveries = (z.Recoveries)[:zb0015]
 			} else {
-				z.Recoveries = make([]Recovery, zb0014)
+				z.Recoveries = make([]Recovery, zb0015)
 			}
-			for za0011 := range z.Recoveries {
-				bts, err = z.Recoveries[za0011].UnmarshalMsg(bts)
+			for za0012 := range z.Recoveries {
+				bts, err = z.Recoveries[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recoveries", za0011)
+					err = msgp.WrapError(err, "Recoveries", za0012)
 					return
 				}
 			}
@@ -943,13 +978,17 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0009 := range z.Exports {
 		s += z.Exports[za0009].Msgsize()
 	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0010 := range z.Revocations {
+		s += z.Revocations[za0010].Msgsize()
+	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0010 := range z.Expelled {
-		s += z.Expelled[za0010].Msgsize()
+	for za0011 := range z.Expelled {
+		s += z.Expelled[za0011].Msgsize()
 	}
 	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 12 + msgp.Uint32Size + 11 + msgp.ArrayHeaderSize
-	for za0011 := range z.Recoveries {
-		s += z.Recoveries[za0011].Msgsize()
+	for za0012 := range z.Recoveries {
+		s += z.Recoveries[za0012].Msgsize()
 	}
 	s += 6
 	if z.Doubt == nil {
@@ -1160,8 +1199,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(49)
-	var zb0001Mask uint64 /* 49 bits */
+	zb0001Len := uint32(50)
+	var zb0001Mask uint64 /* 50 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1291,37 +1330,41 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Recover == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FinishRecovery == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Join == nil {
+	if z.FinishRecovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
+	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000
+		zb0001Mask |= 0x40000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000
+		zb0001Mask |= 0x100000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask |= 0x800000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask |= 0x2000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1722,18 +1765,26 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0004 := range z.Complete {
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
-			for za0004 := range z.Recover {
-				o, err = z.Recover[za0004].MarshalMsg(o)
+			for za0005 := range z.Recover {
+				o, err = z.Recover[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0004)
+					err = msgp.WrapError(err, "Recover", za0005)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -1760,7 +1811,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1780,7 +1831,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1792,7 +1843,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1811,48 +1862,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0005 := range z.Ranges {
-				o, err = z.Ranges[za0005].MarshalMsg(o)
+			for za0006 := range z.Ranges {
+				o, err = z.Ranges[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0005)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
-			// string "Expel"
-			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
-			for za0006 := range z.Expel {
-				// map header, size 2
-				// string "Out"
-				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
-				o, err = z.Expel[za0006].Out.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0006, "Out")
-					return
-				}
-				// string "Survivor"
-				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
-				o, err = z.Expel[za0006].Survivor.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0006, "Survivor")
+					err = msgp.WrapError(err, "Ranges", za0006)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+			// string "Expel"
+			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
+			for za0007 := range z.Expel {
+				// map header, size 2
+				// string "Out"
+				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
+				o, err = z.Expel[za0007].Out.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0007, "Out")
+					return
+				}
+				// string "Survivor"
+				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
+				o, err = z.Expel[za0007].Survivor.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expel", za0007, "Survivor")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
-			for za0007 := range z.ForgetExpulsions {
-				o, err = z.ForgetExpulsions[za0007].MarshalMsg(o)
+			for za0008 := range z.ForgetExpulsions {
+				o, err = z.ForgetExpulsions[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0007)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0008)
 					return
 				}
 			}
@@ -2490,22 +2541,45 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Recover":
+		case "Complete":
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Complete")
+				return
+			}
+			if cap(z.Complete) >= int(zb0017) {
+				z.Complete = (z.Complete)[:zb0017]
+			} else {
+				z.Complete = make([]CatalogVersion, zb0017)
+			}
+			for za0004 := range z.Complete {
+				{
+					var zb0018 uint64
+					zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Complete", za0004)
+						return
+					}
+					z.Complete[za0004] = CatalogVersion(zb0018)
+				}
+			}
+		case "Recover":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0017) {
-				z.Recover = (z.Recover)[:zb0017]
+			if cap(z.Recover) >= int(zb0019) {
+				z.Recover = (z.Recover)[:zb0019]
 			} else {
-				z.Recover = make([]Recovery, zb0017)
+				z.Recover = make([]Recovery, zb0019)
 			}
-			for za0004 := range z.Recover {
-				bts, err = z.Recover[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Recover {
+				bts, err = z.Recover[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0004)
+					err = msgp.WrapError(err, "Recover", za0005)
 					return
 				}
 			}
@@ -2520,14 +2594,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -2620,88 +2694,88 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0019) {
-				z.Ranges = (z.Ranges)[:zb0019]
+			if cap(z.Ranges) >= int(zb0021) {
+				z.Ranges = (z.Ranges)[:zb0021]
 			} else {
-				z.Ranges = make([]Range, zb0019)
+				z.Ranges = make([]Range, zb0021)
 			}
-			for za0005 := range z.Ranges {
-				bts, err = z.Ranges[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Ranges {
+				bts, err = z.Ranges[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0005)
+					err = msgp.WrapError(err, "Ranges", za0006)
 					return
 				}
 			}
 		case "Expel":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0020) {
-				z.Expel = (z.Expel)[:zb0020]
+			if cap(z.Expel) >= int(zb0022) {
+				z.Expel = (z.Expel)[:zb0022]
 			} else {
-				z.Expel = make([]Expel, zb0020)
+				z.Expel = make([]Expel, zb0022)
 			}
-			for za0006 := range z.Expel {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Expel {
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0006)
+					err = msgp.WrapError(err, "Expel", za0007)
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Expel", za0006)
+						err = msgp.WrapError(err, "Expel", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Out":
-						bts, err = z.Expel[za0006].Out.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0007].Out.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0006, "Out")
+							err = msgp.WrapError(err, "Expel", za0007, "Out")
 							return
 						}
 					case "Survivor":
-						bts, err = z.Expel[za0006].Survivor.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0007].Survivor.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0006, "Survivor")
+							err = msgp.WrapError(err, "Expel", za0007, "Survivor")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0006)
+							err = msgp.WrapError(err, "Expel", za0007)
 							return
 						}
 					}
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0022) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0022]
+			if cap(z.ForgetExpulsions) >= int(zb0024) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0024]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0022)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0024)
 			}
-			for za0007 := range z.ForgetExpulsions {
-				bts, err = z.ForgetExpulsions[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.ForgetExpulsions {
+				bts, err = z.ForgetExpulsions[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0007)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0008)
 					return
 				}
 			}
@@ -2821,9 +2895,9 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 12 + z.Verdict.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.Verdict.TS.Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Recover {
-		s += z.Recover[za0004].Msgsize()
+	s += 9 + msgp.ArrayHeaderSize + (len(z.Complete) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Recover {
+		s += z.Recover[za0005].Msgsize()
 	}
 	s += 15
 	if z.FinishRecovery == nil {
@@ -2843,16 +2917,16 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + z.GiveUp.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0005 := range z.Ranges {
-		s += z.Ranges[za0005].Msgsize()
+	for za0006 := range z.Ranges {
+		s += z.Ranges[za0006].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0006 := range z.Expel {
-		s += 1 + 4 + z.Expel[za0006].Out.Msgsize() + 9 + z.Expel[za0006].Survivor.Msgsize()
+	for za0007 := range z.Expel {
+		s += 1 + 4 + z.Expel[za0007].Out.Msgsize() + 9 + z.Expel[za0007].Survivor.Msgsize()
 	}
 	s += 17 + msgp.ArrayHeaderSize
-	for za0007 := range z.ForgetExpulsions {
-		s += z.ForgetExpulsions[za0007].Msgsize()
+	for za0008 := range z.ForgetExpulsions {
+		s += z.ForgetExpulsions[za0008].Msgsize()
 	}
 	return
 }
@@ -8618,6 +8692,97 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Answering.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Version))
+		// string "Subject"
+		o = append(o, 0xa7, 0x53, 0x75, 0x62, 0x6a, 0x65, 0x63, 0x74)
+		o = msgp.AppendString(o, string(z.Subject))
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				z.Version = CatalogVersion(zb0002)
+			}
+		case "Subject":
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Subject")
+					return
+				}
+				z.Subject = Subject(zb0003)
+			}
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Revocation) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(string(z.Subject)) + 6 + z.Table.Msgsize()
 	return
 }
 
