@@ -79,6 +79,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |
 | [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | |
 | [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
+| [lease-timers](lease-timers.md) | Using the count of a node that ran through an outage, and a clock that leaps | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each batch of reads](bug-frozen-clocks.md) |
 | [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by callers-declare |
 | [callers-declare](callers-declare.md) | Requiring an etag, a date and the secret, in place of guesses | |

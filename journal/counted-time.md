@@ -49,12 +49,8 @@ The same holds for machines that are frozen with all of their clocks, against a 
 Now let one voter of three keep a right clock. The second run is then the same as one in which the outage took a minute and that one clock is a day ahead. A rule that refuses in the first lets one wrong clock cost every export, which is promised not to happen.
 Nor does it help if that voter kept running, as long as its messages are delayed: the majority must serve without it, and cannot tell it from a dead one.
 
-One case is a choice, and not impossible. If a minority that kept running is heard in time, its count proves that a lease has run out. We do not use that, because a lease would have to record whose counts it began under,
-and the answer would still depend on who was heard first. Lifting the rest needs a source of time outside the cluster.
-The proofs had an independent, model-run check, and hold. They do not cover that choice, so it stays a known issue, which `whole.TestAVoterThatKeptRunningShowsAnOutageThatTwoWrongClocksHide` shows.
-
-One option has not been tried. A voter could report the last time that it was told, and how long it has counted since. A lease that began before that time has then run for at least both stretches, so the leader could shorten it by a logged command,
-and no lease need name any voter. But one machine whose uptime leaps would then end every export, and leases of several eras would have to be told apart, which is how the doubts began.
+The proofs had an independent, model-run check, and hold. They leave out a minority that kept running and is heard, whose count proves that a lease has run out. At first we did not use that, for fear that a lease
+would have to record whose counts it began under. It need not, if [every node times the leases](lease-timers.md). Lifting the rest needs a source of time outside the cluster.
 
 So the manual states the assumption: most voters' wall clocks are right when a lease is granted and after an outage, and most voters are not frozen with their clocks. If it fails, an export lasts too long or ends early, and its bytes are still those of its instant.
 A freeze that no clock sees also starts no era, so a copy that is dated across it, and then held for just as long, can be applied again. That was so before.

@@ -123,8 +123,11 @@ func (l *Leader) stamp(c *meta.Command) {
 	c.KeepTables, c.Format = true, meta.CurrentFormat
 }
 
-// elapsed returns how long the term has lasted, with any time for which this machine was suspended.
-func (l *Leader) elapsed() time.Duration { return l.Host.Clock() - l.beganOnHost }
+// elapsed returns how long the term has lasted, at least.
+func (l *Leader) elapsed() time.Duration {
+	reading, _ := l.hostClock()
+	return reading - l.beganOnHost
+}
 
 // tellTime takes in a node's opinion, and puts the time in its briefing, unless it must wait.
 // logged is the last time in the log. The caller holds l.mu.
@@ -144,6 +147,9 @@ func (l *Leader) tellTime(hb *Heartbeat, b *Briefing, losses uint32, logged base
 // Leases may have run out since the last term, or while this process was paused or its machine suspended. A node
 // starts to serve once it is given the time, so it is given none until the catalog has caught up with that time.
 func (l *Leader) timeToServe(logged base.Time) base.Time {
+	if _, leapt := l.hostClock(); leapt {
+		return 0
+	}
 	now := l.clock.at(l.elapsed())
 	woke := now > l.lastTime.Add(downAfter)
 	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {

@@ -29,7 +29,7 @@ type nodeReport struct {
 	absent   time.Duration // of the leader's [presence], by then
 	refuses  bool          // it answers users with 503
 	wall     time.Time     // its time of day then
-	wallAt   time.Duration // when that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
+	wallAt   time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
 	catalog  meta.CatalogVersion
 	load     meta.Load
 	survey   Survey
@@ -192,7 +192,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
-	n.seat, n.wallAt = hb.Seat, l.Host.Clock()
+	n.seat, n.wallAt = hb.Seat, l.elapsed()
 	n.unconfirmed, n.deleted = setOf(hb.Unconfirmed), hb.Deleted
 	l.timers.Hear(l.elapsed(), hb.Timers)
 	l.presence.attend()

@@ -58,6 +58,7 @@ type Leader struct {
 	defining atomic.Int64 // the size of the tables, keys and schedules that are being proposed
 
 	beganOnHost time.Duration                 // the same moment as began, on the host's clock
+	looked      atomic.Pointer[time.Duration] // the last reading of that clock to be believed
 	inherited   map[base.NodeID]time.Duration // the silences by then
 
 	losing *semaphore.Weighted // held from finding that a member can be spared until it is marked as lost
@@ -122,6 +123,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}
 	}
+	l.watchClock()
 	// The new window starts above all that an earlier leader may have issued.
 	if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true, Skip: meta.TermSkip(rand.Uint64())}); err != nil {
 		return

@@ -86,5 +86,5 @@ func (l *Leader) clocksOf(voters []base.NodeID) meta.WallClocks {
 
 // wallOf brings the time of day that a node reported up to the present. It has no monotonic reading, by which it would be compared instead.
 func (l *Leader) wallOf(r *nodeReport) time.Time {
-	return r.wall.Round(0).Add(l.Host.Clock() - r.wallAt)
+	return r.wall.Round(0).Add(l.elapsed() - r.wallAt)
 }

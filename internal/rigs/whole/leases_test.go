@@ -254,6 +254,33 @@ func TestAVoterWhoseUptimeLeapsCostsNoLease(t *testing.T) {
 	})
 }
 
+func TestAMetaLeaderWhoseUptimeLeapsCostsNoLease(t *testing.T) {
+	const length = 20 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		path, end := c.lease(length), time.Now().Add(length)
+		c.Oracle().Leap(time.Hour)
+		time.Sleep(5 * time.Second)
+		c.wantLeaseToEndAt(path, end)
+	})
+}
+
+// This is how a cluster on one laptop sees that laptop's sleep.
+func TestALeapOfEveryVotersClockCountsAgainstLeases(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		c.addCounter("counter")
+		short, long := c.lease(20*time.Second), c.lease(time.Hour)
+		for _, m := range c.Storage {
+			m.Leap(25 * time.Second)
+		}
+		c.wantLease(short, ended)
+		c.wantLease(long, served)
+		c.release(long)
+		c.Clients.Rest(false)
+	})
+}
+
 // A client counts through an outage that the cluster leaves out. A proxy holds its first copy until the cluster's time has caught up with that.
 func TestACopyThatWasDatedAcrossAnOutageIsNeverApplied(t *testing.T) {
 	const outage, add = 20 * time.Second, `{"ops":[{"op":"add","table":"counter","key":{"id":1},"column":"n","delta":1}]}`

@@ -246,8 +246,7 @@ func (g *group) noticeLoss(m *message) {
 		if from := base.ReplicaID(m.From); !g.isOut(from) { // or else the survivor acknowledged them in its name
 			g.host.Logger.Warn("a follower has lost entries that it acknowledged, and will be sent them again", "range", g.rangeID, "node", from.Node())
 		}
-		g.stepDown()
-		g.step(raftpb.Message{Type: raftpb.MsgTimeoutNow, From: uint64(g.id), To: uint64(g.id), Term: m.Term + 1})
+		g.resign()
 	}
 }
 
