@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/tidwall/gjson"
 )
@@ -32,11 +33,33 @@ func (c *Client) CreateExportWithKey(ctx context.Context, idempotencyKey string,
 
 // StartExport is [Client.CreateExportWithKey], but returns as soon as the instant is fixed. The export may then be preparing.
 func (c *Client) StartExport(ctx context.Context, idempotencyKey string, req ExportRequest) (Export, error) {
-	if err := checkIdempotencyKey(idempotencyKey); err != nil {
-		return Export{}, err
+	return start[Export](ctx, c, "/v1/exports", idempotencyKey, req, req.Wait)
+}
+
+// ExportBatch is the body of a request for several exports, and of its answer.
+type ExportBatch[T ExportRequest | Export] struct {
+	Exports []T `json:"exports"`
+}
+
+// StartExports is [Client.StartExport] for several tables at one instant. It creates all of the exports or none.
+// The requests must have the same Snapshot, and the first one's Wait applies.
+func (c *Client) StartExports(ctx context.Context, idempotencyKey string, reqs ...ExportRequest) ([]Export, error) {
+	if len(reqs) == 0 {
+		return nil, nil
 	}
-	create := call{method: http.MethodPost, path: "/v1/exports", effect: idempotent, idempotencyKey: idempotencyKey}
-	return exchange[Export](ctx, c, create, req)
+	batch, err := start[ExportBatch[Export]](ctx, c, "/v1/exports/batch", idempotencyKey, ExportBatch[ExportRequest]{reqs}, reqs[0].Wait)
+	return batch.Exports, err
+}
+
+func start[T any](ctx context.Context, c *Client, path, idempotencyKey string, req any, wait time.Duration) (answer T, err error) {
+	if err := checkIdempotencyKey(idempotencyKey); err != nil {
+		return answer, err
+	}
+	err = c.whenDue(ctx, wait, func() error {
+		answer, err = exchange[T](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent, idempotencyKey: idempotencyKey}, req)
+		return err
+	})
+	return answer, err
 }
 
 // Exports lists the exports that the key may see.

@@ -55,6 +55,8 @@ type ExportRequest struct {
 	IdleSeconds        *float64 `json:"idle_s,omitempty"`
 	StorageBudgetBytes *int64   `json:"storage_budget_bytes,omitempty"`
 	Snapshot           string   `json:"snapshot,omitempty"`
+	// Wait is how long the client waits for a Snapshot that a schedule has yet to take. One that will never come fails at once.
+	Wait time.Duration `json:"-"`
 
 	// Columns, unless it is nil, has the only columns to export. It must include the key's.
 	Columns []string `json:"columns,omitzero"`

@@ -285,19 +285,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [table]
-              properties:
-                table: {type: string}
-                format: {$ref: "#/components/schemas/Format"}
-                lease_s: {type: number, minimum: 1, default: 28800}
-                idle_s: {type: number, minimum: 1, default: 1800}
-                storage_budget_bytes: {type: integer, format: int64, minimum: 0}
-                snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
-                columns: {$ref: "#/components/schemas/SliceColumns"}
-                where: {$ref: "#/components/schemas/Where"}
+            schema: {$ref: "#/components/schemas/ExportRequest"}
       responses:
         "201": {$ref: "#/components/responses/Export"}
         "202":
@@ -308,14 +296,28 @@ paths:
       operationId: listExports
       summary: List active exports, and those that ended lately (admin, partner)
       responses:
-        "200":
-          description: All of them for an admin, and its own for a partner.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [exports]
-                properties: {exports: {type: array, items: {$ref: "#/components/schemas/Export"}}}
+        "200": {$ref: "#/components/responses/Exports"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/exports/batch:
+    post:
+      operationId: createExports
+      summary: Export several tables at one instant (admin, partner)
+      description: Either all of the exports are created or none is. The answer has them in the order of the requests, and is 202 if any is preparing.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [exports]
+              properties:
+                exports: {type: array, minItems: 1, description: "Each names another table, and all have the same snapshot or none.", items: {$ref: "#/components/schemas/ExportRequest"}}
+      responses:
+        "201": {$ref: "#/components/responses/Exports"}
+        "202": {$ref: "#/components/responses/Exports"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/exports/{id}:
@@ -695,6 +697,14 @@ components:
     Table:
       description: The table.
       content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
+    Exports:
+      description: The exports. A partner sees only its own.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [exports]
+            properties: {exports: {type: array, items: {$ref: "#/components/schemas/Export"}}}
     Export:
       description: The export.
       content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}
@@ -743,6 +753,7 @@ components:
                   code: {$ref: "#/components/schemas/Code"}
                   message: {type: string, minLength: 1}
                   reason: {$ref: "#/components/schemas/Reason"}
+                  due_in_s: {type: number, description: "When a schedule will take the snapshot that an export asked for, if it will."}
 
   schemas:
     Timestamp: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
@@ -847,6 +858,19 @@ components:
           column: {type: string}
           op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, is null, is not null]}
           value: {nullable: true, description: 'Written as in a row, though a decimal may be a number. A list for "in", and none for the tests for null.'}
+    ExportRequest:
+      type: object
+      additionalProperties: false
+      required: [table]
+      properties:
+        table: {type: string}
+        format: {$ref: "#/components/schemas/Format"}
+        lease_s: {type: number, minimum: 1, default: 28800}
+        idle_s: {type: number, minimum: 1, default: 1800}
+        storage_budget_bytes: {type: integer, format: int64, minimum: 0}
+        snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
+        columns: {$ref: "#/components/schemas/SliceColumns"}
+        where: {$ref: "#/components/schemas/Where"}
     Export:
       type: object
       description: One that is preparing, or that ended while it was, has no rows, bytes, checksum, url or urls. Every other has them.

@@ -209,11 +209,12 @@ func (z Era) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	o = msgp.AppendString(o, string(z.Reason))
+	o = msgp.AppendFloat64(o, z.DueInSeconds)
 	o = msgp.AppendDuration(o, z.RetryAfter)
 	return
 }
@@ -259,6 +260,14 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DueInSeconds, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueInSeconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.RetryAfter, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RetryAfter")
@@ -281,7 +290,7 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Error) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Float64Size + msgp.DurationSize
 	return
 }
 
@@ -645,6 +654,78 @@ func (z *NodeID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeID) Msgsize() (s int) {
 	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PendingError) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "WaitingFor"
+	o = append(o, 0x81, 0xaa, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingFor)))
+	for za0001 := range z.WaitingFor {
+		o = msgp.AppendUint32(o, uint32(z.WaitingFor[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PendingError) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "WaitingFor":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitingFor")
+				return
+			}
+			if cap(z.WaitingFor) >= int(zb0002) {
+				z.WaitingFor = (z.WaitingFor)[:zb0002]
+			} else {
+				z.WaitingFor = make([]NodeID, zb0002)
+			}
+			for za0001 := range z.WaitingFor {
+				{
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "WaitingFor", za0001)
+						return
+					}
+					z.WaitingFor[za0001] = NodeID(zb0003)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PendingError) Msgsize() (s int) {
+	s = 1 + 11 + msgp.ArrayHeaderSize + (len(z.WaitingFor) * (msgp.Uint32Size))
 	return
 }
 

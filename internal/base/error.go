@@ -54,6 +54,8 @@ type Error struct {
 	Code    Code      `json:"code"`
 	Message string    `json:"message"`
 	Reason  EndReason `json:"reason,omitempty"` // only with SnapshotExpired
+	// DueInSeconds, unless it is zero, says that a schedule has yet to take the snapshot that was asked for, and when it will.
+	DueInSeconds float64 `json:"due_in_s,omitempty" msg:",omitempty"`
 	// RetryAfter, unless it is zero, is when a request that got Busy is expected to succeed.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -33,17 +33,15 @@ type application struct {
 	now      base.Time
 }
 
-func applicationOf(m *meta.Machine, c meta.Claim, tables []base.TableID, inLobby []applicant) application {
+func applicationOf(m *meta.Machine, c meta.Claim, inLobby []applicant) application {
 	a := application{
 		fresh: c.Export == nil || c.Export.Snapshot == "", members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
 	}
-	if c.Export == nil || !c.Export.Slice.IsZero() {
+	whole := m.WholeTables(c)
+	if whole == nil {
 		return a
 	}
-	if partner := partnerOf(m, c); partner != nil && !partner.Granted(c.Export.Table).IsZero() {
-		return a
-	}
-	a.newcomer = &applicant{id: c.Export.ID, table: tables[0], lease: m.LeaseOf(c.Export)}
+	a.newcomer = &applicant{id: c.Export.ID, tables: whole, lease: m.LeaseOf(c.Export)}
 	a.admitted = slices.DeleteFunc(inLobby, func(other applicant) bool {
 		_, created := m.Granted(other.id)
 		return created || other.id.Stem() == c.Export.ID.Stem()
@@ -163,7 +161,13 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	}
 	if a.newcomer != nil {
 		sizes := l.tableBytes()
-		expected := func(e applicant) download { return download{float64(sizes[e.table]), e.lease.Seconds(), math.Inf(1)} }
+		expected := func(e applicant) download {
+			d := download{lease: e.lease.Seconds(), most: math.Inf(1)}
+			for _, table := range e.tables {
+				d.bytes += float64(sizes[table])
+			}
+			return d
+		}
 		for _, e := range a.admitted {
 			o.all = o.all.with(expected(e))
 			o.addUnmeasured(expected(e))

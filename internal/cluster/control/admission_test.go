@@ -20,7 +20,7 @@ func afterDownloading(load meta.Load, stalled time.Duration) (*Leader, applicati
 	l := &Leader{Config: Config{Host: clockHost}, nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
 	l.ranges = map[base.RangeID]*rangeReport{2: {table: 1, bytes: 10_000}}
 	a := application{
-		fresh: true, members: []meta.Node{{ID: 1}}, newcomer: &applicant{"new", 1, 1000 * time.Second}, now: base.Time(time.Minute),
+		fresh: true, members: []meta.Node{{ID: 1}}, newcomer: &applicant{"new", []base.TableID{1}, 1000 * time.Second}, now: base.Time(time.Minute),
 		active: []meta.Export{{ID: "e", Size: base.Size{Bytes: 12_000}, Idle: time.Hour, Deadline: base.Time(time.Minute + 150*time.Second)}},
 	}
 	l.overdue(a.active, nil)
@@ -60,7 +60,7 @@ func TestWhatHoldsAnExportBackDecidesAdmission(t *testing.T) {
 func rush(l *Leader, a application, partners int, lease time.Duration) (admitted int, lastRefusal *base.Error) {
 	for i := range partners {
 		l.lobby.enter(func(others []applicant) *applicant {
-			a.newcomer, a.admitted = &applicant{meta.ExportID(fmt.Sprint(i)), 1, lease}, others
+			a.newcomer, a.admitted = &applicant{meta.ExportID(fmt.Sprint(i)), []base.TableID{1}, lease}, others
 			if lastRefusal = l.admit(a); lastRefusal != nil {
 				return nil
 			}
@@ -122,7 +122,7 @@ func TestANewExportWhoseLeaseIsEndingHoldsNobodyBack(t *testing.T) {
 		a.active = []meta.Export{{ID: "young", Size: base.Size{Bytes: 100_000}, Created: a.now, Deadline: a.now.Add(25 * time.Millisecond)}}
 		l.ranges[2].bytes = 1e6
 		must.Equal(t, "the refusal beside an active one", l.admit(a), nil)
-		a.active, a.admitted = nil, []applicant{{"waiting", 1, 200 * time.Millisecond}}
+		a.active, a.admitted = nil, []applicant{{"waiting", []base.TableID{1}, 200 * time.Millisecond}}
 		must.Equal(t, "the refusal beside one that waits for its instant", l.admit(a), nil)
 	})
 }

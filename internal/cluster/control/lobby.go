@@ -15,11 +15,11 @@ import (
 // in the meta group for good, so that its URL never answers anything but 410 again.
 const exportsPerDay = 10_000
 
-// applicant is an export that has been asked for.
+// applicant is the exports that one request has asked for. They count as one download.
 type applicant struct {
-	id    meta.ExportID
-	table base.TableID
-	lease time.Duration
+	id     meta.ExportID
+	tables []base.TableID
+	lease  time.Duration
 }
 
 // lobby holds the exports that have been admitted, but are still waiting for their instant or for their entry in the catalog.
@@ -42,13 +42,13 @@ func (b *lobby) enter(judge func(others []applicant) *applicant) (leave func()) 
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		i := slices.Index(b.waiting, *admitted)
+		i := slices.IndexFunc(b.waiting, func(a applicant) bool { return a.id == admitted.id })
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	}
 }
 
-// ration counts an export against its partner's share, or refuses it. Only a judge may call it.
-func (b *lobby) ration(partner *meta.Key) *base.Error {
+// ration counts some exports against their partner's share, or refuses them. Only a judge may call it.
+func (b *lobby) ration(partner *meta.Key, exports int) *base.Error {
 	const every = 24 * time.Hour / exportsPerDay
 	if b.rations == nil {
 		b.rations = map[meta.KeyID]*rate.Limiter{}
@@ -56,7 +56,7 @@ func (b *lobby) ration(partner *meta.Key) *base.Error {
 	if b.rations[partner.ID] == nil {
 		b.rations[partner.ID] = rate.NewLimiter(rate.Every(every), exportsPerDay)
 	}
-	if b.rations[partner.ID].Allow() {
+	if b.rations[partner.ID].AllowN(time.Now(), exports) {
 		return nil
 	}
 	refusal := base.Errorf(base.Busy, "key %q is at its limit of %d new exports a day", partner.Name, exportsPerDay)

@@ -23,7 +23,7 @@ func TestAPartnerCannotMakeRecordsOfExportsWithoutLimit(t *testing.T) {
 	}
 	must.Equal(t, "the first export", ask("a", busy), "")
 	granted := 1
-	for r.lobby.ration(&meta.Key{ID: busy}) == nil {
+	for r.lobby.ration(&meta.Key{ID: busy}, 1) == nil {
 		granted++
 	}
 	must.Equal(t, "the whole share was granted", granted >= exportsPerDay, true)

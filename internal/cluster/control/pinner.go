@@ -54,12 +54,15 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		c.MaxExports = math.MaxInt32
 	}
 	if c.Export != nil && c.Export.Snapshot != "" {
-		spec, began := *c.Export, time.Now()
-		var refusal *base.Error
-		if spec.Snapshot, refusal = l.snapshotFor(ctx, c.Export); refusal != nil {
+		began := time.Now()
+		name, refusal := l.snapshotFor(ctx, c)
+		if refusal != nil {
 			return meta.Result{Err: refusal}, nil
 		}
-		c.Export, c.WallTime = &spec, c.WallTime.Add(time.Since(began))
+		c.Export, c.With, c.WallTime = new(*c.Export), slices.Clone(c.With), c.WallTime.Add(time.Since(began))
+		for _, spec := range c.Exports() {
+			spec.Snapshot = name
+		}
 	}
 	w := &pinRequest{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
@@ -69,7 +72,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		l.inspect(func(m *meta.Machine) {
 			if w.tables, answer = m.Vet(c); answer == nil {
 				partner = partnerOf(m, c)
-				if a = applicationOf(m, c, w.tables, others); a.fresh {
+				if a = applicationOf(m, c, others); a.fresh {
 					answer = cmp.Or(m.Catalog.RoomForPin(), memoryForPin(m, w.tables, l.MemoryLimit))
 				}
 			}
@@ -79,7 +82,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		}
 		refusal := l.admit(a)
 		if refusal == nil && partner != nil {
-			refusal = l.lobby.ration(partner)
+			refusal = l.lobby.ration(partner, len(c.Exports()))
 		}
 		if refusal != nil {
 			answer = &meta.Result{Err: refusal}

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -119,33 +121,39 @@ func (l *Leader) schedule(name string) (s *meta.Schedule) {
 	return s
 }
 
-// snapshotFor returns the name of the snapshot that an export means. A schedule's name means the snapshot for its latest time,
+// snapshotFor returns the name of the snapshot that a claim's exports mean. A schedule's name means the snapshot for its latest time,
 // whether that has yet to be taken or has ended. Otherwise a partner could be given an earlier night without knowing it.
-func (l *Leader) snapshotFor(ctx context.Context, spec *meta.ExportSpec) (string, *base.Error) {
-	var repeated bool
-	l.inspect(func(m *meta.Machine) { _, repeated = m.Granted(spec.ID) })
-	if repeated {
-		return spec.Snapshot, nil
+// If a schedule will give the claim a snapshot later, the refusal says when.
+func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.Error) {
+	name := c.Export.Snapshot
+	var settled bool
+	l.inspect(func(m *meta.Machine) {
+		_, repeated := m.Granted(c.Export.ID)
+		settled = repeated || m.WhyNoSnapshot(name) == nil && m.Catalog.Schedule(name) == nil
+	})
+	if settled {
+		return name, nil
 	}
+	schedule, named := meta.SplitSnapshotName(name)
 	ctx, cancel := context.WithTimeout(ctx, firingTime)
 	defer cancel()
 	var asked *meta.Schedule // as it was when the time of day was first known
 	var wanted time.Time
 	for {
-		s, due, now, err := l.upcoming(spec.Snapshot)
+		s, due, now, err := l.upcoming(cmp.Or(schedule, name))
 		if asked == nil && s != nil && !now.IsZero() {
 			asked, wanted = s, due
 		}
 		switch {
-		case s == nil || !slices.Contains(s.Tables, spec.Table):
-			return spec.Snapshot, nil
+		case s == nil || !slices.Contains(s.Tables, c.Export.Table):
+			return name, nil
 		case err != nil || now.IsZero():
-		case isAwaited(s, due, now) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)):
+		case isAwaited(s, due, now) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)) && (schedule == "" || !named.After(due)):
 			err = l.tryFiring(ctx, s.Name)
-		case s.HasFired():
-			return s.SnapshotName(s.Last), nil
+		case schedule != "":
+			return snapshotAt(s, named, now, c)
 		default:
-			return s.Name, nil
+			return l.latestSnapshot(s, due, now, c)
 		}
 		if err == nil {
 			err = wait.For(ctx, scheduleEvery/4)
@@ -158,6 +166,42 @@ func (l *Leader) snapshotFor(ctx context.Context, spec *meta.ExportSpec) (string
 			return "", refusal
 		}
 	}
+}
+
+// snapshotAt returns the name of a schedule's snapshot for a time that is not due just now. The time may be in any zone.
+func snapshotAt(s *meta.Schedule, at, now time.Time, c meta.Claim) (string, *base.Error) {
+	if times, err := timetable.Parse(s.Cron, s.TimeZone); err == nil && at.After(s.Created) {
+		if next := times.Next(at.Add(-time.Nanosecond)); !next.Equal(at) {
+			return "", base.Errorf(base.SnapshotNotFound, "schedule %q takes no snapshot at that time: the next after it is %q", s.Name, s.SnapshotName(next))
+		}
+	}
+	if at.After(s.Last) && at.After(now) {
+		return "", dueAt(base.Errorf(base.SnapshotNotFound, "there is no snapshot %q yet", s.SnapshotName(at)), s, at, now, c)
+	}
+	return s.SnapshotName(at), nil
+}
+
+// latestSnapshot returns the name of the snapshot for a schedule's latest time, if that is live.
+func (l *Leader) latestSnapshot(s *meta.Schedule, next, now time.Time, c meta.Claim) (name string, refusal *base.Error) {
+	if name = s.Name; s.HasFired() {
+		name = s.SnapshotName(s.Last)
+	}
+	if l.inspect(func(m *meta.Machine) { refusal = m.WhyNoSnapshot(name) }); refusal != nil {
+		return "", dueAt(refusal, s, next, now, c)
+	}
+	return name, nil
+}
+
+// dueAt adds to a refusal when it is worth asking again, unless the schedule lacks one of the claim's tables.
+func dueAt(refusal *base.Error, s *meta.Schedule, due, now time.Time, c meta.Claim) *base.Error {
+	for _, spec := range c.Exports() {
+		if !slices.Contains(s.Tables, spec.Table) {
+			return base.Errorf(base.BadRequest, "schedule %q does not cover table %q", s.Name, spec.Table)
+		}
+	}
+	refusal.Message += fmt.Sprintf("; one is due at %s", due.UTC().Format(time.RFC3339))
+	refusal.DueInSeconds = max(due.Sub(now).Round(time.Millisecond), time.Millisecond).Seconds()
+	return refusal
 }
 
 // isAwaited reports whether an export that is asked for now must wait for a schedule's next snapshot.

@@ -1031,16 +1031,20 @@ func (z CatalogVersion) Msgsize() (s int) {
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
+	if z.With == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
 	if z.Leeway == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1056,6 +1060,18 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Export")
 				return
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "With"
+			o = append(o, 0xa4, 0x57, 0x69, 0x74, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
+			for za0001 := range z.With {
+				o, err = z.With[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "With", za0001)
+					return
+				}
 			}
 		}
 		// string "Snapshot"
@@ -1075,12 +1091,12 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "WallTime"
 		o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendTime(o, z.WallTime)
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Leeway"
 			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
 			o = msgp.AppendDuration(o, z.Leeway)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "TakenAt"
 			o = append(o, 0xa7, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.TakenAt)
@@ -1121,6 +1137,25 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Export.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Export")
+					return
+				}
+			}
+		case "With":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "With")
+				return
+			}
+			if cap(z.With) >= int(zb0002) {
+				z.With = (z.With)[:zb0002]
+			} else {
+				z.With = make([]ExportSpec, zb0002)
+			}
+			for za0001 := range z.With {
+				bts, err = z.With[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "With", za0001)
 					return
 				}
 			}
@@ -1184,6 +1219,10 @@ func (z *Claim) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Export.Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.With {
+		s += z.With[za0001].Msgsize()
 	}
 	s += 9
 	if z.Snapshot == nil {
@@ -8319,8 +8358,8 @@ func (z Remainders) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -8338,29 +8377,33 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Snapshot == nil {
+	if z.With == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Schedule == nil {
+	if z.Snapshot == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Claims == nil {
+	if z.Schedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Load == "" {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Early == false {
+	if z.Load == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Answering == nil {
+	if z.Early == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8418,6 +8461,18 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "With"
+			o = append(o, 0xa4, 0x57, 0x69, 0x74, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
+			for za0001 := range z.With {
+				o, err = z.With[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "With", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			if z.Snapshot == nil {
@@ -8430,7 +8485,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Schedule"
 			o = append(o, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.Schedule == nil {
@@ -8443,29 +8498,29 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Claims"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-			for za0001 := range z.Claims {
-				o, err = z.Claims[za0001].MarshalMsg(o)
+			for za0002 := range z.Claims {
+				o, err = z.Claims[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001)
+					err = msgp.WrapError(err, "Claims", za0002)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Load"
 			o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.Load))
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -8558,6 +8613,25 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "With":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "With")
+				return
+			}
+			if cap(z.With) >= int(zb0002) {
+				z.With = (z.With)[:zb0002]
+			} else {
+				z.With = make([]Export, zb0002)
+			}
+			for za0001 := range z.With {
+				bts, err = z.With[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "With", za0001)
+					return
+				}
+			}
 		case "Snapshot":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -8593,33 +8667,33 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Claims":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if cap(z.Claims) >= int(zb0002) {
-				z.Claims = (z.Claims)[:zb0002]
+			if cap(z.Claims) >= int(zb0003) {
+				z.Claims = (z.Claims)[:zb0003]
 			} else {
-				z.Claims = make([]Result, zb0002)
+				z.Claims = make([]Result, zb0003)
 			}
-			for za0001 := range z.Claims {
-				bts, err = z.Claims[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Claims {
+				bts, err = z.Claims[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001)
+					err = msgp.WrapError(err, "Claims", za0002)
 					return
 				}
 			}
 		case "Load":
 			{
-				var zb0003 string
-				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				var zb0004 string
+				zb0004, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Load")
 					return
 				}
-				z.Load = LoadID(zb0003)
+				z.Load = LoadID(zb0004)
 			}
 		case "Early":
 			z.Early, bts, err = msgp.ReadBoolBytes(bts)
@@ -8670,6 +8744,10 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Export.Msgsize()
 	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.With {
+		s += z.With[za0001].Msgsize()
+	}
 	s += 9
 	if z.Snapshot == nil {
 		s += msgp.NilSize
@@ -8683,8 +8761,8 @@ func (z *Result) Msgsize() (s int) {
 		s += z.Schedule.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0001 := range z.Claims {
-		s += z.Claims[za0001].Msgsize()
+	for za0002 := range z.Claims {
+		s += z.Claims[za0002].Msgsize()
 	}
 	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 6 + msgp.BoolSize + 10
 	if z.Answering == nil {

@@ -94,6 +94,7 @@ type Sections []base.Extent
 // Claim asks for an export or a named snapshot.
 type Claim struct {
 	Export     *ExportSpec
+	With       []ExportSpec `msg:",omitempty"` // more exports, of other tables
 	Snapshot   *SnapshotSpec
 	MaxExports int           // in the whole cluster
 	WallTime   time.Time     // now, by the wall clocks
@@ -148,6 +149,7 @@ type Result struct {
 	TS       base.Timestamp `msg:",omitempty"`
 	Node     base.NodeID    `msg:",omitempty"`
 	Export   *Export        `msg:",omitempty"`
+	With     []Export       `msg:",omitempty"` // see [Claim]
 	Snapshot *Snapshot      `msg:",omitempty"`
 	Schedule *Schedule      `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`

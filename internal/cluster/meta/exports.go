@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -43,35 +44,33 @@ func (m *Machine) Vet(c Claim) ([]base.TableID, *Result) {
 	if c.Snapshot != nil {
 		return m.vetSnapshot(c.Snapshot)
 	}
-	spec := c.Export
-	if e, ok := m.Granted(spec.ID); ok {
-		return nil, &Result{Export: &e}
-	}
+	return m.vetExports(c)
+}
+
+// vetExport returns the table that an export would be of, or why there can be no such export.
+func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 	if owner := m.key(spec.Owner); m.lacksGrant(owner, spec.Table) {
-		return nil, new(failure(base.Forbidden, "the key %q may not use the table %q", owner.Name, spec.Table))
+		return 0, new(failure(base.Forbidden, "the key %q may not use the table %q", owner.Name, spec.Table))
 	}
 	tables, refusal := m.tableIDs(spec.Table)
 	if refusal != nil {
-		return nil, refusal
+		return 0, refusal
 	}
 	if spec.Snapshot != "" {
 		if m.hidden(spec.Snapshot, m.key(spec.Owner)) {
-			return nil, noSnapshot(spec.Snapshot)
+			return 0, noSnapshot(spec.Snapshot)
 		}
 		s, refusal := m.snapshotToExport(spec.Snapshot)
 		if refusal != nil {
-			return nil, refusal
+			return 0, refusal
 		}
 		then := m.tableIn(s, spec.Table)
 		if then == nil {
-			return nil, new(failure(base.BadRequest, "snapshot %q does not cover table %q", s.Name, spec.Table))
+			return 0, new(failure(base.BadRequest, "snapshot %q does not cover table %q", s.Name, spec.Table))
 		}
 		tables[0] = *then
 	}
-	if refusal := m.vetRecipe(spec, tables[0]); refusal != nil {
-		return nil, refusal
-	}
-	return tables, m.checkLimits(c)
+	return tables[0], m.vetRecipe(spec, tables[0])
 }
 
 // LeaseOf returns the lease that an export would get now. An export of a named snapshot ends no later than the snapshot's lease.
@@ -100,9 +99,11 @@ func (m *Machine) checkLimits(c Claim) *Result {
 	switch {
 	case m.exportsMadeBy(owner.ID) >= maxExportsEver:
 		return new(failure(base.Forbidden, "key %q has made the %d exports that a partner's key may ever make: ask for a new key", owner.Name, maxExportsEver))
-	case all >= c.MaxExports:
+	case len(c.With) > 0 && len(c.With) >= min(c.MaxExports, cmp.Or(owner.MaxExports, c.MaxExports)):
+		return new(failure(base.BadRequest, "%d exports are more than key %q may have at once", len(c.With)+1, owner.Name))
+	case all+len(c.With) >= c.MaxExports:
 		return new(failure(base.Busy, "the cluster is at its limit of %d active exports", c.MaxExports))
-	case owner.MaxExports > 0 && own >= owner.MaxExports:
+	case owner.MaxExports > 0 && own+len(c.With) >= owner.MaxExports:
 		return new(failure(base.Busy, "key %q is at its limit of %d active exports", owner.Name, owner.MaxExports))
 	}
 	return nil
@@ -126,11 +127,16 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 	if c.Snapshot != nil {
 		return m.createSnapshot(c, ts, tables)
 	}
-	return m.createExport(c, ts, tables[0], named)
+	result := eachExport(c, func(spec *ExportSpec) Export { return m.createExport(c, spec, ts, named) })
+	result.Created = !c.Export.CountOnly
+	return result
 }
 
-func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, named *Snapshot) Result {
-	spec := c.Export
+func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, named *Snapshot) Export {
+	table := m.table(spec.Table).ID
+	if named != nil {
+		table = *m.tableIn(named, spec.Table)
+	}
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
 		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
@@ -139,7 +145,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	}
 	if spec.CountOnly {
 		e.Rows = m.Catalog.Pinned(ts, table).Totals.Rows
-		return Result{Export: &e} // nothing is kept, so the pin is released unless another claim needs it
+		return e // nothing is kept, so the pin is released unless another claim needs it
 	}
 	if named != nil {
 		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
@@ -156,7 +162,7 @@ func (m *Machine) createExport(c Claim, ts base.Timestamp, table base.TableID, n
 	m.size(&e, spec)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
 	m.countExport(spec.Owner)
-	return Result{Export: &e, Created: true}
+	return e
 }
 
 func (m *Machine) confirm(c *Confirm) Result {

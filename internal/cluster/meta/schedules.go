@@ -57,8 +57,8 @@ func (c *Catalog) Schedule(name string) *Schedule {
 	return find(c.Schedules, func(s Schedule) bool { return s.Name == name })
 }
 
-// splitSnapshotName is the inverse of [Schedule.SnapshotName]. The schedule is "" for a name of any other form.
-func splitSnapshotName(name string) (schedule string, due time.Time) {
+// SplitSnapshotName is the inverse of [Schedule.SnapshotName]. The schedule is "" for a name of any other form.
+func SplitSnapshotName(name string) (schedule string, due time.Time) {
 	if i := strings.LastIndex(name, scheduleMark); i >= 0 {
 		if due, err := time.Parse(time.RFC3339, name[i+len(scheduleMark):]); err == nil {
 			return name[:i], due
@@ -70,14 +70,14 @@ func splitSnapshotName(name string) (schedule string, due time.Time) {
 // squatter returns a live snapshot that has a name which a new schedule may come to need, or nil.
 func (m *Machine) squatter(s *Schedule) *Snapshot {
 	return find(m.Catalog.Snapshots, func(live Snapshot) bool {
-		schedule, due := splitSnapshotName(live.Name)
+		schedule, due := SplitSnapshotName(live.Name)
 		return schedule == s.Name && due.After(s.Created)
 	})
 }
 
 // scheduleOwning returns the schedule for whose snapshots a name is reserved, and the time in that name. It may return nil.
 func (m *Machine) scheduleOwning(name string) (*Schedule, time.Time) {
-	schedule, due := splitSnapshotName(name)
+	schedule, due := SplitSnapshotName(name)
 	return m.Catalog.Schedule(schedule), due
 }
 
@@ -157,4 +157,12 @@ func (m *Machine) snapshotToExport(name string) (*Snapshot, *Result) {
 		return nil, new(failure(base.SnapshotNotFound, "schedule %q has not taken its first snapshot yet", name))
 	}
 	return nil, &Result{Err: base.Expired(cmp.Or(m.endOfSnapshot(s.SnapshotName(s.Last)), base.EndLease))}
+}
+
+// WhyNoSnapshot returns why a name means no live snapshot to an export, or nil.
+func (m *Machine) WhyNoSnapshot(name string) *base.Error {
+	if _, refusal := m.snapshotToExport(name); refusal != nil {
+		return refusal.Err
+	}
+	return nil
 }

@@ -57,7 +57,9 @@ func (c *Catalog) remainders(now base.Time) (rs Remainders) {
 // Granted returns the leases that a command began. now is the time that it carried.
 func (r *Result) Granted(now base.Time) (rs Remainders) {
 	if r.Created && r.Export != nil {
-		rs = append(rs, Remainder{r.Export.lease(), r.Export.Deadline.Sub(now)})
+		for _, e := range r.Exports() {
+			rs = append(rs, Remainder{e.lease(), e.Deadline.Sub(now)})
+		}
 	}
 	if r.Created && r.Snapshot != nil {
 		rs = append(rs, Remainder{r.Snapshot.lease(), r.Snapshot.Deadline.Sub(now)})

@@ -55,7 +55,8 @@ type Rows interface {
 
 // Exports manages exports, named snapshots and their schedules. The caller has checked the key's rights.
 type Exports interface {
-	CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Export, error)
+	// CreateExports creates exports of different tables at one instant: all of them, or none.
+	CreateExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error)
 	// LookupExport finds any export that ever existed, or fails with ExportNotFound. It has the meta leader's word for
 	// the export's state, and once it returns, the view has the deletions that were made before the call.
 	LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error)

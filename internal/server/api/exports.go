@@ -33,32 +33,63 @@ func (s *server) createExport(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
+	spec, err := s.vetExport(c, req)
+	if err != nil {
+		return err
+	}
+	exports, err := s.startExports(c, spec)
+	if err != nil {
+		return err
+	}
+	return s.replyExport(c, c.statusOfNew(exports), &exports[0])
+}
+
+func (s *server) vetExport(c *call, req client.ExportRequest) (meta.ExportSpec, error) {
 	spec, err := exportSpec(req, c.key)
+	if err == nil {
+		_, err = s.table(c, spec.Table)
+	}
+	return spec, err
+}
+
+// startExports creates exports that share an instant.
+func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export, error) {
+	// The repeat is identified by the specs and not by the body, so that it may encode the same request differently.
+	var content []byte
+	for _, spec := range specs {
+		content = appendSlice(fmt.Appendf(content, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice)
+	}
+	repeat := c.change.repeat(c.key, content)
+	for i := range specs {
+		specs[i].Repeat, specs[i].Owner = repeat, c.key.ID
+	}
+	exports, err := s.Cluster.CreateExports(c.ctx(), specs)
 	if err != nil {
-		return err
+		for _, spec := range specs {
+			err = s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Format.String(), "snapshot", spec.Snapshot)
+		}
+		return nil, err
 	}
-	if _, err := s.table(c, spec.Table); err != nil {
-		return err
+	for _, e := range exports {
+		details := []any{"export", e.ID, "table", e.TableName, "format", e.Format.String(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}
+		if e.Recipe != nil {
+			details = append(details, "slice", true)
+		}
+		if e.Sized() {
+			details = append(details, "rows", e.Rows, "bytes", e.Size.Bytes)
+		}
+		s.audit(c, "export created", details...)
 	}
-	// The repeat is identified by the spec and not by the body, so that it may encode the same request differently.
-	spec.Repeat = c.change.repeat(c.key, appendSlice(fmt.Appendf(nil, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice))
-	spec.Owner = c.key.ID
-	e, err := s.Cluster.CreateExport(c.ctx(), spec)
-	if err != nil {
-		return s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Format.String(), "snapshot", spec.Snapshot)
+	return exports, nil
+}
+
+// statusOfNew returns the status of an answer that has new exports, and says when to ask again if any is preparing.
+func (c *call) statusOfNew(exports []meta.Export) int {
+	if !slices.ContainsFunc(exports, func(e meta.Export) bool { return e.Preparing() }) {
+		return http.StatusCreated
 	}
-	details := []any{"export", e.ID, "table", e.TableName, "format", e.Format.String(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}
-	if e.Recipe != nil {
-		details = append(details, "slice", true)
-	}
-	if e.Sized() {
-		details = append(details, "rows", e.Rows, "bytes", e.Size.Bytes)
-	}
-	if s.audit(c, "export created", details...); e.Preparing() {
-		c.w.Header().Set("Retry-After", "1")
-		return s.replyExport(c, http.StatusAccepted, &e)
-	}
-	return s.replyExport(c, http.StatusCreated, &e)
+	c.w.Header().Set("Retry-After", "1")
+	return http.StatusAccepted
 }
 
 func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, err error) {
@@ -123,22 +154,28 @@ func (s *server) getExport(c *call) error {
 }
 
 func (s *server) replyExport(c *call, status int, e *meta.Export) error {
-	if e.Ended != "" {
-		return c.reply(status, s.describeExport(c, e, nil))
-	}
 	var usage *meta.Usage
-	if e.Preparing() {
+	switch {
+	case e.Preparing():
 		usage = s.polled.get(func() *meta.Usage { return s.usageIfAny(c) })
-	} else {
+	case e.Ended == "":
 		usage = s.usageIfAny(c)
 	}
+	return c.reply(status, s.describeInFull(c, e, usage))
+}
+
+// describeInFull adds what lists leave out.
+func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) client.Export {
 	described := s.describeExport(c, e, usage)
+	if e.Ended != "" {
+		return described
+	}
 	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
 		if described.Where = e.Recipe.Asked.Where; e.Owner != c.key.ID && !e.Recipe.Granted.IsZero() {
 			described.Grant = new(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Granted}))
 		}
 	}
-	return c.reply(status, described)
+	return described
 }
 
 // usageIfAny returns the meta leader's figures, or nil if it cannot give them in time.

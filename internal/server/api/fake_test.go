@@ -106,9 +106,12 @@ func (f *fakeCluster) Commit(ctx context.Context, req txn.Request) (base.Timesta
 	return 42, f.failed()
 }
 
-func (f *fakeCluster) CreateExport(_ context.Context, spec meta.ExportSpec) (meta.Export, error) {
-	f.record(spec)
-	return f.data.Export(spec.Format, spec.Owner), nil
+func (f *fakeCluster) CreateExports(_ context.Context, specs []meta.ExportSpec) (exports []meta.Export, _ error) {
+	for _, spec := range specs {
+		f.record(spec)
+		exports = append(exports, f.data.Export(spec.Format, spec.Owner))
+	}
+	return exports, nil
 }
 
 // LookupExport also knows one export that has left the catalog.

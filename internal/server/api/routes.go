@@ -75,6 +75,7 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/loads/{id}", roles: admins, handle: s.abandonLoad},
 
 		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},
+		{pattern: "POST /v1/exports/batch", roles: partners, handle: s.createExports},
 		{pattern: "GET /v1/exports", roles: partners, handle: s.listExports},
 		{pattern: "GET /v1/exports/{id}", roles: partners, handle: s.getExport},
 		{pattern: "DELETE /v1/exports/{id}", roles: partners, handle: s.deleteExport},

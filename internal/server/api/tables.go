@@ -94,12 +94,12 @@ func (s *server) countRows(c *call) error {
 	if _, err := s.table(c, name); err != nil {
 		return err
 	}
-	e, err := s.Cluster.CreateExport(c.ctx(), meta.ExportSpec{Table: name, Owner: c.key.ID, CountOnly: true})
+	counts, err := s.Cluster.CreateExports(c.ctx(), []meta.ExportSpec{{Table: name, Owner: c.key.ID, CountOnly: true}})
 	if err != nil {
 		return err
 	}
-	s.audit(c, "rows counted", "table", name, "rows", e.Rows)
-	return c.reply(http.StatusOK, map[string]int64{"rows": e.Rows})
+	s.audit(c, "rows counted", "table", name, "rows", counts[0].Rows)
+	return c.reply(http.StatusOK, map[string]int64{"rows": counts[0].Rows})
 }
 
 func (s *server) splitTable(c *call) error {

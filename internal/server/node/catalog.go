@@ -48,20 +48,23 @@ func (n *Node) command(ctx context.Context, c meta.Command) error {
 	return err
 }
 
-// CreateExport implements [api.Cluster]. The id follows from the request, so a repeat finds the same export.
-func (n *Node) CreateExport(ctx context.Context, spec meta.ExportSpec) (meta.Export, error) {
-	if spec.Repeat == "" {
-		spec.Repeat = rand.Text()
+// CreateExports implements [api.Cluster]. The ids follow from the request, so a repeat finds the same exports.
+func (n *Node) CreateExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error) {
+	for i := range specs {
+		spec := &specs[i]
+		if spec.Repeat == "" {
+			spec.Repeat = rand.Text()
+		}
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", n.folder.Identity().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
+		var random [8]byte
+		rand.Read(random[:])
+		spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), n.Self()
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", n.folder.Identity().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
-	var random [8]byte
-	rand.Read(random[:])
-	spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), n.Self()
-	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &spec, WallTime: n.Clock.Wall()}})
+	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &specs[0], With: specs[1:], WallTime: n.Clock.Wall()}})
 	if err != nil {
-		return meta.Export{}, err
+		return nil, err
 	}
-	return *result.Export, nil
+	return result.Exports(), nil
 }
 
 // LookupExport implements [api.Cluster].

@@ -28,6 +28,7 @@ type progressBar struct {
 
 	mu       sync.Mutex
 	redraw   *time.Timer // nil when nothing is drawn any more
+	table    string      // which is being pulled, if there are several
 	total    int64
 	prepared *float64         // the share that has been measured, while the export is preparing
 	samples  []progressSample // within rateWindow, and the one before
@@ -73,6 +74,15 @@ func (b *progressBar) set(done, total int64) {
 	b.total, b.problem, b.prepared = total, nil, nil
 }
 
+// turnTo says which table the next figures are of.
+func (b *progressBar) turnTo(table string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.table != table {
+		b.table, b.samples = table, nil
+	}
+}
+
 func (b *progressBar) preparing(done float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -112,6 +122,9 @@ func (b *progressBar) draw() {
 		return
 	}
 	line := []rune(b.line(time.Now()))
+	if b.table != "" {
+		line = append([]rune(b.table+": "), line...)
+	}
 	if width, _, err := term.GetSize(b.fd); err == nil && width > 1 {
 		line = line[:min(len(line), width-1)] // a line that wraps cannot be redrawn
 	}

@@ -31,19 +31,23 @@ type pullCommand struct {
 	base      string
 	zstd      bool
 	parallel  int
+	wait      time.Duration
 	limitRate byteSize
 }
 
 func newPullCommand() *cobra.Command {
 	p := new(pullCommand)
 	cmd := &cobra.Command{
-		Use:   "pull TABLE (-o FILE | --exec COMMAND)",
+		Use:   "pull TABLE... (-o FILE | -o FOLDER/ | --exec COMMAND)",
 		Short: "Download a table as it stands now",
 		Long: `Pull creates an export, downloads it, verifies it and deletes it.
 
 FILE is replaced only by a copy that is whole and verified. After any interruption, the same
 command goes on with the same export. The name of FILE sets the format, unless
 --format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
+
+With -o FOLDER/, pull takes one or more tables at one instant. It writes a file for each,
+and then FOLDER/manifest.json, which exists only while the files are those that it describes.
 
 With --exec, sh runs COMMAND and gets the table as its input. If the pull fails or is
 killed, that input ends with a read error, so a part of a table cannot pass for all of it.
@@ -52,25 +56,27 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
 run (the next run starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
+  tidemark pull entries accounts -o books/ --format csv --snapshot nightly@2027-01-06T01:00:00Z --wait 2h
   tidemark pull ledger -o ledger.csv --base ledger.csv
   tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
   tidemark pull ledger -o ledger.parquet --json
   tidemark pull ledger --format csv --exec 'gzip > ledger.csv.gz'
   tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
     psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
-		Args: exactArgs("TABLE"),
+		Args: tableArgs,
 		RunE: p.run,
 	}
 	p.clientFlags = addClientFlags(cmd)
 	p.setRetryDefault(cmd, pullRetryFor)
 	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
 	flags := cmd.Flags()
-	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, or - for stdout")
+	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, - for stdout, or a folder if it ends with /")
 	flags.StringVar(&p.command, "exec", "", "a shell `command` that reads the table, in place of -o; pull succeeds only if it does too")
 	// A base cuts the bytes on the wire to about the share of the rows that changed. It is off by default because it
 	// costs both ends CPU, so that a whole copy is quicker on a fast link. Use it when the link is what you wait for,
 	// and under about 60% of the rows have changed. journal/second-night.md has the numbers.
-	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file`; only rows that differ from it are fetched")
+	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file` or folder; only rows that differ from it are fetched")
+	flags.DurationVar(&p.wait, "wait", 0, "wait this long for a --snapshot that a schedule has yet to take")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
 	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
@@ -78,6 +84,12 @@ run (the next run starts a new export).`,
 }
 
 func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
+	if strings.HasSuffix(p.output, "/") {
+		return p.runToFolder(cmd, args)
+	}
+	if len(args) > 1 {
+		return usageErrorf("a second table, %q, needs a folder: -o FOLDER/, with the slash", args[1])
+	}
 	job, err := p.job(cmd, args[0])
 	if err != nil {
 		return err
@@ -162,6 +174,9 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 	var err error
 	if job.Request, err = p.request(cmd, table); err != nil {
 		return job, err
+	}
+	if job.Request.Wait = p.wait; p.wait < 0 || p.wait > 0 && p.snapshot == "" {
+		return job, usageErrorf("--wait needs --snapshot, and a time that is not negative")
 	}
 	if job.Request.Format == "parquet" {
 		if job.Container == pull.Zstd {

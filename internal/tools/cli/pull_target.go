@@ -36,7 +36,7 @@ func findTarget(name string) (target, error) {
 	}
 	info, err := os.Stat(name)
 	if strings.HasSuffix(name, "/") || err == nil && info.IsDir() {
-		return target{}, usageErrorf("%s is a folder; -o takes the name of a file", name)
+		return target{}, usageErrorf("%s is a folder; give -o the name of a file, or end it with a slash to write into the folder", name)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return target{}, err
 	}

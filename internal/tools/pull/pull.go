@@ -98,12 +98,8 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 	if j.Request, err = j.request(ctx); err != nil {
 		return Result{}, err
 	}
-	j.wire = new(atomic.Int64)
-	r := &run{Job: j}
-	if r.paths, err = pathsFor(path); err != nil {
-		return Result{}, err
-	}
-	if r.claim, err = newClaim(r.paths); err != nil {
+	r, err := j.newRun(path)
+	if err != nil {
 		return Result{}, err
 	}
 	defer r.claim.release()
@@ -139,6 +135,16 @@ type run struct {
 	state state
 	// gained is set once this run has received a piece.
 	gained bool
+}
+
+// newRun claims the file at path. The caller must release the claim.
+func (j Job) newRun(path string) (_ *run, err error) {
+	j.wire = new(atomic.Int64)
+	r := &run{Job: j}
+	if r.paths, err = pathsFor(path); err == nil {
+		r.claim, err = newClaim(r.paths)
+	}
+	return r, err
 }
 
 // resume goes on with what an earlier run left, if it left anything.
@@ -195,18 +201,27 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 	if current.State != "active" {
 		return Result{}, base.Expired(base.EndReason(current.Reason))
 	}
-	if r.state.Finished != nil {
-		// A target that may not be read is written again.
-		if delivered, err := r.state.Finished.matches(ctx, r.paths.target); err != nil && !errors.Is(err, os.ErrPermission) {
-			return Result{}, err
-		} else if delivered {
-			r.Notify(fmt.Sprintf("the last run was stopped after it had put %s in place, so this run only ends that export; run again for a newer copy", r.paths.target))
-			return r.finish(ctx, saved.Bytes)
-		}
+	if delivered, err := r.delivered(ctx); err != nil {
+		return Result{}, err
+	} else if delivered {
+		r.Notify(fmt.Sprintf("the last run was stopped after it had put %s in place, so this run only ends that export; run again for a newer copy", r.paths.target))
+		return r.finish(ctx, saved.Bytes)
 	}
 	// The nodes' addresses may have changed, and so may the secret that signs the URL.
 	r.state.Export.URL, r.state.Export.URLs = current.URL, current.URLs
 	return r.complete(ctx)
+}
+
+// delivered reports whether an earlier run has put the target in place. A target that may not be read is written again.
+func (r *run) delivered(ctx context.Context) (bool, error) {
+	if r.state.Finished == nil {
+		return false, nil
+	}
+	there, err := r.state.Finished.matches(ctx, r.paths.target)
+	if errors.Is(err, os.ErrPermission) {
+		return false, nil
+	}
+	return there, err
 }
 
 // begin starts from nothing.
@@ -236,6 +251,7 @@ func (r *run) reset(empty state) error {
 }
 
 func (r *run) create(ctx context.Context) error {
+	r.state.Request.Wait = r.Request.Wait
 	export, err := r.Client.StartExport(ctx, r.state.IdempotencyKey, r.state.Request)
 	if err != nil {
 		return err
@@ -264,18 +280,28 @@ func (r *run) adopt(ctx context.Context, export client.Export) (err error) {
 // complete downloads what is missing and puts the file in place.
 func (r *run) complete(ctx context.Context) (Result, error) {
 	resumedFrom := r.state.Mark.Offset
-	file, sums, err := r.download(ctx)
+	file, err := r.fetch(ctx)
+	if err == nil {
+		err = r.publish(ctx, file)
+	}
 	if err != nil {
 		return Result{}, err
 	}
-	r.state.Finished, r.state.SHA256 = &file.content, &sums
-	if err := r.save(); err != nil {
-		return Result{}, err
-	}
-	if err := file.publish(ctx, r.paths.target, r.paths.newState(r.claim.token)); err != nil {
-		return Result{}, err
-	}
 	return r.finish(ctx, resumedFrom)
+}
+
+// fetch completes the part file, and has the state describe it.
+func (r *run) fetch(ctx context.Context) (finished, error) {
+	file, sums, err := r.download(ctx)
+	if err != nil {
+		return file, err
+	}
+	r.state.Finished, r.state.SHA256 = &file.content, &sums
+	return file, r.save()
+}
+
+func (r *run) publish(ctx context.Context, file finished) error {
+	return file.publish(ctx, r.paths.target, r.paths.newState(r.claim.token))
 }
 
 // finish ends a run whose target is in place.

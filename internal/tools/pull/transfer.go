@@ -30,12 +30,15 @@ type transfer struct {
 	safe atomic.Int64
 }
 
-func (t *transfer) run(ctx context.Context, w io.Writer) error {
-	idle := assumedIdle
-	if seconds := t.Request.IdleSeconds; seconds != nil {
-		idle = min(idle, time.Duration(*seconds*float64(time.Second)))
+// idleLimit returns a time for which a request's export may surely be left alone.
+func idleLimit(req client.ExportRequest) time.Duration {
+	if seconds := req.IdleSeconds; seconds != nil {
+		return min(assumedIdle, time.Duration(*seconds*float64(time.Second)))
 	}
+	return assumedIdle
+}
 
+func (t *transfer) run(ctx context.Context, w io.Writer) error {
 	var confirmed int64
 	var confirmedAt time.Time
 	stop := every(ctx, confirmEvery, func(ctx context.Context) {
@@ -53,7 +56,7 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 
 	t.Progress(t.from.Offset, t.export.Bytes)
 	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
-		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idle, WireBytes: t.wire, Base: earlier,
+		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Base: earlier,
 		OnPiece: func(at client.Position) error {
 			if err := t.written(at); err != nil {
 				return err

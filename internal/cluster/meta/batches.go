@@ -1,0 +1,59 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// A claim may ask for several exports. They have one owner and one instant, and either all of them are granted or none is.
+
+// Exports returns the exports that a claim asks for.
+func (c *Claim) Exports() []*ExportSpec {
+	if c.Export == nil {
+		return nil
+	}
+	specs := []*ExportSpec{c.Export}
+	for i := range c.With {
+		specs = append(specs, &c.With[i])
+	}
+	return specs
+}
+
+// Exports returns the exports that a claim was granted.
+func (r *Result) Exports() []Export { return append([]Export{*r.Export}, r.With...) }
+
+// eachExport returns the result that has an export for each of a claim's specs.
+func eachExport(c Claim, export func(*ExportSpec) Export) Result {
+	result := Result{Export: new(export(c.Export))}
+	for i := range c.With {
+		result.With = append(result.With, export(&c.With[i]))
+	}
+	return result
+}
+
+func (m *Machine) vetExports(c Claim) (tables []base.TableID, _ *Result) {
+	if _, repeated := m.Granted(c.Export.ID); repeated {
+		return nil, new(eachExport(c, func(spec *ExportSpec) Export { e, _ := m.Granted(spec.ID); return e }))
+	}
+	for _, spec := range c.Exports() {
+		table, refusal := m.vetExport(spec)
+		if refusal != nil {
+			return nil, refusal
+		}
+		tables = append(tables, table)
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables), m.checkLimits(c)
+}
+
+// WholeTables returns the tables of those of a claim's exports that are not slices. The claim has been vetted.
+func (m *Machine) WholeTables(c Claim) (tables []base.TableID) {
+	for _, spec := range c.Exports() {
+		if spec.Slice.IsZero() && m.key(spec.Owner).Granted(spec.Table).IsZero() {
+			table, _ := m.vetExport(spec)
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
+)
+
+// tableArgs requires the names of one or more tables.
+func tableArgs(cmd *cobra.Command, args []string) error {
+	if len(args) == 0 || slices.Contains(args, "") {
+		return usageErrorf("missing TABLE: %s", cmd.UseLine())
+	}
+	for i, table := range args {
+		if slices.Contains(args[:i], table) {
+			return usageErrorf("the table %q is named twice", table)
+		}
+	}
+	return nil
+}
+
+func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
+	model, err := p.job(cmd, "")
+	if err != nil {
+		return err
+	}
+	bar := newProgressBar(cmd.ErrOrStderr())
+	defer bar.close()
+	model.Notify, p.onRetry = bar.println, bar.waiting
+	if model.Client, err = p.connect(); err != nil {
+		return err
+	}
+	defer model.Client.Close()
+	var jobs []pull.Job
+	for _, table := range tables {
+		job := model
+		job.Request.Table = table
+		job.Where = func(ctx context.Context) ([]client.Condition, error) { return p.conditions(ctx, job.Client, table) }
+		job.Progress = func(done, total int64) { bar.turnTo(table); bar.set(done, total) }
+		job.Preparing = func(done float64) { bar.turnTo(table); bar.preparing(done) }
+		if job.Base != "" {
+			job.Base += "/" + job.FileName()
+		}
+		jobs = append(jobs, job)
+	}
+
+	start := time.Now()
+	manifest, err := pull.ToFolder(cmd.Context(), p.output, jobs)
+	if bar.close(); err != nil {
+		return err
+	}
+	if p.json {
+		return printJSON(cmd.OutOrStdout(), struct {
+			pull.Manifest
+			Folder  string  `json:"folder"`
+			Seconds float64 `json:"seconds"`
+		}{manifest, p.output, time.Since(start).Seconds()})
+	}
+	for _, t := range manifest.Tables {
+		if bar.terminal {
+			bar.println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified", t.Table, count(t.Rows), size(t.Bytes), t.SnapshotTS))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,251 @@
+package pull
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// A pull into a folder is a run for each table's file, and one for the manifest, whose state holds the request for all the exports.
+//
+//  1. Every table is downloaded before any file is replaced, so a failure leaves the earlier copy whole.
+//  2. The old manifest goes before the first file is replaced, and the new one comes after the last.
+//  3. The exports end only after that. A later run goes on only if all of them are still active.
+
+// folderRun is one call of [ToFolder].
+type folderRun struct {
+	dir      string
+	manifest *run
+	tables   []*run
+}
+
+// ToFolder pulls the tables of some jobs, at one instant, into a folder that it creates if need be, and whose name ends with a slash.
+// It goes on from wherever an earlier run stopped. The jobs run one after another. They may differ only in their tables, slices, bases and callbacks.
+func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err error) {
+	f := &folderRun{dir: dir}
+	if f.manifest, err = f.claim(jobs[0], ManifestName); err != nil {
+		return Manifest{}, err
+	}
+	defer f.manifest.claim.release()
+	for _, j := range jobs {
+		if j.Request, err = j.request(ctx); err != nil {
+			return Manifest{}, err
+		}
+		r, err := f.claim(j, j.FileName())
+		if err != nil {
+			return Manifest{}, err
+		}
+		defer r.claim.release()
+		f.tables = append(f.tables, r)
+	}
+
+	manifest, err := f.resume(ctx)
+	if why, ok := errors.AsType[unusable](err); ok && f.manifest.claim.check() == nil {
+		f.manifest.Notify(fmt.Sprintf("%s; starting new exports from byte 0", why))
+		if err = f.discard(ctx); err == nil {
+			manifest, err = f.begin(ctx)
+		}
+	}
+	if lost := f.manifest.claim.check(); err != nil && lost != nil {
+		return Manifest{}, lost
+	}
+	if client.CodeOf(err) == client.SnapshotExpired {
+		err = errors.Join(err, f.discard(ctx))
+	}
+	return manifest, err
+}
+
+// FileName returns the name of the job's file within a folder.
+func (j Job) FileName() string {
+	switch j.Container {
+	case Parquet:
+		return j.Request.Table + "/part-00000.parquet"
+	case Zstd:
+		return j.Request.Table + "." + j.Request.Format + ".zst"
+	}
+	return j.Request.Table + "." + j.Request.Format
+}
+
+// path does not clean its result, because ".." after a link is not the folder before it.
+func (f *folderRun) path(name string) string { return f.dir + name }
+
+func (f *folderRun) claim(j Job, name string) (*run, error) {
+	if table := j.Request.Table; !filepath.IsLocal(table) || filepath.Base(table) != table {
+		return nil, fmt.Errorf("%.100q cannot be the name of a table", table)
+	}
+	folder, _ := filepath.Split(f.path(name))
+	if err := os.MkdirAll(folder, 0o777); err != nil {
+		return nil, err
+	}
+	return j.newRun(f.path(name))
+}
+
+func (f *folderRun) requests() (all []client.ExportRequest) {
+	for _, r := range f.tables {
+		all = append(all, r.Request)
+	}
+	return all
+}
+
+func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
+	m := f.manifest
+	if m.state, err = loadState(m.paths.state); errors.Is(err, fs.ErrNotExist) {
+		return f.begin(ctx)
+	} else if err != nil {
+		return Manifest{}, err
+	}
+	if !slices.EqualFunc(m.state.Batch, f.tables, func(saved client.ExportRequest, r *run) bool {
+		return (&state{Request: saved, Container: m.state.Container}).serves(r.Request, r.Container)
+	}) {
+		return Manifest{}, unusable("the unfinished download is of other tables, or of another slice, format or snapshot")
+	}
+	manifest, err := f.complete(ctx)
+	if client.CodeOf(err) == client.SnapshotExpired && !slices.ContainsFunc(f.tables, func(r *run) bool { return r.gained }) {
+		return Manifest{}, unusable(fmt.Sprintf("an export of the last run has ended (%v)", err))
+	}
+	return manifest, err
+}
+
+func (f *folderRun) begin(ctx context.Context) (Manifest, error) {
+	m := f.manifest
+	if err := m.reset(state{Batch: f.requests(), Container: m.Container, IdempotencyKey: client.NewIdempotencyKey()}); err != nil {
+		return Manifest{}, err
+	}
+	manifest, err := f.complete(ctx)
+	if err != nil && f.tables[0].state.Export == nil && client.CodeOf(err) != client.OutcomeUnknown && m.claim.check() == nil {
+		err = errors.Join(err, os.Remove(m.paths.state)) // no export exists, so leave nothing behind
+	}
+	return manifest, err
+}
+
+// discard ends the exports that the manifest's state asked for, and removes their working files.
+func (f *folderRun) discard(ctx context.Context) error {
+	m := f.manifest
+	for _, req := range m.state.Batch {
+		p, err := pathsFor(f.path(Job{Request: req, Container: m.state.Container}.FileName()))
+		if err != nil {
+			return err
+		}
+		if s, err := loadState(p.state); err == nil && s.IdempotencyKey == m.state.IdempotencyKey {
+			m.release(ctx, s.Export, "")
+			if err := errors.Join(removeIfThere(p.part), removeIfThere(p.state)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, r := range f.tables {
+		r.state = state{}
+	}
+	return removeIfThere(m.paths.state)
+}
+
+// complete asks for the exports, which finds those of an earlier run, and does whatever is left to do.
+func (f *folderRun) complete(ctx context.Context) (Manifest, error) {
+	m := f.manifest
+	m.state.Batch[0].Wait = m.Request.Wait
+	exports, err := m.Client.StartExports(ctx, m.state.IdempotencyKey, m.state.Batch...)
+	if err != nil {
+		return Manifest{}, err
+	}
+	for i, r := range f.tables {
+		if err := r.join(state{Request: m.state.Batch[i], Container: r.Container, IdempotencyKey: m.state.IdempotencyKey, Export: &exports[i]}); err != nil {
+			return Manifest{}, err
+		}
+	}
+	if i := slices.IndexFunc(exports, func(e client.Export) bool { return e.Reason != "" }); i >= 0 {
+		return Manifest{}, base.Expired(base.EndReason(exports[i].Reason))
+	}
+	files, manifest, err := f.fetch(ctx, exports)
+	if err == nil {
+		err = f.publish(ctx, files, manifest)
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	for _, r := range f.tables {
+		_, failure := r.finish(ctx, 0)
+		err = errors.Join(err, failure)
+	}
+	return manifest, errors.Join(err, removeIfThere(m.paths.part), removeIfThere(m.paths.state))
+}
+
+// join gives a table's run the state that an earlier run left for the same export, or else a fresh one.
+func (r *run) join(fresh state) (err error) {
+	if r.state, err = loadState(r.paths.state); err == nil && r.state.Export != nil && r.state.Export.ID == fresh.Export.ID {
+		return nil
+	}
+	return r.reset(fresh)
+}
+
+// fetch returns each table's finished file, or nil if an earlier run has put that in place.
+func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]*finished, Manifest, error) {
+	stored := make([]atomic.Bool, len(exports))
+	for i, r := range f.tables {
+		defer r.attend(ctx, exports[i].ID, &stored[i])()
+	}
+	files := make([]*finished, len(exports))
+	manifest := Manifest{SnapshotTS: exports[0].SnapshotTS, SnapshotTime: exports[0].SnapshotTime, Snapshot: exports[0].Snapshot}
+	for i, r := range f.tables {
+		if err := r.adopt(ctx, exports[i]); err != nil {
+			return nil, manifest, err
+		}
+		resumedFrom := r.state.Mark.Offset
+		delivered, err := r.delivered(ctx)
+		if err == nil && !delivered {
+			files[i] = new(finished)
+			*files[i], err = r.fetch(ctx)
+		}
+		if err != nil {
+			return nil, manifest, err
+		}
+		stored[i].Store(true)
+		manifest.Tables = append(manifest.Tables, r.describe(resumedFrom))
+	}
+	return files, manifest, nil
+}
+
+// attend keeps an export from going idle while others are downloaded, and lets the cluster free its history once it is stored.
+// Its failures are left for the download to find.
+func (r *run) attend(ctx context.Context, id string, stored *atomic.Bool) (stop func()) {
+	return every(ctx, idleLimit(r.state.Request)/3, func(ctx context.Context) {
+		e, err := r.Client.Export(ctx, id)
+		if err != nil || e.State != "active" {
+			return
+		}
+		if _, err = r.Client.Pieces(ctx, id, e.Bytes); err == nil && stored.Load() && e.ConfirmedBytes < e.Bytes {
+			_ = r.Client.ConfirmProgress(ctx, id, e.Bytes)
+		}
+	})
+}
+
+func (f *folderRun) publish(ctx context.Context, files []*finished, manifest Manifest) error {
+	m := f.manifest
+	last, err := m.writeManifest(manifest)
+	if err != nil {
+		return err
+	}
+	// A rename removes it durably. The claim's release clears away what is left.
+	if err := renameDurably(m.paths.target, m.paths.newState(m.claim.token)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	ctx = context.WithoutCancel(ctx) // the folder is of no use until the manifest is back
+	for i, r := range f.tables {
+		if files[i] != nil {
+			if err := r.publish(ctx, *files[i]); err != nil {
+				return err
+			}
+		}
+	}
+	if err := m.claim.check(); err != nil {
+		return err
+	}
+	return renameDurably(last, m.paths.target)
+}
