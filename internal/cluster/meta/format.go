@@ -13,6 +13,7 @@ func (m *Machine) upgrade(to Format) {
 		return
 	}
 	m.Format = to
+	m.beginSum()
 	m.dropDoubts()
 	m.endOrphanedGrants()
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/recordsum"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -50,6 +51,7 @@ type State struct {
 	Sent       []Sent    `msg:",omitempty"` // the last leader's counts, for the next
 	KeepTables bool      `msg:",omitempty"` // see [Command]
 	Format     Format    `msg:",omitempty"` // the highest that a command has had
+	Sum        []byte    `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -83,7 +85,8 @@ func Genesis(cluster string, first Node, admin Key, replicas int, segmentBytes i
 
 // Open restores the machine from what [Machine.AppendState] wrote.
 func Open(encoded []byte, store statemachine.Store) (*Machine, error) {
-	m := &Machine{store: store, sections: map[sectionsKey]Sections{}}
+	m := &Machine{sections: map[sectionsKey]Sections{}}
+	m.store = recordsum.Store{Store: store, Machine: m}
 	if _, err := m.UnmarshalMsg(encoded); err != nil {
 		return nil, fmt.Errorf("decode the meta group's state: %w", err)
 	}
