@@ -9704,8 +9704,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -9739,8 +9739,12 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Sum == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -9844,6 +9848,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Format"
 			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
 			o = msgp.AppendUint8(o, uint8(z.Format))
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Sum"
+			o = append(o, 0xa3, 0x53, 0x75, 0x6d)
+			o = msgp.AppendBytes(o, z.Sum)
 		}
 	}
 	return
@@ -10021,6 +10030,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Format = Format(zb0008)
 			}
+		case "Sum":
+			z.Sum, bts, err = msgp.ReadBytesBytes(bts, z.Sum)
+			if err != nil {
+				err = msgp.WrapError(err, "Sum")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10035,7 +10050,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + 11 + z.Descriptor.Msgsize() + 4 + z.Now.Msgsize() + 8 + z.Catalog.Msgsize() + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + z.Descriptor.Msgsize() + 4 + z.Now.Msgsize() + 8 + z.Catalog.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
@@ -10051,7 +10066,7 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Sent {
 		s += z.Sent[za0004].Msgsize()
 	}
-	s += 11 + msgp.BoolSize + 7 + msgp.Uint8Size
+	s += 11 + msgp.BoolSize + 7 + msgp.Uint8Size + 4 + msgp.BytesPrefixSize + len(z.Sum)
 	return
 }
 
