@@ -72,6 +72,7 @@ paths:
       summary: Delete a table and its rows (admin)
       parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
+        "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
@@ -271,8 +272,9 @@ paths:
     post:
       operationId: finishLoad
       summary: Give a hidden table its table's name, in one step (admin)
-      description: A repeat gets 204, and changes nothing.
+      description: A repeat changes nothing.
       responses:
+        "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
@@ -576,6 +578,7 @@ paths:
       summary: Revoke a key and end its exports (admin)
       parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
+        "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
@@ -694,6 +697,16 @@ components:
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
+    Pending:
+      description: The change has been made, but nodes that are out of reach could still serve without it. Send the same request again until it gets 204.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [waiting_for]
+            properties:
+              waiting_for: {type: array, items: {type: integer}, description: "The ids of the nodes that must return, or be given up."}
     Table:
       description: The table.
       content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}

@@ -83,7 +83,7 @@ func TestDeletingATableLeavesItsTransactionsWholeInOthers(t *testing.T) {
 func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 5, "--dead-after", "5s")
-	c := newClient(t, cluster, client.Config{})
+	c, hasty := newClient(t, cluster, client.Config{}), newClient(t, cluster, client.Config{RetryFor: 15 * time.Second})
 	noError(t, c.CreateTable(t.Context(), counters("t")))
 	var holders []string
 	await(t, "the range to settle on its nodes", func() bool {
@@ -98,7 +98,9 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 	for _, n := range victims {
 		n.Kill()
 	}
-	noError(t, c.DeleteTable(t.Context(), "t"))
+	if err := hasty.DeleteTable(t.Context(), "t"); client.CodeOf(err) != client.Pending {
+		t.Fatalf("the deletion of a table whose range is down: %v", err)
+	}
 	status, err := c.Status(t.Context())
 	if noError(t, err); status.Ranges != 1 {
 		t.Errorf("%d ranges, while the deleted table's may yet come back with a decision", status.Ranges)
@@ -118,7 +120,8 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 
 	for _, n := range status.Nodes {
 		if slices.Contains(holders[:2], n.URL) {
-			noError(t, c.RemoveNode(t.Context(), n.ID))
+			_, err := c.GiveUpNode(t.Context(), n.ID)
+			noError(t, err)
 		}
 	}
 	awaitRanges(t, c, 0)
