@@ -35,7 +35,7 @@ func TestNightWithACrash(t *testing.T) {
 	admin, began := client.Config{URLs: c.URLs(), Key: c.AdminKey()}, time.Now()
 	r, err := bench.Run(t.Context(), cfg, bench.Env{
 		Cluster: admin,
-		Disturb: bench.Crash(c.Nodes()[0], time.Second, 2*time.Second, t.Logf),
+		Disturb: bench.Outage{Nodes: c.Nodes()[:1], After: time.Second, For: 2 * time.Second, Logf: t.Logf}.Crash,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -73,7 +73,7 @@ func TestBenchSeesTheLossOfAnExportNode(t *testing.T) {
 	cfg.Warmup, cfg.Baseline, cfg.Window = 0, time.Second, time.Second
 	r, err := bench.Run(t.Context(), cfg, bench.Env{
 		Cluster: client.Config{URLs: c.URLs(), Key: c.AdminKey()},
-		Disturb: func(ctx context.Context, _ func()) error { // the bench is not told when, as on several machines
+		Disturb: func(ctx context.Context, _ func(func())) error { // the bench is not told when, as on several machines
 			defer lost.Kill()
 			return wait.For(ctx, time.Second)
 		},
@@ -105,6 +105,29 @@ func TestBenchCommandGoesOnWithItsTable(t *testing.T) {
 		if !r.Correct || len(r.Copies) != 3 || (r.LoadTime > 0) != (run == 0) {
 			t.Fatalf("run %d: %d copies, loading took %v s, gates %+v", run, len(r.Copies), r.LoadTime, r.Gates)
 		}
+	}
+}
+
+func TestSettlementNightIsRightThroughEachOutage(t *testing.T) {
+	needLongTests(t)
+	for outage, gate := range map[string]string{
+		"--kill-zone 1":      "serving again",
+		"--cut-zone 2 --tls": "serving again",
+		"--rolling-restart --round-trip 1ms --steal all=1ms/50ms --night-steal meta=2ms/50ms,hot=2ms/50ms": "no request failed",
+	} {
+		t.Run(strings.Fields(outage)[0][len("--"):], func(t *testing.T) {
+			t.Parallel()
+			cmd := exec.CommandContext(t.Context(), binary(t), strings.Fields(`bench --json --dev 3 --export-nodes 2 --zones 3 --settlement
+				--rows 20000 --partners 8 --slices 6 --format mixed --reads 200 --writes 300
+				--warmup 0 --baseline 1s --window 1s --kill-after 1s --kill-for 6s `+outage)...)
+			cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), t.Output()
+			out, _ := cmd.Output() // it also fails for a missed gate on time
+			var r bench.Report
+			must.Do(json.Unmarshal(out, &r))
+			if !r.Correct || len(r.Copies) != 16 || r.Instants != 1 || len(r.Deadlines) != 3 || r.Gate(gate).Detail == "" || !r.Gate("cleanup").Passed {
+				t.Errorf("%d copies of %d instants, gates %+v", len(r.Copies), r.Instants, r.Gates)
+			}
+		})
 	}
 }
 

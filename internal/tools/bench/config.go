@@ -32,9 +32,10 @@ type Config struct {
 	Duration time.Duration `json:"duration_ns"` // the least length of the night
 	Window   time.Duration `json:"window_ns"`
 
-	Control         time.Duration `json:"control_ns"`          // if not 0, there are no partners, and the night lasts this long
-	SlowestBaseline time.Duration `json:"slowest_baseline_ns"` // the read p99 above which the night is void
-	ControlDrift    float64       `json:"control_drift"`       // the read drift of a control night beside this one, or 0
+	Control         time.Duration `json:"control_ns"`                    // if not 0, there are no partners, and the night lasts this long
+	SlowestBaseline time.Duration `json:"slowest_baseline_ns"`           // the read p99 above which the night is void
+	ControlDrift    float64       `json:"control_drift"`                 // the read drift of a control night beside this one, or 0
+	UndisturbedWait time.Duration `json:"undisturbed_wait_ns,omitempty"` // the longest wait of the same night without a fault, or 0
 
 	Workers     int `json:"workers"`
 	LoadWorkers int `json:"load_workers"` // the first workers send the live load, and any others run the partners; 0 means half
@@ -61,12 +62,17 @@ type Load struct {
 // Partners describes the downloads.
 type Partners struct {
 	Count      int           `json:"count"`
-	Start      string        `json:"start"`     // rush, staggered or mixed
-	Spread     time.Duration `json:"spread_ns"` // over which staggered partners start; 0 means the time in which a fifth as many writes as rows arrive
-	Format     string        `json:"format"`    // ndjson, csv or mixed
-	Plain      int           `json:"plain"`     // how many download as curl does
-	Slow       time.Duration `json:"slow_ns"`   // if not 0, one more partner takes this long, and is not scored
-	Drops      int           `json:"drops"`     // of each link, for each copy
+	Slices     int           `json:"slices,omitempty"`        // how many of them are each granted one tenant's rows
+	OneInstant bool          `json:"one_instant,omitempty"`   // all take one named snapshot of the tables
+	WAN        bool          `json:"wan,omitempty"`           // each has a near, a mid or a far link, and a deadline
+	Slack      time.Duration `json:"slack_ns"`                // in each deadline
+	DropEvery  time.Duration `json:"drop_every_ns,omitempty"` // the mean time between further drops of a link
+	Start      string        `json:"start"`                   // rush, staggered or mixed
+	Spread     time.Duration `json:"spread_ns"`               // over which staggered partners start; 0 means the time in which a fifth as many writes as rows arrive
+	Format     string        `json:"format"`                  // ndjson, csv or mixed
+	Plain      int           `json:"plain"`                   // how many download as curl does
+	Slow       time.Duration `json:"slow_ns"`                 // if not 0, one more partner takes this long, and is not scored
+	Drops      int           `json:"drops"`                   // of each link, for each copy
 	LinkMBps   float64       `json:"link_mb_per_s"`
 	Hold       time.Duration `json:"hold_ns"` // between creating an export and downloading it
 	NoDownload bool          `json:"no_download"`
@@ -99,7 +105,7 @@ func DefaultConfig() Config {
 			Reads: 10_000, Writes: 10_000, Clients: 1, TxnRows: 8, Skew: 0.99, LargeRows: maxOps, Timeout: 10 * time.Second,
 			Mix: Mix{Transfer: 90, Insert: 5, Delete: 5},
 		},
-		Partners: Partners{Count: 40, Start: rush, Format: base.NDJSON.String(), Drops: 10},
+		Partners: Partners{Count: 40, Start: rush, Format: base.NDJSON.String(), Drops: 10, Slack: 10 * time.Second},
 		Warmup:   10 * time.Second, Baseline: latency.ShortestBaseline, Window: latency.StandardWindow, SlowestBaseline: latency.SlowestBaseline,
 		Workers: 1,
 	}
@@ -144,6 +150,8 @@ func (c Config) Validate() error {
 		"the mix needs a positive weight, and no negative one")
 	between("the number of partners", float64(p.Count), 0, 10_000)
 	between("the number of plain partners", float64(p.Plain), 0, float64(p.Count))
+	between("the number of partners with slices", float64(p.Slices), 0, float64(p.Count))
+	require(!p.WAN || p.LinkMBps == 0 && p.Hold == 0 && !p.NoDownload, "the classes of link have their own speeds, and their partners download at once")
 	between("the number of drops", float64(p.Drops), 0, 1e6)
 	between("the share of changed rows", p.BaseChanged, 0, 1)
 	between("the link speed", p.LinkMBps, 0, 1e6)
@@ -153,7 +161,7 @@ func (c Config) Validate() error {
 	require(err == nil || p.Format == mixed, "unknown format %q: use ndjson, csv or mixed", p.Format)
 	require(c.Window >= 100*time.Millisecond && c.Window%time.Millisecond == 0, "a window must last at least 100ms, in whole milliseconds")
 	require(min(c.Baseline, c.SlowestBaseline, load.Timeout) > 0, "the baseline, its limit and the timeout must be positive")
-	require(min(c.Warmup, c.After, c.Duration, c.Control, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold) >= 0, "a duration cannot be negative")
+	require(min(c.Warmup, c.After, c.Duration, c.Control, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold, p.Slack, p.DropEvery, c.UndisturbedWait) >= 0, "a duration cannot be negative")
 	require(len(c.Faults.At) == 0 || slices.Min(c.Faults.At) >= 0, "a fault cannot come before the night")
 	between("the number of expected node losses", float64(c.Faults.Losses), 0, 1000)
 	between("a control night's drift", c.ControlDrift, 0, 1000)

@@ -25,6 +25,7 @@ import (
 // so only the bench's own record can expose it.
 type bugs struct {
 	lines      func([][]byte) [][]byte // changes the first export's lines
+	grant      func(*client.Grant)     // changes each grant
 	torn       bool                    // the first export lacks one row's part of the last transfer
 	lostWrite  bool                    // one transaction is acknowledged and not applied
 	staleReads bool                    // reads give the version before the newest
@@ -55,6 +56,7 @@ type fake struct {
 	lastAdd  string                    // the key last added to
 	transfer int                       // how many have been committed
 	files    [][]byte
+	keys     []client.Key             // a key's secret is its name
 	exports  map[string]client.Export // by idempotency key
 }
 
@@ -70,7 +72,7 @@ func startFake(t *testing.T, b bugs) client.Config {
 		"GET /v1/exports":               answer(map[string][]client.Export{"exports": {}}),
 		"GET /v1/status":                answer(client.Status{Nodes: []client.Node{{}}}),
 		"GET /v1/keys":                  answer(map[string][]client.Key{"keys": {}}),
-		"POST /v1/keys":                 answer(client.Key{Key: "partner"}),
+		"POST /v1/keys":                 f.createKey,
 		"POST /v1/tables":               f.createTable,
 		"GET /v1/tables/{table}":        f.getTable,
 		"GET /v1/tables/{table}/row":    f.get,
@@ -136,6 +138,38 @@ func (f *fake) createTable(r *http.Request) (any, error) {
 	return def, nil
 }
 
+func (f *fake) createKey(r *http.Request) (any, error) {
+	key := body[client.Key](r)
+	f.keys = append(f.keys, key)
+	return client.Key{Key: key.Name}, nil
+}
+
+// granted returns what a request's key may see of a table. It knows only conditions with =.
+func (f *fake) granted(r *http.Request, name string) *fakeTable {
+	table := f.tables[name]
+	i := slices.IndexFunc(f.keys, func(k client.Key) bool { return r.Header.Get("Authorization") == "Bearer "+k.Name })
+	if i < 0 || len(f.keys[i].Grants) == 0 {
+		return table
+	}
+	grant := f.keys[i].Grants[slices.IndexFunc(f.keys[i].Grants, func(g client.Grant) bool { return g.Table == name })]
+	if f.grant != nil {
+		f.grant(&grant)
+	}
+	hidden := func(column string) bool { return grant.Columns != nil && !slices.Contains(grant.Columns, column) }
+	def := table.Definition()
+	def.Columns = slices.DeleteFunc(slices.Clone(def.Columns), func(c client.Column) bool { return hidden(c.Name) })
+	part := &fakeTable{must.Get(schema.Compile(def)), map[string]*fakeRow{}}
+	for key, row := range table.rows {
+		var cells map[string]json.RawMessage
+		must.Do(json.Unmarshal(table.AppendLine(nil, base.NDJSON, row.row), &cells))
+		if !slices.ContainsFunc(grant.Where, func(c client.Condition) bool { return !bytes.Equal(cells[c.Column], c.Value) }) {
+			maps.DeleteFunc(cells, func(column string, _ json.RawMessage) bool { return hidden(column) })
+			part.rows[key] = &fakeRow{row: must.Get(part.ParseRow(nil, must.Get(json.Marshal(cells))))}
+		}
+	}
+	return part
+}
+
 func (f *fake) getTable(r *http.Request) (any, error) {
 	table := f.tables[r.PathValue("table")]
 	if table == nil {
@@ -198,7 +232,7 @@ func (f *fake) export(r *http.Request) (any, error) {
 		return earlier, nil
 	}
 	req := body[client.ExportRequest](r)
-	table := f.tables[req.Table]
+	table := f.granted(r, req.Table)
 	format, _ := base.ParseFormat(req.Format)
 	first := len(f.files) == 0
 	var lines [][]byte

@@ -8,36 +8,16 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/system/wait"
-	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
-
-// Disturbance plants a fault in a night. It calls struck at the moment of the fault.
-type Disturbance func(ctx context.Context, struck func()) error
-
-// Crash kills a node some time into the night, and restarts it once it has been down for a while.
-func Crash(n *localcluster.Node, after, down time.Duration, logf func(string, ...any)) Disturbance {
-	return func(ctx context.Context, struck func()) error {
-		if err := wait.For(ctx, after); err != nil {
-			return err
-		}
-		logf("Killing node %d", n.Number)
-		struck()
-		n.Kill()
-		if err := wait.For(ctx, down); err != nil {
-			return err
-		}
-		logf("Restarting node %d", n.Number)
-		return n.Restart(ctx)
-	}
-}
 
 const probeEvery, probeTimeout = 100 * time.Millisecond, 2 * time.Second
 
 // faultLog collects the times of planted faults.
 type faultLog struct {
-	mu     sync.Mutex
-	struck []time.Duration
-	losses []time.Duration // of nodes, planted or not
+	mu      sync.Mutex
+	struck  []time.Duration
+	outages []time.Duration // how long after each of those some range did not serve
+	losses  []time.Duration // of nodes, planted or not
 }
 
 func (f *faultLog) note(list *[]time.Duration, at time.Duration) {

@@ -27,7 +27,7 @@ type Sample struct {
 	Snapshots       int    `json:"snapshots"`
 	HistoryBytes    int64  `json:"history_bytes"`
 	CacheBytes      int64  `json:"cache_bytes"`
-	HeldBytes       int64  `json:"held_bytes"` // by the export of the table that holds most
+	HeldBytes       int64  `json:"held_bytes"` // by the export of the tables that holds most
 	UnderReplicated int    `json:"under_replicated"`
 
 	nodeCPU map[uint32]Number // each node's part of CPU
@@ -36,7 +36,7 @@ type Sample struct {
 // monitor polls the cluster's status.
 type monitor struct {
 	client *client.Client
-	table  string
+	tables []string
 	now    func() time.Duration
 
 	mu      sync.Mutex
@@ -96,7 +96,7 @@ func (m *monitor) poll(ctx context.Context) (status client.Status, held int64, e
 	}
 	exports, err := m.client.Exports(ctx)
 	for _, e := range exports {
-		if e.Table == m.table {
+		if slices.Contains(m.tables, e.Table) {
 			held = max(held, e.HeldBytes)
 		}
 	}

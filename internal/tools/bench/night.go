@@ -63,8 +63,9 @@ type worker struct {
 	robbed   map[string][]*localcluster.Node // by a [Theft]'s name for them
 	team     *team
 	rec      *recorder
-	nextID   int64        // above every id in the table when the load starts
-	nightEnd atomic.Int64 // when the second baseline and the load end, as a Duration from its start
+	strays   sync.WaitGroup // requests that belong to no stream
+	nextID   int64          // above every id in the table when the load starts
+	nightEnd atomic.Int64   // when the second baseline and the load end, as a Duration from its start
 }
 
 // Run plays one worker's part in a night. Only worker 0 gets a report.
@@ -161,7 +162,8 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	g, night := errgroup.WithContext(ctx)
 	g.Go(func() error { return w.runTraffic(night, w.nextID) })
 	g.Go(func() error { return w.runPhases(night, partners, r) })
-	if err := g.Wait(); err != nil {
+	err = g.Wait()
+	if w.strays.Wait(); err != nil {
 		return nil, err
 	}
 	resume() // the replay needs more memory than the load
@@ -215,10 +217,14 @@ func (w *worker) newPartners(ctx context.Context) (partners []*partner, err erro
 func (w *worker) dismiss(ctx context.Context, partners []*partner) {
 	ctx, cancel := tidyContext(ctx)
 	defer cancel()
+	var wg sync.WaitGroup
+	defer wg.Wait()
 	for _, p := range partners {
-		if err := p.close(ctx); err != nil {
-			w.env.Logf("Could not delete the API key %s: %v", p.keyName, err)
-		}
+		wg.Go(func() {
+			if err := p.close(ctx); err != nil {
+				w.env.Logf("Could not delete the API key %s: %v", p.keyName, err)
+			}
+		})
 	}
 }
 

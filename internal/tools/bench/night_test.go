@@ -59,7 +59,7 @@ func TestEveryKindOfPartnerGetsARightCopy(t *testing.T) {
 			}
 			r := runNight(t, cfg, startFake(t, bugs{}))
 			requireCorrect(t, r)
-			if len(r.Copies) != 5 || len(r.Traffic) != int(streams) {
+			if len(r.Copies) != 5*cfg.Tables || len(r.Traffic) != int(streams) {
 				t.Fatalf("%d copies and %d streams", len(r.Copies), len(r.Traffic))
 			}
 			for _, c := range r.Copies {

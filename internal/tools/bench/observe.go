@@ -12,9 +12,10 @@ import (
 
 // observed is what worker 0 saw of the cluster, and when each phase was.
 type observed struct {
-	nodes    []client.Node // as they were before the load started
-	readings []readings    // of each of those
-	faults   faultLog
+	nodes     []client.Node // as they were before the load started
+	readings  []readings    // of each of those
+	faults    faultLog
+	disturbed bool // by the bench itself
 
 	night         latency.Night // its phases are whole steps
 	exportsEnded  time.Duration

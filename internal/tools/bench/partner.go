@@ -7,6 +7,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,55 +25,9 @@ const (
 	confirmEvery    = time.Second
 )
 
-// Copy is one partner's night. Times count from the start of the load.
-type Copy struct {
-	Partner int    `json:"partner"`
-	Table   uint8  `json:"table"` // from 0
-	Format  string `json:"format"`
-	Plain   bool   `json:"plain,omitempty"`
-	Slow    bool   `json:"slow,omitempty"`
-
-	Asked     Number `json:"asked_s"`
-	Created   Number `json:"created_s"`
-	FirstByte Number `json:"first_byte_s"`
-	Done      Number `json:"done_s"`
-
-	Floor      base.Timestamp `json:"-"` // the newest that its worker had seen acknowledged when it asked
-	SnapshotTS base.Timestamp `json:"snapshot_ts,string"`
-	Rows       int64          `json:"rows"`  // as announced
-	Bytes      int64          `json:"bytes"` // likewise
-	Received   *Digest        `json:"received,omitempty"`
-	Unbroken   *Digest        `json:"unbroken,omitempty"`
-	WireBytes  int64          `json:"wire_bytes"`
-	Drops      int            `json:"drops"`
-
-	Problem string `json:"problem,omitempty"` // empty if the copy is right
-}
-
-func (c *Copy) instant() instant {
-	format, _ := base.ParseFormat(c.Format) // it was validated
-	return instant{c.SnapshotTS, format}
-}
-
-// check compares a copy that was made without error with the replay.
-func (c *Copy) check(t truth) error {
-	want, rows := t.digests[c.instant()].Digest, t.digests[c.instant()].rows
-	switch {
-	case c.SnapshotTS < c.Floor:
-		return fmt.Errorf("its instant %d is before %d, which was acknowledged before it asked", c.SnapshotTS, c.Floor)
-	case c.Received != nil && *c.Received != want:
-		return fmt.Errorf("it has %v, but the replay at %d has %v", c.Received, c.SnapshotTS, want)
-	case c.Unbroken != nil && *c.Unbroken != want:
-		return fmt.Errorf("its unbroken download has %v, but the replay at %d has %v", c.Unbroken, c.SnapshotTS, want)
-	case c.Rows != rows || c.Bytes != want.Bytes:
-		return fmt.Errorf("it was announced as %d rows and %d bytes, but the replay has %d and %d", c.Rows, c.Bytes, rows, want.Bytes)
-	}
-	return nil
-}
-
-// partner is one team that pulls the table, with its own API key and its own link.
+// partner is one team that pulls the tables, with its own API key and its own link.
 type partner struct {
-	Copy
+	plan    Copy // what its copies have in common
 	worker  *worker
 	start   time.Duration // after nightStart
 	rng     *mathrand.Rand
@@ -80,6 +35,8 @@ type partner struct {
 	client  *client.Client
 	plain   plainClient
 	keyName string
+
+	downloading sync.Mutex
 }
 
 // planPartner decides how and when partner i downloads. The slow partner comes after the others in number.
@@ -91,6 +48,8 @@ func planPartner(cfg Partners, i int) (c Copy, start time.Duration) {
 	if c.Slow {
 		return c, 0
 	}
+	c.Slice = max(whole, sliceOf(i-(cfg.Count-cfg.Slices)))
+	c.Link = cfg.linkFor(c.Slice).name
 	c.Plain = i >= cfg.Count-cfg.Plain
 	spread := rushSpread
 	if cfg.Start == staggered || cfg.Start == mixed && i%2 == 1 {
@@ -102,12 +61,16 @@ func planPartner(cfg Partners, i int) (c Copy, start time.Duration) {
 func (w *worker) newPartner(ctx context.Context, i int) (*partner, error) {
 	meter := func(bytes int) { w.rec.received(delivery{WireBytes: int64(bytes)}) }
 	p := &partner{
-		worker: w, link: newLink(w.env.Cluster.DialContext, w.cfg.Partners.LinkMBps, meter), keyName: "bench-" + rand.Text()[:12],
+		worker: w, keyName: "bench-" + rand.Text()[:12],
 		rng: mathrand.New(mathrand.NewPCG(^w.cfg.Ledger.Seed, uint64(i))),
 	}
-	p.Copy, p.start = planPartner(w.cfg.Partners, i)
-	p.Table = uint8(i % len(w.tables))
-	key, err := w.client.CreateKey(ctx, client.Key{Name: p.keyName, Role: "partner", Tables: []string{w.tables[p.Table].name}})
+	p.plan, p.start = planPartner(w.cfg.Partners, i)
+	p.link = newLink(w.env.Cluster.DialContext, w.cfg.Partners.linkFor(p.plan.Slice), meter)
+	key := client.Key{Name: p.keyName, Role: "partner"}
+	for _, t := range w.tables {
+		p.plan.Slice.allow(&key, t)
+	}
+	key, err := w.client.CreateKey(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("creating a key for partner %d: %w", i, err)
 	}
@@ -127,54 +90,68 @@ func (p *partner) close(ctx context.Context) error {
 	return p.worker.client.DeleteKey(ctx, p.keyName)
 }
 
-// run makes the partner's copy and records it.
-func (p *partner) run(ctx context.Context) {
-	if err := p.pull(ctx); err != nil {
-		p.Problem = err.Error()
+// run makes the partner's copies and records them. It asks for all tables at once, and downloads one at a time.
+func (p *partner) run(ctx context.Context, at cutOff) {
+	w := p.worker
+	_ = wait.For(ctx, w.cfg.nightStart()+p.start-w.rec.now()) // if it is interrupted, so is each request
+	if mean := w.cfg.Partners.DropEvery; mean > 0 {
+		rng := mathrand.New(mathrand.NewPCG(p.rng.Uint64(), 0))
+		defer background(ctx, func(ctx context.Context) { p.link.dropAtRandom(ctx, mean, rng) })()
 	}
-	rec := p.worker.rec
-	rec.update(func() { rec.Copies = append(rec.Copies, p.Copy) })
+	var tables sync.WaitGroup
+	for _, t := range w.tables {
+		tables.Go(func() {
+			c := p.plan
+			if c.Table, c.Floor = t.index, at.floor; at.name == "" {
+				c.Floor = w.rec.newestAcked()
+			}
+			if err := p.pull(ctx, &c, client.ExportRequest{Table: t.name, Format: c.Format, Snapshot: at.name}); err != nil {
+				c.Problem = err.Error()
+			}
+			w.rec.update(func() { w.rec.Copies = append(w.rec.Copies, c) })
+		})
+	}
+	tables.Wait()
 }
 
-func (p *partner) pull(ctx context.Context) (err error) {
+func (p *partner) pull(ctx context.Context, c *Copy, req client.ExportRequest) (err error) {
 	cfg, rec := p.worker.cfg, p.worker.rec
-	if err := wait.For(ctx, cfg.nightStart()+p.start-rec.now()); err != nil {
-		return err
-	}
-	req := client.ExportRequest{Table: p.worker.tables[p.Table].name, Format: p.Format}
 	if hold := cfg.Partners.Hold; hold > 0 {
 		req.IdleSeconds = new((hold + partnerPatience).Seconds())
 	}
-	p.Floor, p.Asked = rec.newestAcked(), seconds(cfg.nightStart()+p.start)
+	c.Asked = seconds(cfg.nightStart() + p.start)
 	export, err := p.client.CreateExport(ctx, req)
 	if err != nil {
 		return fmt.Errorf("creating the export: %w", err)
 	}
 	defer func() { err = errors.Join(err, p.client.DeleteExport(ctx, export.ID)) }()
-	p.Created, p.SnapshotTS, p.Rows, p.Bytes = seconds(rec.now()), export.SnapshotTS, export.Rows, export.Bytes
+	c.Created, c.SnapshotTS, c.Rows, c.Bytes = seconds(rec.now()), export.SnapshotTS, export.Rows, export.Bytes
 
 	if err := wait.For(ctx, cfg.Partners.Hold); err != nil {
 		return err
 	}
+	p.downloading.Lock()
+	defer p.downloading.Unlock()
 	if !cfg.Partners.NoDownload {
-		err = p.download(ctx, export)
+		err = p.download(ctx, c, export)
 	}
-	p.Done = seconds(rec.now())
-	p.WireBytes, p.Drops = p.link.totals()
+	c.Done = seconds(rec.now())
+	c.WireBytes, c.Drops = p.link.takeTotals()
 	if err != nil || !cfg.Partners.Compare {
 		return err
 	}
 	p.link.dropAfter(nil)
 	unbroken, err := p.plain.unbroken(ctx, export)
-	p.Unbroken = &unbroken
+	c.Unbroken = &unbroken
+	p.link.takeTotals() // they are no part of the next copy
 	return err
 }
 
-func (p *partner) download(ctx context.Context, export client.Export) error {
+func (p *partner) download(ctx context.Context, c *Copy, export client.Export) error {
 	cfg, rec := p.worker.cfg.Partners, p.worker.rec
 	wireBytes := float64(export.Bytes)
-	if !p.Plain {
-		wireBytes = float64(export.Rows) * float64(p.worker.tables[p.Table].Width) / ledgerRatio
+	if !c.Plain {
+		wireBytes = float64(export.Rows) * float64(p.worker.tables[c.Table].Width) / ledgerRatio
 		if cfg.BaseChanged > 0 {
 			wireBytes *= cfg.BaseChanged
 		}
@@ -196,19 +173,19 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 		rec.received(delivery{ExportBytes: n})
 		done := stored.Add(n)
 		if done == n {
-			p.FirstByte = seconds(now)
+			c.FirstByte = seconds(now)
 		}
 		if midway := p.worker.env.Midway; midway != nil && done-n < export.Bytes/2 && done >= export.Bytes/2 {
 			midway(p.link.busiest(), done)
 		}
-		if p.Slow {
+		if c.Slow {
 			return len(b), wait.For(ctx, began+time.Duration(float64(cfg.Slow)*float64(done)/float64(export.Bytes))-now)
 		}
 		return len(b), nil
 	})
 
 	var err error
-	if p.Plain {
+	if c.Plain {
 		err = p.plain.download(ctx, export, sink)
 	} else {
 		if !cfg.Compare { // what is confirmed may not be read again
@@ -216,12 +193,11 @@ func (p *partner) download(ctx context.Context, export client.Export) error {
 		}
 		options := client.DownloadOptions{Idle: partnerPatience}
 		if cfg.BaseChanged > 0 {
-			format, _ := base.ParseFormat(p.Format) // the configuration has been checked
-			options.Base = earlierCopy(p.worker.tables[p.Table].Ledger, format, cfg.BaseChanged)
+			options.Base = earlierCopy(p.worker.tables[c.Table], c.instant(), cfg.BaseChanged)
 		}
 		err = p.client.Download(ctx, export, sink, options)
 	}
-	p.Received = new(d.digest())
+	c.Received = new(d.digest())
 	return err
 }
 

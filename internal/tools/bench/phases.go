@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +14,7 @@ import (
 // runPhases takes a worker through the baseline, the night and the second baseline, and sets nightEnd.
 func (w *worker) runPhases(ctx context.Context, partners []*partner, r *Report) error {
 	defer background(ctx, func(ctx context.Context) { w.rec.Readings[w.index] = w.readSelf(ctx) })()
-	m := &monitor{client: w.client, table: w.cfg.Table, now: w.rec.now}
+	m := &monitor{client: w.client, tables: w.tableNames(), now: w.rec.now}
 	if w.index == 0 {
 		defer background(ctx, m.run)()
 		defer background(ctx, w.observe)()
@@ -59,19 +58,15 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 		w.env.Logf("Exporting while the load goes on")
 	}
 
+	untilEnd := ctx // an outcome may be learnt only after the night
 	all, ctx := errgroup.WithContext(ctx)
 	var busy errgroup.Group // the night before its cleanup
 	busy.Go(func() error { return wait.For(ctx, cfg.nightStart()+cfg.Duration-w.rec.now()) })
-	if w.env.Disturb != nil {
-		busy.Go(func() error { return w.env.Disturb(ctx, func() { seen.faults.note(&seen.faults.struck, w.rec.now()) }) })
+	if seen.disturbed = w.env.Disturb != nil; seen.disturbed {
+		busy.Go(func() error { return w.disturb(untilEnd) })
 	}
 	busy.Go(func() error {
-		var pulls sync.WaitGroup
-		for _, p := range partners {
-			pulls.Go(func() { p.run(ctx) })
-		}
-		pulls.Wait()
-		_, err := w.team.barrier(0)
+		err := w.runPartners(ctx, partners)
 		if seen.exportsEnded = w.rec.now(); err == nil && w.index == 0 {
 			all.Go(func() (err error) {
 				r.Cleanup, err = m.awaitCleanup(ctx, cfg.nightStart())

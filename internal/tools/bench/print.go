@@ -23,6 +23,9 @@ func (r *Report) Print(out io.Writer) error {
 	cfg, p := r.Config, r.Config.Partners
 
 	partners := fmt.Sprintf("%d partners (%s, %s)", p.Count, p.Start, p.Format)
+	if p.Slices > 0 {
+		partners += fmt.Sprintf(", of which %d take slices", p.Slices)
+	}
 	if cfg.isControl() {
 		partners = fmt.Sprintf("a control night of %v", cfg.Duration)
 	}

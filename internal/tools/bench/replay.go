@@ -25,6 +25,7 @@ const blockIDs = 4096
 type instant struct {
 	ts     base.Timestamp
 	format base.Format
+	slice  slice
 }
 
 // content is what an export holds.
@@ -84,7 +85,7 @@ func replay(l *table, rec *record, wanted map[instant]bool) truth {
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			b := &block{ledger: l.Ledger}
+			b := &block{ledger: l}
 			for i := next.Add(1) - 1; i < int64(blocks); i = next.Add(1) - 1 {
 				b.load(i*blockIDs, writes[i])
 				digests[i] = b.digests(instants)
@@ -96,7 +97,7 @@ func replay(l *table, rec *record, wanted map[instant]bool) truth {
 
 	for j, at := range instants {
 		var header digester
-		_, _ = header.Write(l.Header(at.format)) // it is short
+		_, _ = header.Write(at.slice.view(l).Header(at.format)) // it is short
 		d := content{Digest: header.digest()}
 		for i := range blocks {
 			d = d.join(digests[i][j])
@@ -136,7 +137,7 @@ func partition[T any](items chunks[T], blocks int, place func(*T) (id int64, wan
 
 // block is a run of ids as it stood at some timestamp.
 type block struct {
-	ledger  *ledger.Ledger
+	ledger  *table
 	first   int64
 	writes  []write // in timestamp order
 	applied int
@@ -144,6 +145,7 @@ type block struct {
 	rows     [blockIDs]ledger.Row
 	versions [blockIDs]base.Timestamp
 	present  [blockIDs]bool
+	slices   [blockIDs]slice     // that each row is in
 	lines    [2][blockIDs]Digest // by format; zero until rendered
 	buf      []byte
 }
@@ -161,6 +163,7 @@ func (b *block) rewind() {
 	for i := range b.rows {
 		id := b.first + int64(i)
 		b.rows[i], b.present[i] = b.ledger.Row(id, 0), b.ledger.Initial(id)
+		b.slices[i] = sliceOf(b.ledger.Tenant(id))
 	}
 }
 
@@ -188,21 +191,26 @@ func (b *block) digests(instants []instant) []content {
 	digests := make([]content, len(instants))
 	for j, at := range instants {
 		b.advance(at.ts)
-		var d content
-		lines := &b.lines[at.format]
-		for i := range lines {
-			if !b.present[i] {
-				continue
+		for i, s := range &b.slices {
+			if at.slice.includes(s) && b.present[i] {
+				digests[j] = digests[j].join(content{b.sum(i, at), 1})
 			}
-			if lines[i].Bytes == 0 {
-				b.buf = b.ledger.AppendLine(b.buf[:0], at.format, b.rows[i])
-				lines[i] = sumRow(b.buf)
-			}
-			d = d.join(content{lines[i], 1})
 		}
-		digests[j] = d
 	}
 	return digests
+}
+
+// sum returns the digest of a row as an export has it.
+func (b *block) sum(i int, at instant) Digest {
+	view, cached := at.slice.view(b.ledger), &b.lines[at.format][i]
+	if view != b.ledger.Ledger {
+		cached = new(Digest) // no other slice has this row
+	}
+	if cached.Bytes == 0 {
+		b.buf = view.AppendLine(b.buf[:0], at.format, b.rows[i])
+		*cached = sumRow(b.buf)
+	}
+	return *cached
 }
 
 // checkReads checks that each read gave a version that was written, with that version's value,

@@ -55,7 +55,7 @@ func TestReplayEqualsANaiveTable(t *testing.T) {
 		if n%1000 > 2 {
 			continue
 		}
-		at := instant{base.Timestamp(n + 1), base.Format(n % 2)}
+		at := instant{base.Timestamp(n + 1), base.Format(n % 2), whole}
 		file := l.Header(at.format)
 		for _, id := range slices.Sorted(maps.Keys(table)) {
 			file = append(l.AppendLine(file, at.format, table[id]), '\n')

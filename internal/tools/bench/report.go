@@ -35,6 +35,7 @@ type Report struct {
 	LongestWait      Number `json:"longest_wait_s"` // from a scored partner's request to its verified copy
 	MedianWait       Number `json:"median_wait_s"`
 	LongestCreate    Number `json:"longest_create_s"`
+	Outage           Number `json:"outage_s,omitempty"` // from a fault until every range served again
 	Instants         int    `json:"instants"`
 	ExportRate       Number `json:"export_bytes_per_s"` // of the scored partners, uncompressed
 	BaselineCores    Number `json:"baseline_cores"`     // that the nodes keep busy
@@ -52,12 +53,13 @@ type Report struct {
 	LoadTime         Number `json:"load_s"`               // 0 if the table was there
 	CheckTime        Number `json:"check_s"`
 
-	Traffic  map[string]latency.Figures `json:"traffic"` // by stream
-	Lateness latency.Summary            `json:"generator_lateness"`
-	Queued   map[string]latency.Summary `json:"queued"` // by stream: the part of the latency that was spent in the bench
-	Errors   map[string]int64           `json:"errors,omitempty"`
-	Cores    map[string]RoleCores       `json:"cores"` // by role
-	Machines []Machine                  `json:"machines"`
+	Traffic   map[string]latency.Figures `json:"traffic"` // by stream
+	Lateness  latency.Summary            `json:"generator_lateness"`
+	Queued    map[string]latency.Summary `json:"queued"` // by stream: the part of the latency that was spent in the bench
+	Errors    map[string]int64           `json:"errors,omitempty"`
+	Cores     map[string]RoleCores       `json:"cores"` // by role
+	Deadlines []Deadlines                `json:"deadlines,omitempty"`
+	Machines  []Machine                  `json:"machines"`
 
 	Config       Config   `json:"config"`
 	Model        Model    `json:"model"`
@@ -180,6 +182,8 @@ func (r *Report) measure(rec *record, seen *observed) {
 	if announced := len(r.Config.Faults.At) + r.Config.Faults.Losses; announced > 0 {
 		r.gate("faults", seen.missingFaults == 0, "%d of the %d announced came in the night", announced-seen.missingFaults, announced)
 	}
+	r.gateDisturbance(seen)
+	r.gateWaits()
 
 	judgment := night.Judge(r.promisedStreams()...)
 	r.Verdict, r.VoidBecause, r.Shortcuts = judgment.Verdict(r.Gates...), judgment.Void, night.Shortcuts()
@@ -235,11 +239,9 @@ func (r *Report) measureCopies() {
 		if c.Slow || r.Config.Partners.NoDownload {
 			continue
 		}
-		if c.Problem != "" {
-			waits = append(waits, latency.Infinite)
+		if waits = append(waits, c.wait()); c.Problem != "" {
 			continue
 		}
-		waits = append(waits, c.Done-c.Asked)
 		bytes, wireBytes, lastDone = bytes+c.Bytes, wireBytes+c.WireBytes, max(lastDone, c.Done)
 	}
 	if r.Instants = len(instants); len(waits) > 0 {

@@ -26,8 +26,7 @@ const (
 	rangesPerNode = 4
 	minRangeRows  = 1000
 
-	replicasPerRange = 3
-	splitKeys        = 10_000 // the most in one request
+	splitKeys = 10_000 // the most in one request
 )
 
 // table is one of a night's tables. All have the same ids, and different values.
@@ -36,6 +35,7 @@ type table struct {
 	name   string
 	index  uint8
 	schema *schema.Table
+	narrow *ledger.Ledger // without one column
 }
 
 // tables returns at least one.
@@ -49,12 +49,15 @@ func (c Config) tables() (tables []*table, err error) {
 			t.name = fmt.Sprintf("%s_%d", c.Table, i+1)
 		}
 		spec.Rows, spec.Seed = spec.Rows/int64(c.Tables), spec.Seed+uint64(i)<<32
+		spec.SkewedTenants = max(spec.SkewedTenants, c.Partners.Slices)
 		if t.Ledger, err = ledger.New(spec); err != nil {
 			return nil, err
 		}
 		if t.schema, err = schema.Compile(t.Table(t.name)); err != nil {
 			return nil, err
 		}
+		columns := t.Table(t.name).Columns
+		t.narrow = t.Without(columns[len(columns)-2].Name)
 		tables = append(tables, t)
 	}
 	return tables, nil
@@ -92,7 +95,7 @@ func (c Config) rangesFor(t *table, nodes int64) int64 {
 	case c.Ranges > 0:
 		return int64(c.Ranges)
 	case c.Replicas > 0:
-		return min(max(1, int64(c.Replicas)*nodes/min(nodes, replicasPerRange)/int64(c.Tables)), t.Rows)
+		return min(max(1, int64(c.Replicas)*nodes/min(nodes, replicas)/int64(c.Tables)), t.Rows)
 	}
 	return max(1, t.Rows*int64(t.Width)/rangeBytes, min(nodes*rangesPerNode, t.Rows/minRangeRows))
 }

@@ -20,6 +20,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
+// settlementFlags are the settlement night's, at the size for one machine of 32 cores.
+const settlementFlags = "--tables=2 --rows=20000000 --width=400 --writes=30000 --joint-writes=0.5 --partners=200 --slices=188 " +
+	"--one-instant=true --wan=true --drops=0 --drop-every=20s"
+
 // benchCommand holds the flags of the bench command.
 type benchCommand struct {
 	night      bench.Config
@@ -27,10 +31,11 @@ type benchCommand struct {
 	client     *clientFlags
 	jsonFile   string
 	series     bool
+	settlement bool
 
 	worker      string
 	coordinator string
-	unrelayed   bool
+	relays      string
 
 	dev                   *benchCluster
 	loadCPUs, partnerCPUs host.Cores
@@ -50,6 +55,7 @@ baselines were disturbed. docs/benchmark.md has the method.`,
 		Example: `  tidemark bench --dev 5 --export-nodes 2
   tidemark bench --dev 5 --control 1m
   tidemark bench --dev 5 --start mixed --compare --kill-node 2
+  tidemark bench --dev 9 --export-nodes 3 --zones 3 --settlement --kill-zone 1 --kill-after 15s --kill-for 1m
   tidemark bench --rows 50000000 --worker 1/8 --coordinator load0:7300`,
 		Args: cobra.NoArgs,
 		RunE: b.run,
@@ -57,13 +63,14 @@ baselines were disturbed. docs/benchmark.md has the method.`,
 	b.client, b.nightFlags = addClientFlags(cmd), nightFlags(&b.night)
 	flags := cmd.Flags()
 	flags.SortFlags = false
+	flags.BoolVar(&b.settlement, "settlement", false, "take the defaults of the settlement night: "+settlementFlags)
 	flags.AddFlagSet(b.nightFlags)
 	flags.StringVar(&b.jsonFile, "json-file", "", "also write the report as JSON to this `file`")
 	flags.BoolVar(&b.series, "series", false, "also print each window's read p99, write p99 and MB/s on the wire")
 	flags.StringVar(&b.worker, "worker", "", "be worker `I/N` (from 0) of N that are all started with the same flags")
 	flags.StringVar(&b.coordinator, "coordinator", "", "`HOST:PORT` at which worker 0 waits for the others")
-	flags.BoolVar(&b.unrelayed, "unrelayed", false, "go around a local cluster's relays")
-	flags.Lookup("unrelayed").Hidden = true // it is for the partners' process, whose bytes would crowd the live load's cores
+	flags.StringVar(&b.relays, "relays", "", "how the partners' process treats a local cluster's relays")
+	flags.Lookup("relays").Hidden = true
 	flags.IntVar(&b.dev.Nodes, "dev", 0, "start a local cluster of `N` storage nodes, rather than use --url")
 	flags.AddFlagSet(b.dev.flags)
 	flags.StringVar((*string)(&b.loadCPUs), "load-cpus", "", "the live load's `cores`")
@@ -104,12 +111,17 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 
 	p := &c.Partners
 	f.IntVar(&p.Count, "partners", p.Count, "scored partners")
+	f.IntVar(&p.Slices, "slices", p.Slices, "how many of them are granted only one tenant's rows; the largest tenant has a quarter")
+	f.BoolVar(&p.OneInstant, "one-instant", p.OneInstant, "all partners take one named snapshot, made as the night begins")
+	f.BoolVar(&p.WAN, "wan", p.WAN, "give each partner a near, mid or far link, and a deadline of its own")
+	f.DurationVar(&p.Slack, "slack", p.Slack, "what a deadline allows beyond 1.3 times the link's own time")
 	f.StringVar(&p.Start, "start", p.Start, "rush (within a second), staggered, or mixed (half each)")
 	f.DurationVar(&p.Spread, "spread", p.Spread, "the time over which staggered partners start (default: the time in which a fifth as many writes as rows arrive)")
 	f.StringVar(&p.Format, "format", p.Format, "ndjson, csv, or mixed (half each)")
 	f.IntVar(&p.Plain, "plain", p.Plain, "how many partners download as curl does")
 	f.DurationVar(&p.Slow, "slow", p.Slow, "add an unscored partner that takes this long")
 	f.IntVar(&p.Drops, "drops", p.Drops, "times that a link drops during a copy")
+	f.DurationVar(&p.DropEvery, "drop-every", p.DropEvery, "each link also drops at random, this often in the mean")
 	f.Float64Var(&p.LinkMBps, "link-mb", p.LinkMBps, "each partner's link speed in MB/s (default: unlimited)")
 	f.Float64Var(&p.BaseChanged, "base-changed", p.BaseChanged, "run a second night: partners have an earlier copy, in which this `share` of the rows differs")
 	f.DurationVar(&p.Hold, "hold", p.Hold, "wait this long between creating an export and downloading it")
@@ -124,6 +136,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.Float64Var(&c.ControlDrift, "control-drift", c.ControlDrift, "the read drift of a control night beside this one; above 1.3, a slower second baseline is not lingering harm")
 	f.IntVar(&c.Faults.Losses, "expect-losses", c.Faults.Losses, "`N` nodes will be killed, paused or cut off from outside in the night; a window after each is exempt")
 	f.DurationSliceVar(&c.Faults.At, "fault-at", c.Faults.At, "other faults will be planted from outside at these `times` into the night; a window after each is exempt")
+	f.DurationVar(&c.UndisturbedWait, "undisturbed-wait", c.UndisturbedWait, "the longest wait of this night without its fault; with it, the night may take 1.6 times as long")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "least length of the night")
 	f.DurationVar(&c.Window, "window", c.Window, "p99 is checked in every window of this length")
 	f.IntVar(&c.LoadWorkers, "load-workers", c.LoadWorkers, "workers that send the live load; the rest are partners (default: half)")
@@ -132,6 +145,14 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 
 // validate returns this worker's number.
 func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
+	for flag := range strings.FieldsSeq(settlementFlags) {
+		name, value, _ := strings.Cut(flag[len("--"):], "=")
+		if b.settlement && !b.nightFlags.Changed(name) && (name != "width" || b.night.Ledger.Shape == ledger.Accounts) {
+			if err := b.nightFlags.Set(name, value); err != nil {
+				return 0, err
+			}
+		}
+	}
 	b.night.Workers = 2 // this process and its partners
 	if b.worker != "" {
 		if _, err := fmt.Sscanf(b.worker+"\n", "%d/%d\n", &worker, &b.night.Workers); err != nil || worker < 0 || worker >= b.night.Workers {
@@ -184,10 +205,11 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 	} else if env.Cluster, err = b.client.config(); err != nil {
 		return err
 	}
-	if b.unrelayed {
-		env.Cluster.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, localcluster.Unrelayed(addr))
-		}
+	switch b.relays {
+	case throughRelays:
+		env.Cluster.DialContext = localcluster.DialAsClient
+	case aroundRelays:
+		env.Cluster.DialContext = localcluster.DialUnrelayed
 	}
 
 	if env.Worker == 0 && b.night.Workers > 1 {
@@ -231,7 +253,7 @@ func (b *benchCommand) startPartners(ctx context.Context, cmd *cobra.Command, en
 	args := b.partnerCPUs.Command(append([]string{
 		"nice", "-n", "19", self, "bench", "--worker=1/2", "--coordinator=" + env.Listener.Addr().String(),
 		"--ca-file=" + b.client.caFile, "--retry-for=" + b.client.retryFor.String(),
-		fmt.Sprint("--unrelayed=", env.Model.Network != nil),
+		"--relays=" + b.dev.partnersRoute(),
 	}, changedArgs(b.nightFlags)...)...)
 	child := exec.CommandContext(ctx, args[0], args[1:]...)
 	child.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(env.Cluster.URLs, ","), "TIDEMARK_KEY="+env.Cluster.Key)

@@ -29,9 +29,11 @@ type benchCluster struct {
 	model    bench.Model
 	procs    int
 
-	killNode           int
-	killAfter, killFor time.Duration
-	hogs               int
+	killNode, rebootNode int
+	killZone, cutZone    int
+	rollingRestart       bool
+	killAfter, killFor   time.Duration
+	hogs                 int
 
 	storageCPUs, exportCPUs host.Cores
 }
@@ -51,8 +53,12 @@ func newBenchCluster() *benchCluster {
 	f.Var(&d.model.Steal, "steal", "with --dev: stop a node for a part of every period, as in all=2ms/20ms; NODE is a number, all, meta or hot")
 	f.Var(&d.model.NightSteal, "night-steal", "with --dev: the same, only in the night")
 	f.IntVar(&d.killNode, "kill-node", 0, "with --dev: kill node `N` (from 1; export nodes come last) in the night, and restart it")
-	f.DurationVar(&d.killAfter, "kill-after", 3*time.Second, "how far into the night that node is killed")
-	f.DurationVar(&d.killFor, "kill-for", 5*time.Second, "how long it stays down")
+	f.IntVar(&d.killZone, "kill-zone", 0, "with --zones: kill all nodes of zone `N` (from 1) in the night, and restart them")
+	f.IntVar(&d.cutZone, "cut-zone", 0, "with --zones: cut zone `N` off from the other nodes and all clients in the night, and join it again")
+	f.IntVar(&d.rebootNode, "reboot-node", 0, "with --dev: stop node `N` in good order in the night, and restart it; no request may fail")
+	f.BoolVar(&d.rollingRestart, "rolling-restart", false, "with --dev: restart every node in turn in the night; no request may fail")
+	f.DurationVar(&d.killAfter, "kill-after", 3*time.Second, "how far into the night any of those begins")
+	f.DurationVar(&d.killFor, "kill-for", 5*time.Second, "how long the node or the zone stays away")
 	f.IntVar(&d.hogs, "hog", 0, "with --dev: keep `N` processes spinning on the storage nodes' cores in the night, to see the gates fail")
 	f.StringVar((*string)(&d.storageCPUs), "storage-cpus", "", "with --dev: the storage nodes' `cores`, such as 0-15 (needs Linux's taskset)")
 	f.StringVar((*string)(&d.exportCPUs), "export-cpus", "", "with --dev: the export nodes' `cores` (default: those of the storage nodes)")
@@ -74,8 +80,12 @@ func (d *benchCluster) validate() error {
 		return errors.New("--dev, --zones, --export-nodes and --node-procs must not be negative")
 	case d.model.RoundTrip < 0 || d.model.RoundTrip > time.Second:
 		return errors.New("--round-trip must be from 0 to 1s")
-	case d.killNode < 0 || d.killNode > nodes:
-		return errors.New("--kill-node must name one of the nodes of --dev")
+	case d.outages() > 1:
+		return errors.New("give only one of --kill-node, --kill-zone, --cut-zone, --reboot-node and --rolling-restart")
+	case min(d.killNode, d.rebootNode) < 0 || max(d.killNode, d.rebootNode) > nodes:
+		return errors.New("--kill-node and --reboot-node must name one of the nodes of --dev")
+	case min(d.killZone, d.cutZone) < 0 || max(d.killZone, d.cutZone) > d.Zones:
+		return errors.New("--kill-zone and --cut-zone must name one of the --zones")
 	case slices.ContainsFunc(slices.Concat(d.model.Steal, d.model.NightSteal), missing):
 		return errors.New("--steal and --night-steal must name nodes of --dev")
 	case d.hogs < 0 || d.hogs > maxHogs:
@@ -89,7 +99,7 @@ func (d *benchCluster) start(ctx context.Context, env *bench.Env, fail func(erro
 	cfg, m := d.Config, &d.model
 	cfg.NodeFlags, cfg.OnNew = changedArgs(d.settings.flags), d.prepare
 	cfg.OnExit = func(n *localcluster.Node, _ error) { fail(n.ExitError()) }
-	if m.RoundTrip > 0 {
+	if m.RoundTrip > 0 || d.cutZone > 0 {
 		m.Network, cfg.Advertise = localcluster.NewNetwork(m.RoundTrip/2), localcluster.RelayHost
 	}
 	if d.hogs > 0 {
@@ -100,19 +110,57 @@ func (d *benchCluster) start(ctx context.Context, env *bench.Env, fail func(erro
 	}
 	env.Model, env.Cluster = *m, client.Config{URLs: m.Cluster.URLs(), Key: m.Cluster.AdminKey(), TLS: m.Cluster.ClientTLS()}
 	if m.Network != nil {
+		env.Cluster.DialContext = localcluster.DialAsClient
 		for i, url := range env.Cluster.URLs {
 			env.Cluster.URLs[i] = localcluster.Relayed(url)
 		}
 	}
-	for _, n := range m.Cluster.AllNodes() {
-		if n.Number == d.killNode {
-			env.Disturb = bench.Crash(n, d.killAfter, d.killFor, env.Logf)
+	env.Disturb, err = d.disturbance(env)
+	return err
+}
+
+// disturbance returns nil if the flags ask for none.
+func (d *benchCluster) disturbance(env *bench.Env) (bench.Disturbance, error) {
+	o := bench.Outage{After: d.killAfter, For: d.killFor, Network: d.model.Network, Cluster: env.Cluster, Logf: env.Logf}
+	o.Nodes = slices.DeleteFunc(d.model.Cluster.AllNodes(), func(n *localcluster.Node) bool {
+		return !d.rollingRestart && n.Number != cmp.Or(d.killNode, d.rebootNode) && n.Zone != localcluster.ZoneName(cmp.Or(d.killZone, d.cutZone))
+	})
+	switch {
+	case d.outages() == 0:
+		return nil, nil
+	case len(o.Nodes) == 0:
+		return nil, usageErrorf("this cluster has no such node, or none in that zone")
+	case d.rollingRestart:
+		return o.RollingRestart, nil
+	case d.rebootNode > 0:
+		return o.Reboot, nil
+	case d.cutZone > 0:
+		return o.CutOff, nil
+	}
+	return o.Crash, nil
+}
+
+// outages returns how many kinds of outage the flags ask for.
+func (d *benchCluster) outages() (n int) {
+	for _, asked := range []bool{d.killNode != 0, d.killZone != 0, d.cutZone != 0, d.rebootNode != 0, d.rollingRestart} {
+		if asked {
+			n++
 		}
 	}
-	if d.killNode > 0 && env.Disturb == nil {
-		return usageErrorf("--kill-node %d was removed from this cluster", d.killNode)
+	return n
+}
+
+const throughRelays, aroundRelays = "through", "around"
+
+// partnersRoute sends the partners through the relays only if they are to be cut off too, since their bytes take CPU from the live load.
+func (d *benchCluster) partnersRoute() string {
+	switch {
+	case d.cutZone > 0:
+		return throughRelays
+	case d.model.Network != nil:
+		return aroundRelays
 	}
-	return nil
+	return ""
 }
 
 func (d *benchCluster) prepare(n *localcluster.Node) error {

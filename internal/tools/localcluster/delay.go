@@ -93,10 +93,7 @@ func (w *delayedWriter) arrive(p parcel) {
 	w.mu.Lock()
 	w.arrived = append(w.arrived, p)
 	w.mu.Unlock()
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	wait.Signal(w.wake)
 }
 
 // deliver writes what arrives to dst, until that fails or the context ends.

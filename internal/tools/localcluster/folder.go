@@ -44,8 +44,11 @@ func (l *layout) zoneOf(number int) string {
 	if !export {
 		turn = number - 1 - turn
 	}
-	return fmt.Sprint("zone-", 1+turn%l.Zones)
+	return ZoneName(1 + turn%l.Zones)
 }
+
+// ZoneName returns the name of the zone with a number, from 1.
+func ZoneName(number int) string { return fmt.Sprint("zone-", number) }
 
 // grow adds storage nodes, and export nodes after them.
 func (l *layout) grow(storage, export int) {

@@ -22,6 +22,19 @@ import (
 // so a client that goes there does not pass through the relays.
 const RelayHost = "127.0.0.2"
 
+// clientHost is where [DialAsClient] dials from.
+const clientHost = "127.0.0.3"
+
+// DialAsClient opens a connection that a relay knows for a client's without a search through the nodes' files.
+func DialAsClient(ctx context.Context, network, addr string) (net.Conn, error) {
+	return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(clientHost)}}).DialContext(ctx, network, addr)
+}
+
+// DialUnrelayed opens a connection to a node itself, given its relay's address.
+func DialUnrelayed(ctx context.Context, network, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, Unrelayed(addr))
+}
+
 // Cut says whether what one node sends to another is held up. Nodes go by their numbers, and a client is 0.
 type Cut func(from, to int) bool
 
@@ -179,6 +192,9 @@ type link struct {
 // dialer returns the number of the node at a link's far end, or 0 if it has gone.
 func (n *Network) dialer(l *link) int {
 	l.once.Do(func() {
+		if l.RemoteAddr().(*net.TCPAddr).IP.String() == clientHost {
+			return
+		}
 		far, err := host.FarSocket(l.LocalAddr().(*net.TCPAddr).AddrPort(), l.RemoteAddr().(*net.TCPAddr).AddrPort())
 		if err != nil {
 			panic(fmt.Sprint("the kernel does not say who dialed a relay, so no partition can be made: ", err))
