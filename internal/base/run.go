@@ -17,7 +17,8 @@ func (r Run) After(o Run) bool {
 	return cmp.Or(cmp.Compare(r.Number, o.Number), cmp.Compare(r.Process, o.Process)) > 0
 }
 
-const keptGaps = 64
+// KeptGaps is how many of its latest gaps a node tells each peer that it connects to.
+const KeptGaps = 64
 
 // Gaps lists the Seqs that a log skipped at its latest starts, each as the one before and the one after.
 // A peer that saw a Seq in a gap saw a run which the log has forgotten, however far the log has come since.
@@ -30,7 +31,18 @@ func (g Gaps) Hold(seq uint64) bool {
 
 // With returns a new list that ends with one more gap.
 func (g Gaps) With(before, after uint64) Gaps {
-	return append(slices.Clone(g[max(len(g)+1-keptGaps, 0):]), [2]uint64{before, after})
+	return append(slices.Clone(g), [2]uint64{before, after}).Latest()
+}
+
+// Latest returns the last [KeptGaps].
+func (g Gaps) Latest() Gaps { return g[max(len(g)-KeptGaps, 0):] }
+
+// End returns the Seq after the last gap, or zero.
+func (g Gaps) End() uint64 {
+	if len(g) == 0 {
+		return 0
+	}
+	return g[len(g)-1][1]
 }
 
 // Skipped is all that a log has skipped.

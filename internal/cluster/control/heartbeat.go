@@ -27,6 +27,7 @@ const (
 type nodeReport struct {
 	heard    time.Time
 	absent   time.Duration // of the leader's [presence], by then
+	madeUp   uint64        // see [Heartbeat]
 	refuses  bool          // it answers users with 503
 	wall     time.Time     // its time of day then
 	wallAt   time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
@@ -159,10 +160,20 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 			b.Full = append(b.Full, n.ID)
 		}
 		if hb.Survey != nil {
-			b.Marks = append(b.Marks, Mark{n.ID, l.Host.Log.Witnessed(n.ID)})
+			b.Marks = append(b.Marks, l.markOf(n.ID))
 		}
 	}
 	return b, nil
+}
+
+// markOf needs l.mu.
+func (l *Leader) markOf(node base.NodeID) Mark {
+	highest := l.Host.Log.HighestMark(node)
+	mark := Mark{Node: node, Seq: highest.Seq, Run: highest.Run}
+	if r := l.nodes[node]; r != nil {
+		mark.MadeUp = r.madeUp
+	}
+	return mark
 }
 
 // catalogFor adds to a briefing whatever brings a node's catalog up to date: nothing, the exports' progress, or the catalog itself.
@@ -196,7 +207,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	n.unconfirmed, n.deleted = setOf(hb.Unconfirmed), hb.Deleted
 	l.timers.Hear(l.elapsed(), hb.Timers)
 	l.presence.attend()
-	n.absent, n.refuses = l.presence.absent, hb.Refuses
+	n.absent, n.refuses, n.madeUp = l.presence.absent, hb.Refuses, hb.MadeUp
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
 		if a.Prepared > 0 {

@@ -89,6 +89,7 @@ type Heartbeat struct {
 	Node    base.NodeID
 	Token   string    // since a cluster that is rolled back gives its ids out again
 	Seq     uint64    // of its log
+	MadeUp  uint64    // the Seq below which nothing that its log has forgotten matters any more
 	Clock   Reckoning // carries the cluster's time over a failover
 	Wall    time.Time // its time of day, for schedules and for leases after an outage
 	Refuses bool      // its view is out of date, so it answers users with 503
@@ -207,8 +208,10 @@ type Silence struct {
 
 // Mark is the highest sequence number that a node's log is known to have reached.
 type Mark struct {
-	Node base.NodeID
-	Seq  uint64
+	Node   base.NodeID
+	Seq    uint64
+	Run    uint64 // in which it did
+	MadeUp uint64 // from its last [Heartbeat]
 }
 
 // Order is what a node asks of a member on an operator's behalf. It needs no meta group.

@@ -379,9 +379,12 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Seen"
 	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
 	o = msgp.AppendUint64(o, z.Seen)
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	o = msgp.AppendUint64(o, z.Lost)
+	// string "SeenByRun"
+	o = append(o, 0xa9, 0x53, 0x65, 0x65, 0x6e, 0x42, 0x79, 0x52, 0x75, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SeenByRun)))
+	for za0004 := range z.SeenByRun {
+		o = msgp.AppendUint64(o, z.SeenByRun[za0004])
+	}
 	// string "Run"
 	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
 	o, err = z.Run.MarshalMsg(o)
@@ -575,11 +578,24 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seen")
 				return
 			}
-		case "Lost":
-			z.Lost, bts, err = msgp.ReadUint64Bytes(bts)
+		case "SeenByRun":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lost")
+				err = msgp.WrapError(err, "SeenByRun")
 				return
+			}
+			if cap(z.SeenByRun) >= int(zb0005) {
+				z.SeenByRun = (z.SeenByRun)[:zb0005]
+			} else {
+				z.SeenByRun = make([]uint64, zb0005)
+			}
+			for za0004 := range z.SeenByRun {
+				z.SeenByRun[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SeenByRun", za0004)
+					return
+				}
 			}
 		case "Run":
 			bts, err = z.Run.UnmarshalMsg(bts)
@@ -625,7 +641,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Waiting {
 		s += msgp.StringPrefixSize + len(z.Waiting[za0003])
 	}
-	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
+	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.SeenByRun) * (msgp.Uint64Size)) + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
 	return
 }
 

@@ -48,11 +48,11 @@ type Report struct {
 	Behind  bool // its folder itself shows that its log once reached further
 
 	// These are about the asker's node.
-	Seen   uint64   // the highest Seq of its log that the reporter has heard of
-	Lost   uint64   // what Seen was when the reporter last found it to lie in a gap of that log
-	Run    base.Run // the latest that the reporter knows
-	Twin   string   // the address of another process of that node, to which the reporter is connected
-	Misled bool     // when the reporter last called the asker back, another process answered
+	Seen      uint64   // the highest Seq of its log that the reporter has heard of
+	SeenByRun []uint64 // the same for each of its runs that can still matter
+	Run       base.Run // the latest that the reporter knows
+	Twin      string   // the address of another process of that node, to which the reporter is connected
+	Misled    bool     // when the reporter last called the asker back, another process answered
 }
 
 // Lineage tells a cluster from its clones. It is part of the cluster's id.

@@ -17,7 +17,7 @@ func Testify(self Self, answers Answers) (t Testimony) {
 			continue
 		}
 		t.Witnesses = append(t.Witnesses, p.Node)
-		for _, seen := range [...]uint64{p.Seen, p.Lost} {
+		for _, seen := range p.SeenByRun {
 			if !self.Unmigrated && (seen > self.Seq || self.Skipped.InQuorum.Hold(seen)) {
 				t.Forgot = max(t.Forgot, seen)
 			}

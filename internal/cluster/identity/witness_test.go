@@ -11,23 +11,23 @@ func TestOnlyItsOwnStorageNodesShowThatADiskHasGoneBack(t *testing.T) {
 	roster := rosterOf(1, 2, 3, exporter)
 	self := selfOf(starting(1, roster))
 	self.Skipped = base.Skipped{Alone: base.Gaps{{10, 20}}, InQuorum: base.Gaps{{50, 90}}}
-	saw := func(node base.NodeID, seen, lost uint64) Report {
-		return with(serving(node, rosterOf(1, 2, 3, 4, exporter)), func(r *Report) { r.Seen, r.Lost = seen, lost })
+	saw := func(node base.NodeID, seen ...uint64) Report {
+		return with(serving(node, rosterOf(1, 2, 3, 4, exporter)), func(r *Report) { r.SeenByRun = seen })
 	}
 	two := []base.NodeID{2}
 	for name, c := range map[string]struct {
 		Report
 		want Testimony
 	}{
-		"all that the log has":          {saw(2, 100, 0), Testimony{two, 0}},
-		"the end of an earlier run":     {saw(2, 50, 0), Testimony{two, 0}},
-		"more than the log has":         {saw(2, 101, 0), Testimony{two, 101}},
-		"a Seq in a gap":                {saw(2, 60, 0), Testimony{two, 60}},
-		"that, and then the latest run": {saw(2, 100, 60), Testimony{two, 60}},
-		"a Seq in a lone voter's gap":   {saw(2, 15, 0), Testimony{two, 0}},
-		"an export node":                {saw(exporter, 101, 0), Testimony{}},
-		"a leftover of a rollback":      {saw(4, 101, 0), Testimony{}},
-		"a clone's node":                {with(saw(2, 101, 0), func(r *Report) { r.Lineage.Name = 7 }), Testimony{}},
+		"all that the log has":          {saw(2, 100), Testimony{two, 0}},
+		"the end of an earlier run":     {saw(2, 50), Testimony{two, 0}},
+		"more than the log has":         {saw(2, 101), Testimony{two, 101}},
+		"a Seq in a gap":                {saw(2, 60), Testimony{two, 60}},
+		"that, and then the latest run": {saw(2, 60, 100), Testimony{two, 60}},
+		"a Seq in a lone voter's gap":   {saw(2, 15), Testimony{two, 0}},
+		"an export node":                {saw(exporter, 101), Testimony{}},
+		"a leftover of a rollback":      {saw(4, 101), Testimony{}},
+		"a clone's node":                {with(saw(2, 101), func(r *Report) { r.Lineage.Name = 7 }), Testimony{}},
 	} {
 		must.Equal(t, name, Testify(self, answersOf(c.Report)), c.want)
 	}

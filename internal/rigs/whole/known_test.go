@@ -10,50 +10,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
-// The two nodes outside the range saw both logs go further, and answer. But the third member has heard the new runs first, and has briefed them as the meta leader.
-func TestAWitnessStillKnowsOfTwoOldDisksAfterItHasHeardOfTheirNewRuns(t *testing.T) {
-	needLongStories(t)
-	var read struct{ Row struct{ N int } }
-	var refusal error
-	unfinished := errors.New("the story ended before the counter was read")
-	Try(t, Options{Storage: 5}, func(c *Cluster) {
-		c.Clients.Rest(true)
-		c.addCounter("counter")
-		c.AwaitWhole()
-		holders := c.holdersOf("counter")
-		pair, third, outsiders := holders[:2], holders[2], Without(c.Storage, holders...)
-		c.Isolate(third)
-		images := []Image{pair[0].Image(), pair[1].Image()}
-		if _, err := commitOnce(pair, "one", addOne("counter")); err != nil {
-			t.Errorf("count: %v", err)
-		}
-		time.Sleep(4 * time.Second)
-		for i, m := range pair {
-			m.PutBack(images[i])
-		}
-		c.Heal()
-		c.Isolate(outsiders...)
-		cutPower(0, pair...)
-		time.Sleep(5 * time.Second)
-		for _, m := range pair {
-			m.PowerOff()
-		}
-		c.Heal()
-		time.Sleep(5 * time.Second)
-		c.Cut(outsiders[0], outsiders[1]) // so that only the third can lead
-		time.Sleep(15 * time.Second)
-		c.Mend()
-		time.Sleep(20 * time.Second)
-		refusal, unfinished = third.Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", &read), nil
-	})
-	known.Sometimes(t, "witness-forgets", func() error {
-		if unfinished == nil && refusal == nil && read.Row.N != 1 {
-			return known.Broken("the count is %d, after 1 was acknowledged", read.Row.N)
-		}
-		return unfinished
-	})
-}
-
 // One voter has been demoted and another expelled, and the power fails before the survivor has a new partner.
 func TestAPowerCutJustAfterAnExpulsionNeedsNoOperator(t *testing.T) {
 	needLongStories(t)

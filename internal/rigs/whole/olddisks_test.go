@@ -8,19 +8,19 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // twoOldDisks puts back two disks of a counter's range after it has counted to 1. They stay off, and their latest images are returned.
-func (c *Cluster) twoOldDisks(thirdMissesIt bool) (pair []*Machine, latest []Image) {
+func (c *Cluster) twoOldDisks(beforehand func(third *Machine)) (pair []*Machine, latest []Image) {
 	c.Clients.Rest(true)
 	c.addCounter("counter")
 	c.AwaitWhole()
 	time.Sleep(30 * time.Second) // so that the images lack nothing of the clients'
 	holders := c.holdersOf("counter")
-	if pair = holders[:2]; thirdMissesIt {
-		holders[2].PowerOff()
-	}
+	pair = holders[:2]
+	beforehand(holders[2])
 	images := []Image{pair[0].Image(), pair[1].Image()}
 	if _, err := commitOnce(pair, "one", addOne("counter")); err != nil {
 		c.Fatalf("count: %v", err)
@@ -57,10 +57,37 @@ func (c *Cluster) mustWaitFor(pair []*Machine) {
 	}
 }
 
+// mustWaitForLatest is mustWaitFor, and then checks that the first disk's latest image brings the count back.
+func (c *Cluster) mustWaitForLatest(pair []*Machine, latest Image) {
+	c.mustWaitFor(pair)
+	pair[0].PutBack(latest)
+	c.Mend()
+	time.Sleep(10 * time.Second)
+	c.Vouch()
+	c.mustCountOne()
+}
+
 func (c *Cluster) mustCountOne() {
 	if read, err := countIn(c.Storage, "counter", 1); err != nil || read != 1 {
 		c.Fatalf("the count is %d, after 1 was acknowledged: %v", read, err)
 	}
+}
+
+// runUnasked starts two old disks where only the range's third member hears them, and stops them. That member then briefs the others as the meta leader.
+func (c *Cluster) runUnasked(pair, outsiders []*Machine) {
+	c.Heal()
+	c.Isolate(outsiders...)
+	for _, m := range Without(c.Storage, outsiders...) {
+		m.Start()
+	}
+	time.Sleep(5 * time.Second)
+	for _, m := range pair {
+		m.PowerOff()
+	}
+	c.Heal()
+	time.Sleep(5 * time.Second)
+	c.Cut(outsiders[0], outsiders[1]) // so that only the third can lead
+	time.Sleep(15 * time.Second)
 }
 
 // The range's third member missed the write. The two nodes that have no replica of it saw the others' logs go further.
@@ -86,14 +113,60 @@ func TestNodesOutsideARangeNoticeThatTwoOfItsDisksWentBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, Options{Storage: 5}, func(c *Cluster) {
-				pair, latest := c.twoOldDisks(true)
+				pair, latest := c.twoOldDisks((*Machine).PowerOff)
 				start(c, pair, slices.DeleteFunc(Without(c.Storage, pair...), func(m *Machine) bool { return !m.Running() }))
-				c.mustWaitFor(pair)
-				pair[0].PutBack(latest[0])
-				c.Mend()
-				time.Sleep(10 * time.Second)
-				c.Vouch()
-				c.mustCountOne()
+				c.mustWaitForLatest(pair, latest[0])
+			})
+		})
+	}
+}
+
+// The third member was only cut off, so it is confirmed, and can lead the meta group with the two witnesses.
+func TestAWitnessStillKnowsOfTwoOldDisksAfterItHasHeardOfTheirNewRuns(t *testing.T) {
+	needLongStories(t)
+	for name, start := range map[string]func(c *Cluster, pair, outsiders []*Machine){
+		"they are briefed on the new runs first": func(c *Cluster, pair, outsiders []*Machine) {
+			c.runUnasked(pair, outsiders)
+			c.Mend()
+		},
+		"they are briefed, and lose power": func(c *Cluster, pair, outsiders []*Machine) {
+			c.runUnasked(pair, outsiders)
+			cutPower(time.Second, outsiders...)
+			time.Sleep(10 * time.Second)
+			c.Mend()
+		},
+		"they are briefed on three new runs of each": func(c *Cluster, pair, outsiders []*Machine) {
+			for range 3 {
+				c.runUnasked(pair, outsiders)
+			}
+			c.Mend()
+		},
+		"the old disks lose power in each sync of a start": func(c *Cluster, pair, _ []*Machine) {
+			c.Isolate(pair...)
+			for nth := range 10 {
+				for _, m := range pair {
+					m.Start()
+					time.Sleep(time.Millisecond) // it now waits for answers
+					m.PowerOffInSync(1+nth, 5*time.Second)
+				}
+			}
+			c.Mend()
+		},
+		"the old disks start many times first": func(c *Cluster, pair, _ []*Machine) {
+			c.Isolate(pair...)
+			for range base.KeptGaps + 2 {
+				cutPower(0, pair...)
+				time.Sleep(1500 * time.Millisecond)
+			}
+			c.Mend()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Storage: 5, DeadAfter: neverDead}, func(c *Cluster) {
+				var others []*Machine
+				pair, latest := c.twoOldDisks(func(third *Machine) { c.Isolate(third); others = Without(c.Storage, third) })
+				start(c, pair, Without(others, pair...))
+				c.mustWaitForLatest(pair, latest[0])
 			})
 		})
 	}
@@ -104,7 +177,7 @@ func TestAVouchForTwoOldDisksGoesOnFromTheThirdCopy(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			Run(t, Options{Storage: nodes}, func(c *Cluster) {
-				pair, _ := c.twoOldDisks(false)
+				pair, _ := c.twoOldDisks(func(*Machine) {})
 				c.Mend()
 				c.mustWaitFor(pair)
 				c.Vouch()

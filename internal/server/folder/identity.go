@@ -55,9 +55,8 @@ type Identity struct {
 
 	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.
 	Reached uint64 `json:"reached,omitempty"`
-	// These are a [base.Skipped].
-	GapsAlone    base.Gaps `json:"gaps,omitempty"`
-	GapsInQuorum base.Gaps `json:"gaps_in_quorum,omitempty"`
+	// GapsAlone is the Alone of a [base.Skipped].
+	GapsAlone base.Gaps `json:"gaps,omitempty"`
 	// Forgot is the highest Seq that a peer has seen of the log, and that the log lacked.
 	Forgot uint64 `json:"forgot,omitempty"`
 	// MadeUp is the Seq below which nothing forgotten matters any more, since every replica has been confirmed or an operator has accepted the loss.
@@ -114,18 +113,17 @@ func (id *Identity) MoveTo(addr string, l identity.Lineage, r identity.Roster) {
 	id.SetRoster(r)
 }
 
-// Skipped returns the gaps in the log's Seqs.
-func (id Identity) Skipped() base.Skipped {
-	return base.Skipped{Alone: id.GapsAlone, InQuorum: id.GapsInQuorum}
+// Skipped sorts the gaps in the log's Seqs.
+func (id Identity) Skipped(all base.Gaps) base.Skipped {
+	isAlone := func(gap [2]uint64) bool { return slices.Contains(id.GapsAlone, gap) }
+	return base.Skipped{Alone: id.GapsAlone, InQuorum: slices.DeleteFunc(slices.Clone(all), isAlone)}
 }
 
 // NoteGap records the Seqs that the log has skipped at a start.
 func (id *Identity) NoteGap(before, after uint64, alone bool) {
-	gaps := &id.GapsInQuorum
-	if alone {
-		gaps = &id.GapsAlone
+	if id.Reached = after; alone {
+		id.GapsAlone = id.GapsAlone.With(before, after)
 	}
-	id.Reached, *gaps = after, gaps.With(before, after)
 }
 
 // checksumOf covers every field of an identity's text, known or not, but for the epoch, which format 3 left out.

@@ -78,7 +78,7 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
 	id, sent := n.folder.Identity(), n.Clock.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	hb.Seat, hb.Outages, hb.Unconfirmed = n.reportedSeat(), m.router.Outages.Hash(), m.host.Unconfirmed()
@@ -146,7 +146,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	m.keeper.NoteFull(b.Full)
 	n.governor.Share(governor.Sharing(b.Shared))
 	for _, mark := range b.Marks {
-		m.host.Log.Witness(mark.Node, mark.Seq)
+		m.host.Log.Learn(mark.Node, base.Mark{Run: mark.Run, Seq: mark.Seq}, mark.MadeUp)
 	}
 	n.ranges.Update(b.Ranges...)
 	n.briefing.mapSeen.Store(uint64(b.Map))

@@ -111,7 +111,6 @@ type Node struct {
 	run      uint64                          // the number of this process's run
 	heritage replica.Heritage                // from the process that this one has replaced
 	inquiry  inquiry                         // into whether its disk has gone back
-	lost     lostMarks                       // of its peers
 	emptied  bool                            // it is a member, and has deleted its store on purpose
 	members  atomic.Pointer[identity.Roster] // once it acts as one
 	unsaved  chan struct{}                   // has a token if the roster or the runs have changed

@@ -55,10 +55,11 @@ func (n *Node) report() identity.Report {
 	r := identity.Report{
 		Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: n.folder.Role(), Roster: n.roster(), Empty: id.Empty,
 		Process: n.transport.Process(), Addr: n.Addr, Join: n.Join, Moves: n.moves(), Moving: id.Node != 0 && id.Home() != n.Addr,
-		Reached: n.reached.Load(), Running: n.members.Load() != nil, Serving: stale == nil, Waiting: n.movers.addresses(), Skipped: id.Skipped(),
+		Reached: n.reached.Load(), Running: n.members.Load() != nil, Serving: stale == nil, Waiting: n.movers.addresses(),
 	}
 	if log := n.log.Load(); log != nil {
 		r.Seq = log.Seq()
+		r.Skipped = id.Skipped(log.Gaps()) // after the Seq, which passes a gap only once that is listed
 		r.Behind = r.Seq < id.Reached
 	}
 	return r
@@ -108,8 +109,8 @@ func (n *Node) serveReport(body []byte, reply func([]byte, error)) {
 	go n.callBack(n.life, asker)
 	go func() {
 		r := n.report()
-		r.Seen, r.Twin = log.Witnessed(asker.Node), n.transport.Twin(asker.Node, asker.Process)
-		r.Lost = n.lost.of(asker.Node) // after Seen, which rises only once this is set
+		marks := log.Marks(asker.Node)
+		r.Seen, r.SeenByRun, r.Twin = marks.Highest().Seq, marks.Seqs(), n.transport.Twin(asker.Node, asker.Process)
 		if asker.Cluster == r.Cluster && asker.Node != 0 {
 			n.movers.note(asker)
 		}

@@ -131,8 +131,10 @@ func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
 		return 0, err
 	}
 	before := log.Seq()
-	number = max(max(before, floor, id.Reached)+1+rand.Uint64N(runSpread), uint64(max(n.Clock.Wall().UnixMicro(), 0)))
-	err := errors.Join(log.Migrate(), log.Skip(number))
+	number = max(max(before, floor, id.Reached, log.Gaps().End())+1+rand.Uint64N(runSpread), uint64(max(n.Clock.Wall().UnixMicro(), 0)))
+	log.ReleaseGaps(id.MadeUp)
+	log.NoteRun(id.Node, number) // as the meta leader, it passes its own marks on
+	err := errors.Join(log.Migrate(), log.BeginRun(number))
 	if log.Seq() == number {
 		err = errors.Join(err, n.folder.Update(func(id *folder.Identity) { id.NoteGap(before, number, alone) }))
 	}
@@ -155,7 +157,9 @@ func (n *Node) identify() {
 		}
 	}
 	n.transport.Learn(runs)
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Moves: n.moves(), Run: n.run, Skipped: id.Skipped()}, n.admit)
+	skipped := id.Skipped(n.log.Load().Gaps())
+	skipped.InQuorum = skipped.InQuorum.Latest()
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Moves: n.moves(), Run: n.run, Skipped: skipped}, n.admit)
 }
 
 // admit is asked before any frame of a peer's can raise the mark that would show it to have gone back.
@@ -164,11 +168,7 @@ func (n *Node) admit(peer transport.Identity, addr string) error {
 	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
 		n.briefing.request() // it may just have joined
 	}
-	mark := n.log.Load().Witnessed(peer.Node)
-	if roster.Has(peer.Token) {
-		n.lost.note(peer, mark)
-	}
-	return identity.Admit(n.folder.Role(), roster, mark,
+	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node),
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})
 }
 

@@ -41,7 +41,7 @@ func (q *inquiry) hasHeard(node base.NodeID) bool {
 	return q.answered[node]
 }
 
-// hearWitnesses takes in a round of answers. It saves what they show, since their marks rise as soon as this run speaks.
+// hearWitnesses takes in a round of answers. It saves what they show, since the witnesses may be down at the next start.
 func (n *Node) hearWitnesses(answers identity.Answers) {
 	self, q := n.facts(), &n.inquiry
 	t := identity.Testify(self, answers)
@@ -131,17 +131,10 @@ func (n *Node) acceptLoss() bool {
 	return true
 }
 
-// lostMarks keeps the marks that peers' logs turned out to lack, which their frames are about to overwrite.
-type lostMarks struct{ byNode sync.Map }
-
-func (l *lostMarks) note(peer transport.Identity, mark uint64) {
-	if peer.Skipped.InQuorum.Hold(mark) {
-		l.byNode.Store(peer.Node, mark)
+// madeUp returns the Seq below which the node needs no witness. An export node never does.
+func (n *Node) madeUp() uint64 {
+	if n.folder.Role() != meta.StorageNode {
+		return n.run
 	}
-}
-
-func (l *lostMarks) of(node base.NodeID) uint64 {
-	found, _ := l.byNode.Load(node)
-	mark, _ := found.(uint64)
-	return mark
+	return n.folder.Identity().MadeUp
 }

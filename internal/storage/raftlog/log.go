@@ -62,6 +62,7 @@ type Log struct {
 	files *files
 	marks marks
 	seq   atomic.Uint64
+	run   uint64 // as given to BeginRun
 
 	cachedBytes atomic.Int64 // in all groups
 	cacheLimit  int64
@@ -84,7 +85,7 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	}
 	l := &Log{
 		files:      newFiles(fs, dir, segmentSize),
-		marks:      marks{highest: make(map[base.NodeID]uint64), changed: make(map[base.NodeID]uint64)},
+		marks:      marks{byNode: make(map[base.NodeID]*base.Marks), changed: make(map[markKey]uint64)},
 		cacheLimit: defaultCacheLimit,
 		groups:     make(map[base.RangeID]*Group),
 		staged:     make(map[base.RangeID]bounds),
@@ -156,7 +157,7 @@ func (l *Log) Append(writes []Write, sync bool) error {
 	}
 	seq := l.Seq()
 	if sync && len(writes) > 0 {
-		seq++
+		seq = max(seq+1, l.run)
 	}
 	l.encoder.begin(seq, l.files.floor, marks)
 	clear(l.staged)

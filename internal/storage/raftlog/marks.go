@@ -8,29 +8,53 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// Witness notes that a peer's Seq has reached seq. The next Append stores it.
+// Witness notes that a peer's Seq has reached seq, in the run that was last noted. The next Append stores it.
 func (l *Log) Witness(node base.NodeID, seq uint64) {
 	m := &l.marks
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if seq > m.highest[node] {
-		m.highest[node] = seq
-		m.changed[node] = seq
-	}
+	m.raise(node, base.Mark{Run: m.of(runMark | node).Highest().Seq, Seq: seq})
+}
+
+// Learn is [Log.Witness] for a mark that another node passes on. It also drops those that no longer matter, as [base.Marks.Release] describes.
+// They may be back after a restart, until the log has been trimmed.
+func (l *Log) Learn(node base.NodeID, mark base.Mark, madeUp uint64) {
+	m := &l.marks
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.raise(node, mark)
+	m.of(node).Release(mark, madeUp)
+}
+
+// Marks returns all that has been heard of a peer's log.
+func (l *Log) Marks(node base.NodeID) base.Marks {
+	l.marks.mu.Lock()
+	defer l.marks.mu.Unlock()
+	return slices.Clone(*l.marks.of(node))
+}
+
+// HighestMark returns the highest of [Log.Marks].
+func (l *Log) HighestMark(node base.NodeID) base.Mark {
+	l.marks.mu.Lock()
+	defer l.marks.mu.Unlock()
+	return l.marks.of(node).Highest()
 }
 
 // Witnessed returns the highest Seq heard from a peer, or zero.
-func (l *Log) Witnessed(node base.NodeID) uint64 {
-	l.marks.mu.Lock()
-	defer l.marks.mu.Unlock()
-	return l.marks.highest[node]
-}
+func (l *Log) Witnessed(node base.NodeID) uint64 { return l.HighestMark(node).Seq }
 
-// runMark is added to a node's id for the mark that has the number of its latest run. No node has so high an id.
-const runMark base.NodeID = 1 << 31
+// The log keeps two more things as marks, under ids that no node has.
+const (
+	// runMark is added to a node's id for the mark that has the number of its latest run.
+	runMark base.NodeID = 1 << 31
+	// gapMark has the first Seq that the log itself skipped as each run began.
+	gapMark base.NodeID = 1 << 30
+)
 
 // NoteRun notes the number of a peer's run. The next Append stores it, so no entry that comes later is durable without it.
-func (l *Log) NoteRun(node base.NodeID, number uint64) { l.Witness(runMark|node, number) }
+func (l *Log) NoteRun(node base.NodeID, number uint64) {
+	l.Learn(runMark|node, base.Mark{Seq: number}, 0)
+}
 
 // NotedRun returns the highest number that [Log.NoteRun] has been given for a peer, or zero.
 func (l *Log) NotedRun(node base.NodeID) uint64 { return l.Witnessed(runMark | node) }
@@ -43,11 +67,36 @@ func (l *Log) OutrunForeignMarks(self base.NodeID) error {
 	if l.Witnessed(self) <= l.Seq() {
 		return nil
 	}
-	return l.Skip(l.Witnessed(self) + jump)
+	return l.skip(l.Witnessed(self) + jump)
 }
 
-// Skip raises the Seq to a higher one, durably. It takes turns with Append.
-func (l *Log) Skip(to uint64) error {
+// BeginRun raises the Seq to a run's number, which must be above it and above every gap. It takes turns with Append.
+// The same record has the gap, so no crash parts the two. If the disk is full, the first Append that succeeds does both.
+func (l *Log) BeginRun(number uint64) error {
+	l.run = number
+	l.Learn(gapMark, base.Mark{Run: number, Seq: l.Seq() + 1}, 0)
+	return l.skip(number)
+}
+
+// Gaps returns what [Log.BeginRun] has skipped, in order.
+func (l *Log) Gaps() (gaps base.Gaps) {
+	for _, m := range l.Marks(gapMark) {
+		gaps = append(gaps, [2]uint64{m.Seq - 1, m.Run})
+	}
+	return gaps
+}
+
+// ReleaseGaps drops the gaps below a Seq, unless they are among the [base.KeptGaps] latest.
+func (l *Log) ReleaseGaps(madeUp uint64) {
+	l.marks.mu.Lock()
+	defer l.marks.mu.Unlock()
+	for gaps := l.marks.of(gapMark); len(*gaps) > base.KeptGaps && (*gaps)[0].Run <= madeUp; {
+		*gaps = (*gaps)[1:]
+	}
+}
+
+// skip raises the Seq to a higher one, durably.
+func (l *Log) skip(to uint64) error {
 	if err := l.files.makeRoom(l.Seq()); err != nil {
 		return err
 	}
@@ -55,29 +104,63 @@ func (l *Log) Skip(to uint64) error {
 	return l.commit(true, nil)
 }
 
+// mark is one as a record holds it.
 type mark struct {
 	node base.NodeID
-	seq  uint64
+	base.Mark
 }
 
-// marks holds the highest Seq heard from each peer.
+type markKey struct {
+	node base.NodeID
+	run  uint64
+}
+
+// marks holds what has been heard of each peer.
 type marks struct {
 	mu      sync.Mutex
-	highest map[base.NodeID]uint64
-	changed map[base.NodeID]uint64 // the part of highest that no record holds yet
+	byNode  map[base.NodeID]*base.Marks
+	changed map[markKey]uint64 // the Seqs that no record holds yet
 }
 
-func (m *marks) all() []mark     { return m.list(m.highest) }
-func (m *marks) unsaved() []mark { return m.list(m.changed) }
+// of and raise need m.mu.
+func (m *marks) of(node base.NodeID) *base.Marks {
+	list := m.byNode[node]
+	if list == nil {
+		list = new(base.Marks)
+		m.byNode[node] = list
+	}
+	return list
+}
 
-func (m *marks) list(from map[base.NodeID]uint64) []mark {
+func (m *marks) raise(node base.NodeID, k base.Mark) {
+	if m.of(node).Raise(k) {
+		m.changed[markKey{node, k.Run}] = k.Seq
+	}
+}
+
+func (m *marks) all() (list []mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	list := make([]mark, 0, len(from))
-	for node, seq := range from {
-		list = append(list, mark{node, seq})
+	for node, marks := range m.byNode {
+		for _, k := range *marks {
+			list = append(list, mark{node, k})
+		}
 	}
-	slices.SortFunc(list, func(a, b mark) int { return cmp.Compare(a.node, b.node) })
+	return sortMarks(list)
+}
+
+func (m *marks) unsaved() []mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	list := make([]mark, 0, len(m.changed))
+	for key, seq := range m.changed {
+		list = append(list, mark{key.node, base.Mark{Run: key.run, Seq: seq}})
+	}
+	return sortMarks(list)
+}
+
+func sortMarks(list []mark) []mark {
+	slices.SortFunc(list, func(a, b mark) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.Run, b.Run)) })
 	return list
 }
 
@@ -86,9 +169,9 @@ func (m *marks) saved(list []mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, k := range list {
-		if k.seq >= m.highest[k.node] {
-			m.highest[k.node] = k.seq
-			delete(m.changed, k.node)
+		m.of(k.node).Raise(k.Mark)
+		if key := (markKey{k.node, k.Run}); k.Seq >= m.changed[key] {
+			delete(m.changed, key)
 		}
 	}
 }

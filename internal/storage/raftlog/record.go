@@ -17,6 +17,9 @@ import (
 
 const maxKeptBuffer = 4 << 20
 
+// markHasRun is added to the node's id in a mark that names its run.
+const markHasRun = 1 << 32
+
 // changeFlags says which parts a change has.
 type changeFlags uint64
 
@@ -84,7 +87,11 @@ func (e *encoder) begin(seq uint64, floor segmentID, marks []mark) {
 	e.buf = append(e.buf[:0], make([]byte, recordHeaderSize)...)
 	e.put(seq, uint64(floor), uint64(len(marks)))
 	for _, m := range marks {
-		e.put(uint64(m.node), m.seq)
+		if m.Run == 0 {
+			e.put(uint64(m.node), m.Seq)
+		} else {
+			e.put(uint64(m.node)|markHasRun, m.Seq, m.Run)
+		}
 	}
 }
 
@@ -170,7 +177,11 @@ func (r *record) decode(payload []byte, at place) error {
 	d := decoder{rest: payload}
 	*r = record{d.next(), segmentID(d.next()), r.marks[:0], r.changes[:0], r.entries[:0]}
 	for range d.count() {
-		r.marks = append(r.marks, mark{base.NodeID(d.next()), d.next()})
+		id, m := d.next(), base.Mark{Seq: d.next()}
+		if id&markHasRun != 0 {
+			m.Run = d.next()
+		}
+		r.marks = append(r.marks, mark{base.NodeID(id), m})
 	}
 	for len(d.rest) > 0 {
 		c := change{group: base.RangeID(d.next()), replica: base.ReplicaID(d.next()), flags: changeFlags(d.next())}
