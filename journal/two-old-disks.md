@@ -16,7 +16,7 @@ A node's unconfirmed replicas are doubted until its witnesses have answered, and
 | Who is a witness? | A storage node of the node's own roster and lineage. An export node or a leftover sees the same after a rollback on purpose, and must not stop that. |
 | How many must answer? | For the tables, all but those that the meta leader has said to be down. For the meta group, which has no such word yet, enough of its voters to make the larger quorum, or all as before. |
 | Can a power cut look like it? | No. A log shows a Seq only once it is synced. |
-| What keeps the evidence? | A new run's frames raise the marks. So a witness keeps a mark that lies in a gap when it admits the peer, and the node saves what it has been shown. |
+| What keeps the evidence? | A witness keeps [a mark for each run](#what-a-witness-keeps), and the node saves what it has been shown. |
 | When does it stop mattering? | Once all of the node's replicas are confirmed and no range is down, it saves that, and no earlier mark counts again. So a witness that returns late stops nothing. |
 
 The rule only removes quorums, and so needed no new search of the model. `quorum.TestDoubtOnlyRemovesTheQuorumsThatCouldHaveForgottenACommit` tries every state of up to five voters against every majority.
@@ -53,14 +53,30 @@ The meta group itself hears only a quorum of its voters, since nobody can yet sa
 An independent, model-run check found that both proofs hold, and that they reach two more cases. It is enough that one of the two disks goes unseen, since that looks like one old disk beside a restart, which a range must outlast.
 And a node that joined after the images is no witness until the roster has it, since it looks like the leftover of a rollback.
 
-## What the proofs leave open
+## What a witness keeps
 
-A witness has one mark for each peer. It sets the old one aside only when it admits that peer's new run, and only in memory. So it forgets if it restarts before it is asked, or if a briefing from the meta leader raises the mark first.
-It then answers that it saw nothing. A rule could do better, by saving the mark that each new run overtakes, so this is the known issue witness-forgets.
-`whole.TestAWitnessStillKnowsOfTwoOldDisksAfterItHasHeardOfTheirNewRuns` lost the write by a briefing in 9 runs of 9, and in none of 4 without that briefing.
+At first a witness had one mark for each peer. It set the old one aside only when it admitted that peer's new run, and only in memory. So it forgot if it restarted before it was asked, or if a briefing from the meta leader raised the mark first.
+A story lost the write by such a briefing in 9 runs of 9.
 
-Saving one overtaken mark for each peer would not be enough, since the peer's next restart overtakes another, and the witness cannot tell which of the two the log lacks. Two options have been thought through, and neither has been built.
-A witness could keep the last Seq that it saw of each of a peer's recent runs. Or a briefing could carry each node's gaps beside its mark, so that the witness saves a mark that lies in one.
+Now **a witness keeps the highest Seq that it has heard of each run of a peer, until that peer has made up for what it forgot in a later run.** A log only grows within a run, so if it lacks anything that the witness heard, it lacks one of these.
+The witness judges nothing. It answers with all of them, and the node looks for each in its gaps. The marks go into the log within a second, and a peer that has caught up has only one.
+
+| Option | Against |
+|---|---|
+| Save the one mark that a new run overtakes | The next restart overtakes another. The model finds that in six steps. |
+| Keep a fixed number of runs | A node that fails at each start makes 64 runs in about three minutes. |
+| Take whatever is older than those runs as forgotten | A cluster that has failed to start for a while would then look like old disks. |
+| Briefings carry each node's gaps, and a witness saves a mark that lies in one | That is up to 2 KB for each node in each briefing, and the leader would have to save them with its marks. |
+| Drop every mark below the Seq at which the peer last made up | The leader can have that Seq from one run, and its mark from a later run on an old disk. The model finds that in seven steps. So only a mark of the run that made up releases the earlier ones. |
+
+The price is one mark on each witness, and one gap in the node's own log, for every start that ends before the node has caught up. Each is about 20 bytes.
+
+**The node could forget too**, in two ways that we found only while writing the rule down. It kept its last 64 gaps, so that many starts pushed the telling one out. And it saved a gap in `identity.json` after the log had skipped it,
+so a power cut between the two left no gap at all. The gap is now in the very record that skips, and stays until the node has made up for it. On a full disk, the first record that fits does both.
+
+The model, in `identity`, calls the product's own code. It has a node, an image that can be put back or swapped with the disk, a meta leader and a witness, and any mark may go unheard.
+In each of 144,874 states of three runs, the node finds its disk to be old exactly if it lacks a Seq which the witness heard, and has not made up for it. Four runs did not finish in the 15 s that we gave them.
+The model takes runs to be numbered in order. A start whose clock is behind, and that no peer answers, can break that order, but the peers that know the later number refuse such a run.
 
 ## A node that replaces its own process
 
