@@ -174,7 +174,7 @@ func TestADeletionWaitsForTwoFrozenNodesWhichThenNeverServeTheKey(t *testing.T) 
 	t.Parallel()
 	r := newSuspendableRig(t, 5, faults.BuildFreezable)
 	key := "Bearer " + r.insist(r.Nodes()[0], http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`).is(201).text("key")
-	etag := r.insist(r.Nodes()[0], http.MethodGet, "/v1/keys", "").is(200).text("keys.1.etag")
+	etag := gjson.Get(r.insist(r.Nodes()[0], http.MethodGet, "/v1/keys", "").is(200).body, "keys.1.etag").Str
 	remove := func(at *localcluster.Node) answer {
 		a, _ := r.try(15*time.Second, at, http.MethodDelete, "/v1/keys/doomed", "", "If-Match", etag)
 		return a
