@@ -48,6 +48,14 @@ func PlanObservers(storage, export []Node, ranges []Range, starting []Move) (mov
 	return moves
 }
 
+// share names the part of one table that is on one node.
+type share struct {
+	table base.TableID
+	node  base.NodeID
+}
+
+func (r Range) on(node base.NodeID) share { return share{r.table(), node} }
+
 // observerPlanner counts the observers that each export node will have once the moves under way are done.
 type observerPlanner struct {
 	staying map[base.NodeID]bool
@@ -70,7 +78,7 @@ func newObserverPlanner(export []Node, ranges []Range) *observerPlanner {
 			observer = *r.Moving.Observer
 		}
 		p.adjust(r, observer, +1)
-		p.tables[r.on(0).table]++
+		p.tables[r.table()]++
 	}
 	return p
 }
@@ -90,7 +98,7 @@ func (p *observerPlanner) choose(r Range, n int, inTurn bool) base.NodeID {
 		}
 		return 0
 	}
-	fair, to := p.tables[r.on(0).table]/len(p.takers), p.takers[n%len(p.takers)]
+	fair, to := p.tables[r.table()]/len(p.takers), p.takers[n%len(p.takers)]
 	if !inTurn {
 		to = slices.MinFunc(p.takers, func(a, b base.NodeID) int {
 			return cmp.Or(cmp.Compare(p.shares[r.on(a)], p.shares[r.on(b)]), cmp.Compare(p.totals[a], p.totals[b]))

@@ -102,50 +102,66 @@ const (
 // Plan returns the moves to start now: demotions and repairs first, then those that even the nodes out.
 func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	p := newPlanner(sets, live, nodes, ranges)
-	var moves []Move
-	steady := make([]bool, len(ranges))
-	start := func(r Range, m Move) {
-		m.Range = r.Descriptor
-		p.start(r, m)
-		moves = append(moves, m)
-	}
 	handovers, mostHandovers := 0, max(leaderMoves, len(nodes)/2)
-	for n, r := range ranges {
-		if !p.nodes[r.Leader].Up {
-			continue
-		}
+	for _, n := range p.mostEndangeredFirst() {
+		r := ranges[n]
 		if m, ok := p.demote(r); ok {
-			start(r, m)
+			p.start(n, m)
 		} else if r.Moving != nil || r.Demoting {
 			continue
 		} else if m, ok := p.repair(r); ok {
-			start(r, m)
+			p.start(n, m)
 		} else if m, ok := p.unseat(r); ok && handovers < mostHandovers {
 			handovers++
-			start(r, m)
+			p.start(n, m)
 		} else {
-			steady[n] = p.isSteady(r)
+			p.idle[n] = p.hasSoundVoters(r)
+			p.steady[n] = p.idle[n] && r.Descriptor.Voters() == len(r.Descriptor.Replicas)
 		}
 	}
 	// Moves that only improve the balance must not compete with those that restore a range's replicas.
-	repairing := slices.ContainsFunc(moves, func(m Move) bool { return m.Add != 0 }) ||
+	repairing := slices.ContainsFunc(p.moves, func(m Move) bool { return m.Add != 0 }) ||
 		slices.ContainsFunc(ranges, func(r Range) bool { return r.Moving != nil && r.Moving.Add != 0 })
 	for n, r := range scattered(ranges) {
-		if !steady[n] {
+		if !p.steady[n] {
 			continue
 		}
 		if m, ok := p.rescue(r); ok {
-			start(r, m)
-		} else if m, ok := p.relieve(r); ok && !repairing {
-			start(r, m)
-		} else if m, ok := p.spread(r, n); ok && !repairing {
-			start(r, m)
-		} else if m, ok := p.shiftLeader(r); ok && !r.NewLeader && handovers < mostHandovers {
-			handovers++
-			start(r, m)
+			p.start(n, m)
+		} else if repairing {
+			continue
+		} else if m, ok := p.uncrowd(r); ok {
+			p.start(n, m)
 		}
 	}
-	return moves
+	if !repairing && !p.uncrowding {
+		p.balanceAll()
+	}
+	for n, r := range scattered(ranges) {
+		if !p.idle[n] || r.NewLeader || handovers == mostHandovers {
+			continue
+		}
+		if m, ok := p.shiftLeader(r); ok {
+			handovers++
+			p.start(n, m)
+		}
+	}
+	return p.moves
+}
+
+// mostEndangeredFirst returns the places of the ranges that have a leader: the meta group, and then those with the fewest copies.
+func (p *planner) mostEndangeredFirst() []int {
+	var byCopies [setSize + 1][]int
+	for n, r := range p.ranges {
+		copies := min(p.copiesOf(r), setSize)
+		if r.isMeta() {
+			copies = 0
+		}
+		if p.nodes[r.Leader].Up {
+			byCopies[copies] = append(byCopies[copies], n)
+		}
+	}
+	return slices.Concat(byCopies[:]...)
 }
 
 // scattered yields ranges by their bit-reversed positions, so that any first few are evenly spaced.
@@ -167,14 +183,8 @@ func scattered(ranges []Range) iter.Seq2[int, Range] {
 func First(nodes []Node, ranges []Range, want int) []base.NodeID {
 	p := newPlanner(Sets{}, Liveness{}, nodes, ranges)
 	nodes = slices.Clone(nodes)
-	rank := func(last bool) int {
-		if last {
-			return 1
-		}
-		return 0
-	}
 	slices.SortStableFunc(nodes, func(a, b Node) int {
-		return cmp.Or(rank(a.Leaving)-rank(b.Leaving), rank(!a.Up)-rank(!b.Up), p.replicas[a.ID]-p.replicas[b.ID])
+		return cmp.Or(trueFirst(!a.Leaving, !b.Leaving), trueFirst(a.Up, b.Up), p.replicas(a.ID)-p.replicas(b.ID))
 	})
 	var chosen []base.NodeID
 	up := 0
@@ -192,10 +202,10 @@ func First(nodes []Node, ranges []Range, want int) []base.NodeID {
 	return chosen
 }
 
-// isSteady reports whether a range is healthy enough for a move that is only for balance.
-func (p *planner) isSteady(r Range) bool {
-	return !r.isMeta() && r.Descriptor.Voters() > 1 && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
-		return m.Learner || p.live.State(r.Descriptor, m.ID.Node()) != quorum.Confirmed || !p.staying(m.ID.Node())
+// hasSoundVoters reports whether a range may be handed over for balance. To move for balance, it must also have no learner.
+func (p *planner) hasSoundVoters(r Range) bool {
+	return !r.isMeta() && r.Descriptor.Voters() > 1 && !r.Descriptor.IsJoint() && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
+		return !m.Demoted && (m.Learner || p.live.State(r.Descriptor, m.ID.Node()) != quorum.Confirmed || !p.staying(m.ID.Node()))
 	})
 }
 
@@ -206,7 +216,7 @@ func (p *planner) isSteady(r Range) bool {
 func (p *planner) shiftLeader(r Range) (Move, bool) {
 	to := r.Leader
 	for _, member := range r.Descriptor.Replicas {
-		if node := member.ID.Node(); !p.behind[node] && !p.nodes[node].Yields && !p.nodes[node].Choked && p.led[node] < p.led[to] {
+		if node := member.ID.Node(); !member.Learner && !p.behind[node] && !p.nodes[node].Yields && !p.nodes[node].Choked && p.led[node] < p.led[to] {
 			to = node
 		}
 	}

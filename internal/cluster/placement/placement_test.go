@@ -105,17 +105,9 @@ func replicasByNode(ranges []Range) map[base.NodeID]int {
 func (c *cluster) wantEven(ranges []Range, nodes int) {
 	c.t.Helper()
 	counts := slices.Sorted(maps.Values(replicasByNode(ranges)))
-	if len(counts) != nodes || counts[nodes-1]-counts[0] > 3 { // a node is in three sets
+	share := float64(setSize*len(ranges)) / float64(nodes)
+	if len(counts) != nodes || float64(counts[0]) <= 0.95*share-1 || float64(counts[nodes-1]) >= 1.05*share+1 {
 		c.t.Errorf("replicas by node: %v", replicasByNode(ranges))
-	}
-	// That alone would pass a node with four times another's share of a small table.
-	onSet := map[[3]base.NodeID]int{}
-	for _, r := range ranges {
-		onSet[[3]base.NodeID(slices.Sorted(maps.Keys(replicasByNode([]Range{r}))))]++
-	}
-	counts = slices.Sorted(maps.Values(onSet))
-	if nodes > 3 && (len(counts) != nodes || counts[nodes-1]-counts[0] > 1) {
-		c.t.Errorf("ranges by set of nodes: %v", onSet)
 	}
 }
 
@@ -182,13 +174,14 @@ func TestALeavingNodeIsEmptiedAndAFullOneIsSpared(t *testing.T) {
 	c := newCluster(t, 6, 60)
 	c.settle()
 	c.nodes[0].Leaving, c.nodes[1].Full = true, true
+	held := replicasByNode(c.ranges)[2]
 	c.settle()
-	if counts := replicasByNode(c.ranges); counts[1] != 0 || counts[2] > 30 {
+	if counts := replicasByNode(c.ranges); counts[1] != 0 || counts[2] > held {
 		t.Errorf("replicas by node: %v", counts)
 	}
 }
 
-func TestRepairsFinishBeforeRangesRegroup(t *testing.T) {
+func TestRepairsFinishBeforeAnyMoveForBalance(t *testing.T) {
 	c := newCluster(t, 16, 320)
 	c.settle()
 	for c.nodes[7].Leaving = true; replicasByNode(c.ranges)[8] > 0; {
@@ -199,7 +192,7 @@ func TestRepairsFinishBeforeRangesRegroup(t *testing.T) {
 		}
 	}
 	c.settle()
-	c.wantFourPeers()
+	c.wantEven(c.ranges, 15)
 }
 
 func TestANodeThatIsOnlyDownKeepsItsReplicas(t *testing.T) {
@@ -266,39 +259,6 @@ func BenchmarkPlan(b *testing.B) {
 	for b.Loop() {
 		if moves := c.plan(); len(moves) > 0 {
 			b.Fatalf("%d moves in an even cluster", len(moves))
-		}
-	}
-}
-
-func TestANodeHasFourPeers(t *testing.T) {
-	const nodes = 64
-	c := newCluster(t, nodes, 8*nodes)
-	// In lockstep, moves would fall into a pattern that a real cluster never has.
-	random := rand.New(rand.NewPCG(1, 2))
-	for moves := c.plan(); len(moves) > 0; moves = c.plan() {
-		for _, m := range moves {
-			if random.IntN(3) == 0 {
-				c.carryOut(m)
-			}
-		}
-	}
-	c.wantEven(c.ranges, nodes)
-	c.wantFourPeers()
-
-	c.nodes[10].Leaving = true
-	copies := c.settle()
-	if copies > 3*3*8 {
-		t.Errorf("%d copies for a node of %d replicas", copies, 3*8)
-	}
-	c.wantFourPeers()
-}
-
-func (c *cluster) wantFourPeers() {
-	c.t.Helper()
-	for node := range replicasByNode(c.ranges) {
-		held := slices.DeleteFunc(slices.Clone(c.ranges), func(r Range) bool { _, present := r.Descriptor.On(node); return !present })
-		if others := len(replicasByNode(held)) - 1; others != 4 {
-			c.t.Errorf("node %d has %d peers", node, others)
 		}
 	}
 }

@@ -1,51 +1,52 @@
 package placement
 
-import "github.com/quarrytide/tidemark/internal/base"
+import (
+	"slices"
 
-// share names the part of one table that is on one node.
-type share struct {
-	table base.TableID
-	node  base.NodeID
-}
+	"github.com/quarrytide/tidemark/internal/base"
+)
 
 // planner counts what each node will have once the moves under way are done.
 type planner struct {
-	nodes       map[base.NodeID]Node
-	replicas    map[base.NodeID]int
-	shares      map[share]int
+	order  []Node
+	nodes  map[base.NodeID]Node
+	takers []base.NodeID // may be given replicas
+	ranges []Range
+	live   Liveness
+	zones  zones
+	sets   Sets
+
+	meta, all   *tally // the latter has all tables
+	tables      map[base.TableID]*tally
+	peers       peers // by their ranges, and their sets
 	arrivals    map[base.NodeID]int
 	led         map[base.NodeID]int64 // load
 	newLoad     map[base.NodeID]int64 // of the ranges that it has lately been handed, or is being handed
 	load        int64                 // of all ranges
 	behind      map[base.NodeID]bool  // on some range
 	voteChanges map[base.NodeID]int   // under way, by leader
-	live        Liveness
-	zones       zones
-	sets        sets
 
-	takers      []base.NodeID        // may be given replicas
-	takerByZone map[zone]base.NodeID // one of those
-	// ranked caches, for each table, the nodes that can take a replica, emptiest first,
-	// until a count changes. Without it, a plan would look at every node for every range.
-	ranked map[base.TableID][]base.NodeID
+	idle       []bool        // for each range, whether it may still be handed over for balance
+	steady     []bool        // for each range, whether it may still move for balance
+	waiting    map[need]bool // spares a look at every node for every range
+	uncrowding bool          // some range can still be spread over more zones
+	moves      []Move
 }
 
-func newPlanner(list Sets, live Liveness, nodes []Node, ranges []Range) *planner {
+func newPlanner(sets Sets, live Liveness, nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		live: live, voteChanges: map[base.NodeID]int{}, zones: newZones(nodes), takerByZone: map[zone]base.NodeID{},
-		sets: newSets(list), nodes: map[base.NodeID]Node{}, replicas: map[base.NodeID]int{},
-		shares: map[share]int{}, arrivals: map[base.NodeID]int{}, led: map[base.NodeID]int64{},
-		newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, ranked: map[base.TableID][]base.NodeID{},
+		order: nodes, nodes: map[base.NodeID]Node{}, ranges: ranges, live: live, zones: newZones(nodes), sets: sets,
+		meta: newTally(nil), tables: map[base.TableID]*tally{}, peers: peers{}, arrivals: map[base.NodeID]int{},
+		led: map[base.NodeID]int64{}, newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, voteChanges: map[base.NodeID]int{},
+		idle: make([]bool, len(ranges)), steady: make([]bool, len(ranges)), waiting: map[need]bool{},
 	}
+	p.all = newTally(p.zones.fractions(nodes))
 	for _, n := range nodes {
 		if p.nodes[n.ID] = n; n.takes() {
-			p.takers, p.takerByZone[p.zones.of(n.ID)] = append(p.takers, n.ID), n.ID
+			p.takers = append(p.takers, n.ID)
 		}
 	}
 	for _, r := range ranges {
-		for _, member := range r.Descriptor.Replicas {
-			p.adjust(r, member.ID.Node(), +1)
-		}
 		p.led[r.Leader] += r.weight()
 		if p.load += r.Load; r.NewLeader {
 			p.newLoad[r.Leader] += r.Load
@@ -56,16 +57,17 @@ func newPlanner(list Sets, live Liveness, nodes []Node, ranges []Range) *planner
 		if r.Demoting {
 			p.voteChanges[r.Leader]++
 		}
+		on := r.nodes()
 		if r.Moving != nil {
-			p.count(r, *r.Moving)
+			on = p.follow(r, *r.Moving)
 		}
-		if r.isMeta() {
-			continue
-		}
-		p.sets.of(r).ranges++
-		if set, ok := p.sets.setOf(r); ok {
-			p.sets.adjust(r, set, +1)
-		}
+		p.count(r, on, +1)
+	}
+	for on := range p.all.on {
+		p.peers.count(on[:], +1)
+	}
+	for _, set := range sets.all {
+		p.peers.count(set, +1)
 	}
 	return p
 }
@@ -83,56 +85,65 @@ func (r Range) nodes() []base.NodeID {
 
 func (r Range) weight() int64 { return baseLoad + r.Load }
 
-func (r Range) on(node base.NodeID) share {
+// table returns zero for the meta group.
+func (r Range) table() base.TableID {
 	if r.isMeta() {
-		return share{node: node}
+		return 0
 	}
-	return share{r.Descriptor.Span.Start.Table(), node}
+	return r.Descriptor.Span.Start.Table()
 }
 
-func (p *planner) adjust(r Range, node base.NodeID, by int) {
-	p.replicas[node] += by
-	p.shares[r.on(node)] += by
-	clear(p.ranked)
+func (p *planner) tallyOf(r Range) *tally {
+	if r.isMeta() {
+		return p.meta
+	}
+	if p.tables[r.table()] == nil {
+		p.tables[r.table()] = newTally(p.all.fractions)
+	}
+	return p.tables[r.table()]
 }
 
-// count adds the remaining steps of a move to the counts.
-func (p *planner) count(r Range, m Move) {
+func (p *planner) count(r Range, on []base.NodeID, by int) {
+	if p.tallyOf(r).count(on, by); !r.isMeta() {
+		p.all.count(on, by)
+	}
+}
+
+func (p *planner) replicas(node base.NodeID) int { return p.all.held[node] + p.meta.held[node] }
+
+// follow counts the remaining steps of a move, and returns the nodes that the range is on after them.
+func (p *planner) follow(r Range, m Move) []base.NodeID {
+	on := r.nodes()
 	for _, s := range m.Steps() {
 		if member, present := r.Descriptor.On(s.Add); s.Demote != 0 || member.Demoted {
 			p.voteChanges[r.Leader]++
 		} else if s.Add != 0 && (!present || member.Learner) {
-			if p.arrivals[s.Add]++; !present {
-				p.adjust(r, s.Add, +1)
-			}
+			p.arrivals[s.Add]++
+			// It also takes the place of a demoted replica whose node is leaving.
+			on = slices.DeleteFunc(append(without(on, s.Add), s.Add), func(node base.NodeID) bool { return !p.staying(node) && !p.nodes[node].Up })
 		}
-		if _, present := r.Descriptor.On(s.Remove); present {
-			p.adjust(r, s.Remove, -1)
-		}
-		if s.Lead != 0 {
+		if on = without(on, s.Remove); s.Lead != 0 {
 			p.led[r.Leader] -= r.weight()
 			p.led[s.Lead] += r.weight()
 			p.newLoad[s.Lead] += r.Load
 		}
 	}
+	return on
 }
 
-// start adds a move that this plan makes to the counts.
-func (p *planner) start(r Range, m Move) {
-	p.count(r, m)
+// start adds a move of the nth range to the plan, and to the counts.
+func (p *planner) start(n int, m Move) {
+	r := p.ranges[n]
+	m.Range = r.Descriptor
+	p.moves, p.idle[n], p.steady[n] = append(p.moves, m), false, false
+	on := p.follow(r, m)
+	p.count(r, r.nodes(), -1)
+	if p.count(r, on, +1); !r.isMeta() {
+		p.peers.count(on, +1)
+	}
 	// A move that is taken up again counts as an arrival only once it has lasted until the next plan. Those that keep failing would otherwise take every turn.
 	if member, _ := r.Descriptor.On(m.Add); member.Learner && !member.Demoted {
 		p.arrivals[m.Add]--
-	}
-	if m.Set == nil {
-		return
-	}
-	if from, ok := p.sets.setOf(r); ok {
-		p.sets.adjust(r, from, -1)
-	}
-	p.sets.adjust(r, p.sets.index[trioOf(m.Set)], +1)
-	for _, table := range p.sets.byTable {
-		table.emptiest = nil
 	}
 }
 

@@ -6,9 +6,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// ringSlack is how many more replicas than another a node may have on an even ring, since it is in three sets.
-const ringSlack = 3
-
 // rescue moves a replica of a range that refuses writes for want of room. It does so whatever the counts, which say nothing of bytes or of other files.
 // One that is behind goes first, since no newcomer is given its vote at once beside such a voter.
 func (p *planner) rescue(r Range) (Move, bool) {
@@ -20,20 +17,8 @@ func (p *planner) rescue(r Range) (Move, bool) {
 	if from == 0 {
 		from = p.fullest(r, choked)
 	}
-	to := p.emptiest(r, from)
+	to := p.targetFor(r, from)
 	return Move{Add: to, Remove: from}, to != 0
-}
-
-// relieve moves a replica from a full node to one that has room, and clearly less. [planner.spread] cannot do that:
-// it sends a range only to a set in which no node is full, and a cluster that has filled up has none.
-func (p *planner) relieve(r Range) (Move, bool) {
-	from := p.fullest(r, func(node base.NodeID) bool { return p.nodes[node].Full })
-	if from == 0 {
-		return Move{}, false
-	}
-	to := p.emptiest(r, from)
-	ofTable, ofAll := p.shares[r.on(from)]-p.shares[r.on(to)], p.replicas[from]-p.replicas[to]
-	return Move{Add: to, Remove: from}, to != 0 && (ofTable > ringSlack || ofTable > 0 && ofAll > ringSlack)
 }
 
 // fullest returns the node that holds most among some of a range's nodes, or zero.

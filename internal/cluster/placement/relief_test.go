@@ -17,7 +17,7 @@ func TestAddedNodesRelieveFullOnes(t *testing.T) {
 			c.settle()
 			counts := replicasByNode(c.ranges)
 			for _, n := range c.nodes[:3] {
-				if counts[n.ID] > 24*3/nodes+ringSlack/2+1 {
+				if counts[n.ID] > 24*3/nodes+2 {
 					t.Errorf("of %d tables, the replicas by node are %v", len(tables), counts)
 				}
 			}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -63,7 +62,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 	switch newcomer := p.nodes[m.newcomer]; {
 	case short && m.returning != 0 && (m.expelled || slices.Contains(r.Ready, m.returning)):
 		return Move{Add: m.returning, Remove: replaced}, m.expelled || p.voteChanges[r.Leader] < voteChanges
-	case short && newcomer.Up && !newcomer.Leaving && (!newcomer.Full || p.emptiest(r, m.newcomer) == 0):
+	case short && newcomer.Up && !newcomer.Leaving && (!newcomer.Full || p.targetFor(r, m.newcomer) == 0):
 		return Move{Add: m.newcomer, Remove: replaced}, true
 	case m.newcomer != 0:
 		return Move{Remove: m.newcomer}, true
@@ -71,7 +70,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 		// The survivor then has the only disk. That is better than waiting only if the other's node is gone for good, or can take a new replica.
 		return Move{Remove: m.leaving}, p.nodes[m.leaving].Lost || p.nodes[m.leaving].Up
 	case m.expelled || len(sound)+m.awaited < r.Want:
-		target := p.emptiest(r, m.leaving)
+		target := p.targetFor(r, m.leaving)
 		return Move{Add: target, Remove: replaced}, target != 0
 	case short:
 	case m.demoted != 0:
@@ -89,7 +88,7 @@ func (p *planner) repair(r Range) (Move, bool) {
 	case r.isMeta(): // any other range goes to a set
 		if crowded := p.zones.crowded(sound, r.Want); len(crowded) > 0 {
 			from := p.leastNeeded(r, crowded)
-			target := p.emptiest(r, from)
+			target := p.targetFor(r, from)
 			return Move{Add: target, Remove: from}, target != 0
 		}
 	}
@@ -131,7 +130,7 @@ func (p *planner) grow(r Range) (Move, bool) {
 	if len(roomy) >= 2 || len(roomy) == 1 && urgent {
 		return Move{Add: roomy[0]}, true
 	}
-	if target := p.emptiest(r, 0); target != 0 && 1+len(roomy) < r.Want {
+	if target := p.targetFor(r, 0); target != 0 && 1+len(roomy) < r.Want {
 		return Move{Add: target}, true
 	}
 	if len(roomy) == 1 && full > 0 { // a full one will do, if it keeps up
@@ -140,57 +139,8 @@ func (p *planner) grow(r Range) (Move, bool) {
 	return Move{}, false
 }
 
-// byFullness orders nodes by how much they hold of r's table, and then of everything.
-func (p *planner) byFullness(r Range) func(a, b base.NodeID) int {
-	return func(a, b base.NodeID) int {
-		return cmp.Or(cmp.Compare(p.shares[r.on(a)], p.shares[r.on(b)]), cmp.Compare(p.replicas[a], p.replicas[b]))
-	}
-}
-
-// emptiest returns the best node for another replica of r, or zero if there is none for now.
-func (p *planner) emptiest(r Range, replaced base.NodeID) base.NodeID {
-	if node := p.candidate(r, replaced); p.arrivals[node] < arrivalsPerNode {
-		return node
-	}
-	return 0
-}
-
-// candidate is [planner.emptiest], however many replicas are on their way to that node. The replicas on nodes
-// that are leaving do not count against their zones, and nor does one that the newcomer replaces.
-func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
-	others := slices.DeleteFunc(r.nodes(), func(node base.NodeID) bool { return node == replaced || !p.staying(node) || p.isStuck(r, node) })
-	if !p.someZoneAdmits(others, r.Want) {
-		return 0
-	}
-	for _, id := range p.rank(r) {
-		if _, present := r.Descriptor.On(id); !present && p.zones.admit(id, others, r.Want) {
-			return id
-		}
-	}
-	return 0
-}
-
 // isStuck reports whether a node's replica has been demoted, and cannot catch up for want of disk.
 func (p *planner) isStuck(r Range, node base.NodeID) bool {
 	member, _ := r.Descriptor.On(node)
 	return member.Demoted && p.nodes[node].Choked
-}
-
-// someZoneAdmits spares a look at every node for every range while a zone is lost.
-func (p *planner) someZoneAdmits(others []base.NodeID, replicas int) bool {
-	for _, node := range p.takerByZone {
-		if p.zones.admit(node, others, replicas) {
-			return true
-		}
-	}
-	return false
-}
-
-// rank returns the nodes that can take a replica of r's table, emptiest first.
-func (p *planner) rank(r Range) []base.NodeID {
-	table := r.on(0).table
-	if p.ranked[table] == nil {
-		p.ranked[table] = slices.SortedStableFunc(slices.Values(p.takers), p.byFullness(r))
-	}
-	return p.ranked[table]
 }

@@ -13,6 +13,8 @@ const (
 	// setsPerNode is how many sets a node is in, on average, where there are zones. With three, a zone
 	// that has one node fewer than the others would give one of its nodes a third more than the rest.
 	setsPerNode = 4
+	// From wideCluster nodes on, each has at least leastPeers, since a dead node can be rebuilt only from those. The ring gives it four.
+	wideCluster, leastPeers = 20, 8
 )
 
 // Sets lists the trios of nodes on which ranges belong. Each node is in only a few, so that its Raft traffic goes to few peers, and fits in few packets.
@@ -46,12 +48,12 @@ func (s Sets) Arrange(nodes []Node, ranges []Range) Sets {
 		return s
 	case len(staying) <= setSize:
 		return Sets{from: seats}
-	case !z.matter():
+	case !z.matter() && len(staying) < wideCluster:
 		return Sets{all: ringOf(staying), ring: true, from: seats}
 	case s.ring || s.all == nil:
 		s.all = setsInUse(ranges)
 	}
-	a := arranger{zones: z, nodes: staying, uses: map[base.NodeID]int{}, has: map[trio]bool{}}
+	a := arranger{zones: z, nodes: staying, uses: map[base.NodeID]int{}, has: map[trio]bool{}, peers: peers{}}
 	return Sets{all: a.arrange(s.all), from: seats}
 }
 
@@ -93,6 +95,8 @@ type arranger struct {
 	sets  [][]base.NodeID
 	has   map[trio]bool
 	uses  map[base.NodeID]int
+	peers peers
+	apart bool // for now, no two nodes may come to share a second set
 }
 
 // arrange keeps the sound sets among some earlier ones, mends the others, and adds what is still lacking.
@@ -114,17 +118,26 @@ func (a *arranger) arrange(earlier [][]base.NodeID) [][]base.NodeID {
 			a.complete(part)
 		}
 	}
-	for len(a.sets) < want && a.complete(nil) {
+	wide := len(a.nodes) >= wideCluster
+	for a.apart = true; wide && slices.ContainsFunc(a.leastUsedFirst(), a.widen); {
 		continue
 	}
-	for a.evenOut() {
+	for a.apart = false; len(a.sets) < want && a.complete(nil); {
+		continue
+	}
+	for a.apart = wide; a.evenOut(); {
 		continue
 	}
 	return a.sets
 }
 
+// widen adds a set for a node that has too few peers, and reports whether it did.
+func (a *arranger) widen(node base.NodeID) bool {
+	return len(a.nodes)-1-a.peers.strangers(node, a.nodes) < leastPeers && a.complete([]base.NodeID{node})
+}
+
 func (a *arranger) fits(node base.NodeID, part []base.NodeID) bool {
-	return !slices.Contains(part, node) && a.zones.admit(node, part, setSize)
+	return !slices.Contains(part, node) && a.zones.admit(node, part, setSize) && (!a.apart || a.peers.strangers(node, part) == len(part))
 }
 
 func (a *arranger) leastUsedFirst() []base.NodeID {
@@ -133,6 +146,7 @@ func (a *arranger) leastUsedFirst() []base.NodeID {
 
 func (a *arranger) count(set []base.NodeID, by int) {
 	a.has[trioOf(set)] = by > 0
+	a.peers.count(set, by)
 	for _, node := range set {
 		a.uses[node] += by
 	}
@@ -184,7 +198,7 @@ func (a *arranger) replace(from, to base.NodeID) bool {
 	return false
 }
 
-// without returns a copy of some nodes that lacks one.
-func without(nodes []base.NodeID, node base.NodeID) []base.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(other base.NodeID) bool { return other == node })
+// without returns a copy of some nodes that lacks some others.
+func without(nodes []base.NodeID, others ...base.NodeID) []base.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node base.NodeID) bool { return slices.Contains(others, node) })
 }

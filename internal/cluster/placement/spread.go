@@ -2,155 +2,222 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// sets counts the ranges on each set, which it names by its place in the list.
-type sets struct {
-	Sets
-	index   map[trio]int
-	with    map[base.NodeID][]int
-	ranges  []int
-	byTable map[base.TableID]*tableSets
+// A replica moves for balance only if a node has too many or too few, and never so that another comes to. So growing or shrinking copies
+// about the least that it can. A range goes to a set if all the copies that this takes are of use, and otherwise where that makes the fewest new peers.
+
+func (n Node) takesForBalance() bool { return n.takes() && !n.Yields }
+
+// option is a way to even out a node.
+type option struct {
+	from      trio
+	nth       int // of the movable ranges there
+	to        []base.NodeID
+	set       bool
+	evensSets bool    // from has more than a set's share, and to has less
+	mends     float64 // how many uneven nodes it helps, for each copy
+	strangers int
+	busy      bool
+	gap       float64 // between what it leaves and where it goes
+	turn      float64 // tells equal ones apart
 }
 
-func newSets(list Sets) sets {
-	s := sets{Sets: list, index: map[trio]int{}, with: map[base.NodeID][]int{}, ranges: make([]int, len(list.all)), byTable: map[base.TableID]*tableSets{}}
-	for i, set := range list.all {
-		s.index[trioOf(set)] = i
-		for _, node := range set {
-			s.with[node] = append(s.with[node], i)
+func byMerit(a, b option) int {
+	kind := cmp.Or(trueFirst(a.set, b.set), trueFirst(a.evensSets, b.evensSets))
+	if !a.set && !b.set {
+		kind = cmp.Or(cmp.Compare(b.mends, a.mends), a.strangers-b.strangers)
+	}
+	return cmp.Or(kind, trueFirst(!a.busy, !b.busy), cmp.Compare(b.gap, a.gap), cmp.Compare(a.turn, b.turn), slices.Compare(a.from[:], b.from[:]))
+}
+
+// byThrift is for a cluster that has just grown. Splits leave a node short by one replica at a time, and then it is worth a few more copies to keep to the sets.
+func byThrift(a, b option) int { return cmp.Or(cmp.Compare(b.mends, a.mends), byMerit(a, b)) }
+
+// balance starts the moves that even out one table, or all tables together.
+func (p *planner) balance(t *tally) {
+	var uneven []base.NodeID
+	for _, n := range p.order {
+		if n.Up && !n.Leaving && t.isUneven(n.ID) {
+			uneven = append(uneven, n.ID)
 		}
 	}
-	return s
+	for len(uneven) > 0 {
+		node := slices.MaxFunc(uneven, func(a, b base.NodeID) int { return cmp.Compare(math.Abs(t.surplus(a)), math.Abs(t.surplus(b))) })
+		options, order := p.optionsFor(t, node), byMerit
+		if slices.ContainsFunc(p.takers, func(n base.NodeID) bool { return t.spare(n) < -1 }) {
+			order = byThrift
+		}
+		if len(options) == 0 || slices.MinFunc(options, order).busy {
+			uneven = without(uneven, node)
+			continue
+		}
+		best := slices.MinFunc(options, order)
+		n := t.movable[best.from][best.nth]
+		p.start(n, p.moveTo(p.ranges[n], best.to, best.set && p.sets.ring))
+	}
 }
 
-// lacking returns how many nodes of a set have no replica of r.
-func (s *sets) lacking(set int, r Range) (count int) {
-	for _, node := range s.all[set] {
-		if _, present := r.Descriptor.On(node); !present {
-			count++
+// listMovable is put off until some node is uneven, since most plans find none.
+func (p *planner) listMovable() {
+	p.all.movable = map[trio][]int{}
+	for _, t := range p.tables {
+		t.movable = map[trio][]int{}
+	}
+	for n, r := range scattered(p.ranges) {
+		if nodes := r.nodes(); p.steady[n] && len(nodes) == setSize {
+			on, t := trioOf(nodes), p.tallyOf(r)
+			t.movable[on], p.all.movable[on] = append(t.movable[on], n), append(p.all.movable[on], n)
 		}
 	}
-	return count
 }
 
-// setOf returns the set that a range is on, or is on its way to.
-func (s *sets) setOf(r Range) (int, bool) {
-	if r.Moving != nil && r.Moving.Set != nil {
-		set, ok := s.index[trioOf(r.Moving.Set)]
-		return set, ok
+// optionsFor returns the moves that take a replica from a node that has too many, or give one to a node that has too few.
+func (p *planner) optionsFor(t *tally, node base.NodeID) (options []option) {
+	gives := t.room(node) < 0
+	if !gives && (t.spare(node) >= 0 || !p.nodes[node].takesForBalance()) {
+		return nil
 	}
-	for _, member := range r.Descriptor.Replicas {
-		for _, set := range s.with[member.ID.Node()] {
-			if s.lacking(set, r) == 0 {
-				return set, true
+	if t.movable == nil {
+		p.listMovable()
+	}
+	sets := slices.DeleteFunc(slices.Clone(p.sets.all), func(set []base.NodeID) bool { return slices.Contains(set, node) == gives })
+	for from, movable := range t.movable {
+		for len(movable) > 0 && !p.steady[movable[0]] {
+			movable = movable[1:]
+		}
+		if t.movable[from] = movable; len(movable) == 0 || slices.Contains(from[:], node) != gives {
+			continue
+		}
+		// Steps of the golden ratio cover the sets evenly, and keep any few neighbouring ranges far apart.
+		_, first := math.Modf(float64(movable[0]) * math.Phi)
+		for i, set := range sets {
+			if o, ok := p.toSet(t, from, set); ok {
+				_, o.turn = math.Modf(1 + float64(i)/float64(len(sets)) - first)
+				options = append(options, o)
 			}
 		}
-	}
-	return 0, false
-}
-
-type tableSets struct {
-	ranges   int // on a set or not
-	on       map[int]int
-	emptiest *int // of the open sets; nil if that must be worked out again
-}
-
-func (s *sets) of(r Range) *tableSets {
-	table := r.on(0).table
-	if s.byTable[table] == nil {
-		s.byTable[table] = &tableSets{on: map[int]int{}}
-	}
-	return s.byTable[table]
-}
-
-func (s *sets) adjust(r Range, set, by int) {
-	s.ranges[set] += by
-	s.of(r).on[set] += by
-}
-
-// open reports whether a set's nodes may be given more.
-func (p *planner) open(set int) bool {
-	return !slices.ContainsFunc(p.sets.all[set], func(node base.NodeID) bool { return !p.nodes[node].takes() || p.nodes[node].Yields })
-}
-
-// emptiestSet returns the open set that holds least of r's table, or -1
-// if none is open. Ties go to the set that holds least of all tables.
-func (p *planner) emptiestSet(r Range) int {
-	table := p.sets.of(r)
-	if table.emptiest == nil {
-		best := -1
-		for set := range p.sets.all {
-			if p.open(set) && (best < 0 || cmp.Or(table.on[set]-table.on[best], p.sets.ranges[set]-p.sets.ranges[best]) < 0) {
-				best = set
-			}
+		leavers, newcomers := from[:], []base.NodeID{node}
+		if gives {
+			leavers, newcomers = newcomers, p.takers
 		}
-		table.emptiest = &best
-	}
-	return *table.emptiest
-}
-
-// destination returns the set that the nth range should move to. A range moves if it is on
-// no set, or if the move would spread its table more evenly, or failing that all tables.
-func (p *planner) destination(r Range, n int) (int, bool) {
-	table, size := p.sets.of(r), len(p.sets.all)
-	emptiest := p.emptiestSet(r)
-	if emptiest < 0 {
-		return 0, false
-	}
-	room := table.ranges / size // a set with fewer has room
-	if from, ok := p.sets.setOf(r); ok {
-		switch gap := table.on[from] - table.on[emptiest]; {
-		case table.on[from] <= room:
-			return 0, false
-		case gap <= 1:
-			return emptiest, gap == 1 && p.sets.ranges[from]-p.sets.ranges[emptiest] > 1
-		}
-	} else {
-		for _, member := range r.Descriptor.Replicas {
-			for _, set := range p.sets.with[member.ID.Node()] {
-				if p.sets.lacking(set, r) == 1 && table.on[set] <= room && p.open(set) {
-					return set, true
+		for _, leaver := range leavers {
+			for _, newcomer := range newcomers {
+				if o, ok := p.toNode(t, from, leaver, newcomer); ok {
+					options = append(options, o)
 				}
 			}
 		}
 	}
-	// Steps of the golden ratio cover the sets evenly, and keep any few neighbours far apart.
-	_, turn := math.Modf(float64(n) * math.Phi)
-	for i := range size {
-		if set := (int(turn*float64(size)) + i) % size; table.on[set] < room && p.open(set) {
-			return set, true
-		}
-	}
-	return emptiest, true
+	return options
 }
 
-// spread moves the nth range to a better set, once that set's nodes have room for another arrival.
-func (p *planner) spread(r Range, n int) (Move, bool) {
-	if r.Want != setSize {
+// toSet is the option of going to a set. Each copy must go from a node above its share to one below.
+func (p *planner) toSet(t *tally, from trio, set []base.NodeID) (option, bool) {
+	if slices.ContainsFunc(set, func(n base.NodeID) bool {
+		return !slices.Contains(from[:], n) && (t.surplus(n) >= 0 || !p.nodes[n].takesForBalance())
+	}) ||
+		slices.ContainsFunc(from[:], func(n base.NodeID) bool { return !slices.Contains(set, n) && t.surplus(n) <= 0 }) {
+		return option{}, false
+	}
+	here, there, sets := t.on[from], t.on[trioOf(set)], len(p.sets.all)
+	return p.complete(t, option{from: from, to: set, set: true, evensSets: here*sets > t.ranges && (there+1)*sets <= t.ranges, gap: float64(here - there)})
+}
+
+// toNode is the option of moving one replica.
+func (p *planner) toNode(t *tally, from trio, leaver, newcomer base.NodeID) (option, bool) {
+	if t.spare(leaver) <= 0 || t.room(newcomer) <= 0 || slices.Contains(from[:], newcomer) || !p.nodes[newcomer].takesForBalance() {
+		return option{}, false
+	}
+	o := option{from: from, to: append(without(from[:], leaver), newcomer), gap: t.surplus(leaver) - t.surplus(newcomer)}
+	o.strangers = p.peers.strangers(newcomer, o.to)
+	if !p.zones.admit(newcomer, o.to, setSize) {
+		return option{}, false
+	}
+	return p.complete(t, o)
+}
+
+// complete finds a range for an option: one whose own table it makes no less even.
+func (p *planner) complete(t *tally, o option) (option, bool) {
+	leavers, newcomers := without(o.from[:], o.to...), without(o.to, o.from[:]...)
+	o.busy = p.anyBusy(newcomers)
+	for _, node := range slices.Concat(leavers, newcomers) {
+		if t.isUneven(node) {
+			o.mends++
+		}
+	}
+	o.mends /= float64(len(newcomers))
+	o.nth = slices.IndexFunc(t.movable[o.from], func(n int) bool {
+		table := p.tallyOf(p.ranges[n])
+		return p.steady[n] && !slices.ContainsFunc(leavers, func(node base.NodeID) bool { return table.spare(node) <= 0 }) &&
+			!slices.ContainsFunc(newcomers, func(node base.NodeID) bool { return table.room(node) <= 0 })
+	})
+	return o, o.nth >= 0
+}
+
+func (p *planner) anyBusy(nodes []base.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node base.NodeID) bool { return p.arrivals[node] >= arrivalsPerNode })
+}
+
+// balanceAll evens out each table, and then the tables that are too small for that.
+func (p *planner) balanceAll() {
+	for _, table := range slices.Sorted(maps.Keys(p.tables)) {
+		p.balance(p.tables[table])
+	}
+	if len(p.tables) > 1 {
+		p.balance(p.all)
+	}
+}
+
+// uncrowd moves a range that has too many replicas in one zone, to the set that holds least of its table. A set that needs fewer copies goes first while it has less than its share.
+func (p *planner) uncrowd(r Range) (Move, bool) {
+	if !p.zones.matter() || len(r.Descriptor.Replicas) != setSize || len(p.zones.crowded(r.nodes(), r.Want)) == 0 {
 		return Move{}, false
 	}
-	to, ok := p.destination(r, n)
-	if !ok {
+	t, nodes := p.tallyOf(r), r.nodes()
+	key := need{table: r.table(), on: trioOf(nodes)}
+	if p.waiting[key] {
 		return Move{}, false
 	}
-	m := Move{Range: r.Descriptor, Set: slices.Clone(p.sets.all[to])}
-	if m.Swaps = !p.sets.ring; m.Swaps {
-		slices.SortStableFunc(m.Set, func(a, b base.NodeID) int { return cmp.Compare(p.led[a], p.led[b]) })
+	open := slices.DeleteFunc(slices.Clone(p.sets.all), func(set []base.NodeID) bool {
+		return slices.ContainsFunc(set, func(node base.NodeID) bool { return !p.nodes[node].takesForBalance() })
+	})
+	cost := func(set []base.NodeID) int {
+		if on := t.on[trioOf(set)]; (on+1)*len(p.sets.all) > t.ranges {
+			return (on+1)*setSize + len(without(set, nodes...))
+		}
+		return len(without(set, nodes...))
+	}
+	if len(open) > 0 {
+		p.uncrowding = true
+		if set := slices.MinFunc(open, func(a, b []base.NodeID) int { return cost(a) - cost(b) }); !p.anyBusy(without(set, nodes...)) {
+			return p.moveTo(r, set, false), true
+		}
+	}
+	p.waiting[key] = true
+	return Move{}, false
+}
+
+// moveTo returns the move of a range to some nodes. Neighbours on the ring are led by the first of them.
+func (p *planner) moveTo(r Range, nodes []base.NodeID, neighbours bool) Move {
+	m := Move{Set: slices.Clone(nodes), Swaps: !neighbours}
+	if m.Swaps {
+		slices.SortStableFunc(m.Set, func(a, b base.NodeID) int {
+			return cmp.Or(trueFirst(a == r.Leader, b == r.Leader), cmp.Compare(p.led[a], p.led[b]))
+		})
 	}
 	m.Leavers = p.leaversFor(r, m.Set)
-	return m, !slices.ContainsFunc(m.Steps(), func(s Step) bool { return s.Add != 0 && p.arrivals[s.Add] >= arrivalsPerNode })
+	return m
 }
 
 // leaversFor returns the node that each newcomer of a set replaces: one of its own zone if it can, so that no step crowds a zone.
 func (p *planner) leaversFor(r Range, set []base.NodeID) []base.NodeID {
-	nodes := r.nodes()
-	newcomers := slices.DeleteFunc(slices.Clone(set), func(node base.NodeID) bool { return slices.Contains(nodes, node) })
-	leavers := slices.DeleteFunc(nodes, func(node base.NodeID) bool { return slices.Contains(set, node) })
+	newcomers, leavers := without(set, r.nodes()...), without(r.nodes(), set...)
 	for i, node := range newcomers[:min(len(newcomers), len(leavers))] {
 		if j := slices.IndexFunc(leavers, func(leaver base.NodeID) bool { return p.zones.of(leaver) == p.zones.of(node) }); j >= 0 {
 			leavers[i], leavers[j] = leavers[j], leavers[i]

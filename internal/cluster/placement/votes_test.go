@@ -113,8 +113,9 @@ func TestOnlySoManyVotesChangeAtOnce(t *testing.T) {
 
 func TestARangeWithAnUnconfirmedOrDemotedReplicaIsNotBalanced(t *testing.T) {
 	for words, steady := range map[string]bool{"Uv Uv Uv": true, "Uv Uv Uu": false, "Uv Uv Ud": false} {
-		c := sketch(t, words)
-		if got := newPlanner(Sets{}, c.liveness(), c.nodes, c.ranges).isSteady(c.ranges[0]); got != steady {
+		c := sketch(t, words+" U")
+		c.ranges = slices.Repeat(c.ranges, 8)
+		if got := slices.ContainsFunc(c.steps(), func(s Step) bool { return s.Add == 4 }); got != steady {
 			t.Errorf("%s: steady is %v", words, got)
 		}
 	}

@@ -56,13 +56,12 @@ func TestRangesSpreadOverZonesWithFewPeers(t *testing.T) {
 		counts, byZone := replicasByNode(c.ranges), map[string][]int{}
 		for _, n := range c.nodes {
 			byZone[n.Zone] = append(byZone[n.Zone], counts[n.ID])
-			held := slices.DeleteFunc(slices.Clone(c.ranges), func(r Range) bool { return !slices.Contains(r.nodes(), n.ID) })
-			if peers := len(replicasByNode(held)) - 1; peers > 10 {
+			if peers := c.peersOf(n.ID); peers > 12 {
 				t.Errorf("zones of %v: node %d has %d peers", sizes, n.ID, peers)
 			}
 		}
 		for zone, counts := range byZone {
-			if slices.Max(counts) > slices.Min(counts)*3/2+1 {
+			if slices.Max(counts) > slices.Min(counts)*9/8+1 {
 				t.Errorf("zones of %v: the nodes of %s have %v replicas", sizes, zone, counts)
 			}
 		}
@@ -121,7 +120,7 @@ func TestOneNodeMoreOrLessMovesLittleAndNoStepCrowdsAZone(t *testing.T) {
 					}
 				}
 			}
-			if held := replicasByNode(c.ranges)[n.ID]; copies > 4*perNode || (held == 0) != n.Leaving {
+			if held := replicasByNode(c.ranges)[n.ID]; copies > perNode*6/5 || (held == 0) != n.Leaving {
 				t.Errorf("seed %d: %d copies, after which %+v has %d replicas", seed, copies, *n, held)
 			}
 		}
