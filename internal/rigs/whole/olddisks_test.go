@@ -211,6 +211,25 @@ func TestANodeThatYieldsToALaterRunLeavesNoWill(t *testing.T) {
 	}
 }
 
+// cutFromTwo cuts one of some outsiders from two of three holders. It passes over three nodes that a range is on,
+// since that outsider would be absent from its own range, which then waits for it after a power cut.
+func (c *Cluster) cutFromTwo(outsiders, holders []*Machine) {
+	var all []client.Range
+	for _, table := range c.lastingTables()[:2] {
+		all = append(all, c.rangesOf(table)...)
+	}
+	for _, outsider := range outsiders {
+		for _, spared := range slices.Backward(holders) {
+			two := Without(holders, spared)
+			if !slices.ContainsFunc(all, func(r client.Range) bool { return len(Without(c.machinesOf(r), outsider, two[0], two[1])) == 0 }) {
+				c.Cut(outsider, two...)
+				return
+			}
+		}
+	}
+	c.Fatalf("every such cut would leave a range without a member")
+}
+
 // Both ends of a cut link would stay doubted if their questions did not go round it.
 func TestAClusterWithACutLinkServesAfterAPowerCut(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
@@ -220,7 +239,7 @@ func TestAClusterWithACutLinkServesAfterAPowerCut(t *testing.T) {
 				c.AwaitWhole()
 				holders := c.holdersOf("counter")
 				if outsiders := Without(c.Storage, holders...); len(outsiders) > 0 {
-					c.Cut(outsiders[0], holders[:2]...)
+					c.cutFromTwo(outsiders, holders)
 				} else {
 					c.Cut(holders[0], holders[1])
 				}

@@ -15,12 +15,20 @@ import (
 // holders returns the machines of the first range of some table.
 func (c *Cluster) holders() []*Machine { return c.holdersOf(c.lastingTables()[c.Rand.IntN(2)]) }
 
-func (c *Cluster) holdersOf(table string) []*Machine {
+func (c *Cluster) rangesOf(table string) []client.Range {
 	var of struct{ Ranges []client.Range }
 	c.Must(func(m *Machine) error {
 		return m.Call(http.MethodGet, "/v1/tables/"+table+"/ranges", "", &of)
 	})
-	holders := slices.DeleteFunc(slices.Clone(c.Storage), func(m *Machine) bool { return !slices.Contains(of.Ranges[0].Replicas, "http://"+addrOf(m.Name())) })
+	return of.Ranges
+}
+
+func (c *Cluster) machinesOf(r client.Range) []*Machine {
+	return slices.DeleteFunc(slices.Clone(c.Storage), func(m *Machine) bool { return !slices.Contains(r.Replicas, "http://"+addrOf(m.Name())) })
+}
+
+func (c *Cluster) holdersOf(table string) []*Machine {
+	holders := c.machinesOf(c.rangesOf(table)[0])
 	c.Rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	return holders
 }
