@@ -25,6 +25,7 @@ func (n *Node) registerMetrics(m *member) {
 	counter("log_syncs_total", "Synced appends to the Raft log.", func() uint64 { return m.host.Log.Seq() - began })
 	counter("saved_state_bytes_total", "What replicas have written to the store of their own state, rows and history apart.", m.host.SavedStateBytes)
 	gauge("log_bytes", "Size of the Raft log.", m.host.Log.Size)
+	gauge("spill_bytes", "Entries that are kept beyond the log, for nodes that are away.", m.host.SpilledBytes)
 	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })
 	gauge("store_bytes", "Size of the store on disk.", func() int64 { return int64(m.host.Store.Metrics().DiskSpaceUsage()) })
 	gauge("store_history_bytes", "The part of the store that is old versions, freed or not.", func() int64 { return m.host.Store.DiskBytes(statemachine.HistorySpace[0]) })
