@@ -14,7 +14,7 @@ import (
 // and what has arrived is kept across newer versions and other leaders. See journal/bug-catalog-slow-link.md.
 const (
 	leastPartBytes, mostPartBytes = 16 << 10, 128 << 10
-	// A part ends where a hash of the last 64 bytes begins with cutBits zeros. An edit therefore moves no cut that is far from it.
+	// A part ends where a hash of the last 64 bytes begins with cutBits zeros, or failing that where it is lowest. An edit therefore moves no cut that is far from it.
 	cutBits = 15
 )
 
@@ -42,15 +42,28 @@ func cutIntoParts(encoded []byte) (parts []part) {
 	if len(encoded) <= meta.PageBytes {
 		return nil
 	}
-	var hash uint64
-	start := 0
-	for i, b := range encoded {
-		hash = hash<<1 + gear[b]
-		if text := encoded[start : i+1]; len(text) >= leastPartBytes && hash>>(64-cutBits) == 0 || len(text) == mostPartBytes || i+1 == len(encoded) {
-			parts, start = append(parts, part{idOf(text), text}), i+1
-		}
+	for len(encoded) > 0 {
+		text := encoded[:firstCut(encoded)]
+		parts, encoded = append(parts, part{idOf(text), text}), encoded[len(text):]
 	}
 	return parts
+}
+
+func firstCut(encoded []byte) (cut int) {
+	hash, lowest := uint64(0), ^uint64(0)
+	for i, b := range encoded[:min(len(encoded), mostPartBytes)] {
+		switch hash = hash<<1 + gear[b]; {
+		case i+1 < leastPartBytes:
+		case hash>>(64-cutBits) == 0:
+			return i + 1
+		case hash <= lowest:
+			cut, lowest = i+1, hash
+		}
+	}
+	if len(encoded) <= mostPartBytes {
+		return len(encoded)
+	}
+	return cut
 }
 
 // outline lists some parts, with the text of a page of those that a node lacks.
