@@ -165,15 +165,25 @@ type Grant struct {
 
 // Status describes the cluster.
 type Status struct {
+	ClusterVersion      int      `json:"cluster_version"` // of the formats in use; see [Client.FinishUpgrade]
 	Nodes               []Node   `json:"nodes"`
 	Ranges              int      `json:"ranges"`
 	UnderReplicated     int      `json:"under_replicated"` // ranges, and the meta group
 	MetaUnderReplicated bool     `json:"meta_under_replicated"`
 	Unavailable         int      `json:"unavailable"` // ranges that cannot serve, and the meta group
 	Outages             []Outage `json:"outages"`     // the same, by table
+	Repair              Repair   `json:"repair"`
 	Snapshots           int      `json:"snapshots"`
 	HistoryBytes        int64    `json:"history_bytes"`
 	CacheBytes          int64    `json:"cache_bytes"`
+}
+
+// Repair is what the cluster has yet to copy, to replace the replicas of nodes that are dead or being removed.
+type Repair struct {
+	Replicas       int     `json:"replicas"`
+	Bytes          int64   `json:"bytes"`           // of their rows, as NDJSON
+	BytesPerSecond int64   `json:"bytes_per_s"`     // over the last two minutes
+	SecondsLeft    float64 `json:"left_s,omitzero"` // at that rate; zero without progress
 }
 
 // Outage counts some ranges of one table that cannot serve.
@@ -212,4 +222,16 @@ type Node struct {
 	ExportBytesPerSecond int64     `json:"export_bytes_per_s"`
 	ExportDiskBytes      int64     `json:"export_disk_bytes"` // the most that history and the cache may take, as files
 	ExportDiskUsedBytes  int64     `json:"export_disk_used_bytes"`
+
+	RangesBehind         int       `json:"ranges_behind"`            // in which it has much to catch up on
+	ObserverLagMillis    float64   `json:"observer_lag_ms,omitzero"` // how far an export node's rows may be behind
+	SyncP99Millis        float64   `json:"sync_p99_ms"`              // of its last writes to its log
+	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
+
+	Yielding          string  `json:"yielding,omitempty"` // why it should lead nothing: cordoned
+	CordonLeftSeconds float64 `json:"cordon_left_s,omitzero"`
+	Version           int     `json:"version,omitzero"`             // at which it runs
+	ReleaseVersion    int     `json:"release_version,omitzero"`     // the last that its release knows
+	SecretID          string  `json:"secret_id,omitempty"`          // names its --secret-file
+	AcceptedSecretID  string  `json:"accepted_secret_id,omitempty"` // names its --accept-secret-file
 }

@@ -16,16 +16,64 @@ groups:
         annotations: {summary: "{{ $value }} ranges cannot serve. 'tidemark status' names their tables, and the nodes that they wait for."}
 
       - alert: TidemarkNodeDown
-        expr: max by (job) (tidemark_cluster_nodes{state="down"}) > 0
+        expr: max by (job) (tidemark_cluster_nodes{state="down"} - ignoring (state) tidemark_cluster_cordoned_down_nodes) > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} nodes are down."}
+        annotations: {summary: "{{ $value }} nodes are down, and not cordoned."}
 
       - alert: TidemarkUnderReplicated
         expr: max by (job) (tidemark_cluster_under_replicated_ranges) > 0
         for: 15m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} ranges may not survive another failure."}
+
+      - alert: TidemarkZoneDown
+        expr: max by (job, zone) (tidemark_cluster_zone_nodes{state!="down"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Every node of the zone {{ $labels.zone }} is down."}
+
+      - alert: TidemarkRepairSlow
+        expr: max by (job) (tidemark_cluster_repair_replicas) > 0 unless max by (job) (tidemark_cluster_repair_left_seconds) > 0 < 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} replicas must be rebuilt, and at the present pace that takes over an hour."}
+
+      - alert: TidemarkReplicasLagging
+        expr: max by (job) (tidemark_cluster_lagging_replicas) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} replicas do not catch up. 'tidemark nodes' names their nodes."}
+
+      - alert: TidemarkExportNodeLagging
+        expr: tidemark_observer_lag_milliseconds > 30000
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The rows of {{ $labels.instance }} are over 30 s behind."}
+
+      - alert: TidemarkSyncsSlow
+        expr: histogram_quantile(0.99, rate(tidemark_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} takes {{ $value | humanizeDuration }} for a sync, at p99."}
+
+      - alert: TidemarkCertificateExpiring
+        expr: min by (job) (tidemark_cluster_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate expires within two weeks. 'tidemark status' names its node."}
+
+      - alert: TidemarkUpgradeUnfinished
+        expr: max by (job) (tidemark_cluster_upgraded_nodes) > 0
+        for: 7d
+        labels: {severity: ticket}
+        annotations: {summary: "An upgrade has been neither finished nor undone for a week."}
+
+      - alert: TidemarkSecretChangeUnfinished
+        expr: max by (job) (tidemark_cluster_second_secret_nodes) > 0
+        for: 2d
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes still accept a second secret."}
 
       - alert: TidemarkDiskLow
         expr: max by (job) (tidemark_cluster_disk_pressure) > 0

@@ -592,6 +592,49 @@ paths:
         "204": {description: Draining has begun.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/nodes/{id}/cordon:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    post:
+      operationId: cordonNode
+      summary: Move a node's leaderships away, and keep its replicas for it for some time (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [for_s], properties: {for_s: {type: number, minimum: 1}}}}}
+      responses:
+        "204": {description: "The cordon has replaced any earlier one, and the leaderships have begun to move."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{id}/uncordon:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    post:
+      operationId: uncordonNode
+      summary: End a node's cordon (admin)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      responses:
+        "204": {description: The node has no cordon.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Turn on the formats of the release that every node runs (admin)
+      description: It gets 409 `in_use` while a node is down, has a full disk, or runs an earlier release than another.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      responses:
+        "200":
+          description: No node can run a release that does not know this version.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [cluster_version, raised]
+                properties:
+                  cluster_version: {type: integer}
+                  raised: {type: boolean, description: False if the cluster had that version already.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/nodes/{id}/give-up:
     parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
     post:
@@ -1016,10 +1059,20 @@ components:
       required: [nodes, ranges, under_replicated, unavailable, outages, snapshots, history_bytes, cache_bytes]
       properties:
         ranges: {type: integer}
+        cluster_version: {type: integer, description: Of the formats in use.}
         under_replicated: {type: integer, description: "The ranges that lack a sound replica, plus one if the meta group does."}
         meta_under_replicated: {type: boolean}
         unavailable: {type: integer, description: "The ranges that cannot serve, plus one if the meta group cannot."}
         outages: {$ref: "#/components/schemas/Outages"}
+        repair:
+          type: object
+          description: What has yet to be copied, to replace the replicas of nodes that are dead or being removed.
+          additionalProperties: false
+          properties:
+            replicas: {type: integer}
+            bytes: {type: integer, description: "Of their rows, as NDJSON."}
+            bytes_per_s: {type: integer, description: Over the last two minutes.}
+            left_s: {type: number, description: At that rate. Absent without progress.}
         snapshots: {type: integer, description: Pinned instants.}
         history_bytes: {$ref: "#/components/schemas/Count"}
         cache_bytes: {$ref: "#/components/schemas/Count"}
@@ -1050,3 +1103,13 @@ components:
               export_bytes_per_s: {$ref: "#/components/schemas/Count"}
               export_disk_bytes: {type: integer, description: "The most that history and the cache may take on the node, as files."}
               export_disk_used_bytes: {type: integer, description: What they take now.}
+              ranges_behind: {type: integer, description: The ranges in which it has much to catch up on.}
+              observer_lag_ms: {type: number, description: How far an export node's rows may be behind.}
+              sync_p99_ms: {type: number, description: Of its last 256 writes to its log.}
+              certificate_expires_at: {type: string, format: date-time}
+              yielding: {type: string, description: "Why it should lead nothing, if it should not: cordoned."}
+              cordon_left_s: {type: number}
+              version: {type: integer, description: At which it runs. This and the following are absent while it is down.}
+              release_version: {type: integer, description: The last version that its release knows.}
+              secret_id: {type: string, description: Names the secret that it uses.}
+              accepted_secret_id: {type: string, description: Names any other secret that it accepts.}

@@ -120,7 +120,7 @@ func (l *Leader) stamp(c *meta.Command) {
 	if c.Now, c.Gap, c.Passed = l.clock.at(elapsed), l.clock.gap, walls.Passed(); l.clock.settled {
 		c.Timers = l.timers.Read(elapsed)
 	}
-	c.KeepTables, c.Format = true, meta.CurrentFormat
+	c.KeepTables, c.Format = true, l.Book.Transport.Version()
 }
 
 // elapsed returns how long the term has lasted, at least.

@@ -87,6 +87,7 @@ type Leader struct {
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport
 	outages   OutageList
+	backlogs  backlogLog
 	news      []meta.Range // not yet in the replicated map
 	calm      int          // how many plans in a row have had nothing to do
 	evicted   time.Time    // when a pin was last ended for want of disk
@@ -145,6 +146,8 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(func() { every(ctx, recoverEvery, l.finishRecoveries) })
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
+	loops.Go(func() { every(ctx, sweepEvery, l.sweepVerdicts) })
+	loops.Go(func() { every(ctx, backlogEvery, l.sampleBacklog) })
 	loops.Go(func() { every(ctx, purgeEvery, newPurger(l).round) })
 	for l.leads() && ctx.Err() == nil {
 		_ = wait.For(ctx, searchPause)

@@ -23,7 +23,7 @@ func TestAStoppedReplicaIsNotTakenForAnEmptyCatalog(t *testing.T) {
 	var machine *meta.Machine
 	r.Inspect(func(m statemachine.Machine) { machine = m.(*meta.Machine) })
 	ask := func(req *Request) Response {
-		l := &Leader{Config: Config{Host: host}, replica: r, machine: machine, began: time.Now(), clock: clock{offset: 1, settled: true}}
+		l := &Leader{Config: Config{Host: host}, replica: r, machine: machine, began: time.Now(), clock: clock{offset: 1, settled: true}, ranges: map[base.RangeID]*rangeReport{}}
 		return l.answer(t.Context(), req)
 	}
 	must.Equal(t, "a stranger's answer", ask(&Request{Heartbeat: &Heartbeat{Cluster: "other"}}).Result.Err.Code, base.Forbidden)

@@ -37,11 +37,7 @@ func (l *Leader) outagesWithout(ctx context.Context, stopped []base.NodeID) (*me
 			return nil, base.Errorf(base.NotFound, "there is no node %d", id)
 		}
 	}
-	since := l.callRoll(ctx, func(since heardSince) bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return !slices.ContainsFunc(members, func(n meta.Node) bool { return l.up(n) && !since.has(l.nodes[n.ID]) })
-	})
+	since := l.callRollOfAll(ctx, members)
 
 	s := l.situation()
 	abandoned := l.abandonedRanges(s)
@@ -51,6 +47,15 @@ func (l *Leader) outagesWithout(ctx context.Context, stopped []base.NodeID) (*me
 	live := l.livenessSince(s, since, stopped...)
 	l.discountLaggards(s, live)
 	return &meta.Usage{Outages: summarize(l.unavailable(s.ranges, live), live, s.tables)}, nil
+}
+
+// callRollOfAll waits for a heartbeat from each member that is up.
+func (l *Leader) callRollOfAll(ctx context.Context, members []meta.Node) heardSince {
+	return l.callRoll(ctx, func(since heardSince) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return !slices.ContainsFunc(members, func(n meta.Node) bool { return l.up(n) && !since.has(l.nodes[n.ID]) })
+	})
 }
 
 // discountLaggards takes the voters out of a count that could not commit a write just now: they have much to catch up on, or no room. The caller holds l.mu.

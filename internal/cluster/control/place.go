@@ -75,7 +75,7 @@ func (l *Leader) deadAfter(n meta.Node) time.Duration {
 
 // leaving reports whether a member's replicas belong elsewhere. The caller holds l.mu.
 func (l *Leader) leaving(n meta.Node) bool {
-	return !n.Staying() || l.wholeSilence(n.ID) > l.deadAfter(n)
+	return !n.Staying() || !n.IsCordoned() && l.wholeSilence(n.ID) > l.deadAfter(n)
 }
 
 // forPlanner returns the planner's input, and whether anything is under way. The caller holds l.mu.
@@ -108,7 +108,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n), Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Silent: l.isSilent(n), Lost: n.Lost, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
+			Yields: l.yield(n) != "", Silent: l.isSilent(n), Lost: n.Lost, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
 	return nodes

@@ -57,6 +57,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.join(ctx, req.Command.Join)
 	case req.Command != nil && req.Command.GiveUp != 0:
 		resp.Result, err = l.abandon(ctx, req.Command, req.Belated)
+	case req.Command != nil && req.Command.RaiseVersion != 0:
+		resp.Result, err = l.finishUpgrade(ctx, *req.Command)
 	case req.Without != nil:
 		resp.Usage, resp.Result.Err = l.outagesWithout(ctx, req.Without)
 	case req.Retire != nil:
@@ -103,7 +105,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 		return result, err
 	}
 	l.requestHeartbeats()
-	if c.CreateTable != nil {
+	if c.CreateTable != nil || c.RaiseVersion != 0 {
 		err = l.awaitNodes(ctx, l.catalogVersion())
 	}
 	return result, err

@@ -15,6 +15,7 @@ func (l *Leader) usage() *meta.Usage {
 	u := &meta.Usage{Now: l.now(), Walls: l.voterClocks(), Ranges: len(s.ranges) - 1, Pins: s.pins} // the meta group is not counted
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
 	abandoned := l.abandonedRanges(s)
+	l.inspect(func(m *meta.Machine) { u.ClusterVersion = m.Catalog.ClusterVersion })
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -40,12 +41,20 @@ func (l *Leader) usage() *meta.Usage {
 			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}
 	}
+	behind := l.rangesBehind(s)
+	u.Repair = l.backlog(s)
 	for _, n := range s.members {
 		if n.Lost {
 			continue // its address belongs to its successor
 		}
 		node := l.describe(n)
+		if node.Yield = l.yield(n); n.IsCordoned() {
+			node.CordonLeft = max(n.CordonedUntil.Sub(u.Now), 0)
+		}
 		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]
+		if l.up(n) {
+			node.RangesBehind = behind[n.ID]
+		}
 		if n.Role == meta.ExportNode {
 			node.Replicas = node.Load.Replicas // those that it has, which may be fewer than it should
 		}

@@ -40,6 +40,9 @@ type Catalog struct {
 	Shortenings uint32     `msg:",omitempty"` // how many commands have shortened leases by the nodes' [Timers]
 	Recoveries  []Recovery `msg:",omitempty"` // oldest first
 
+	// ClusterVersion is the one that every node takes.
+	ClusterVersion base.Version
+
 	Doubt *Doubt `msg:",omitempty"` // only in format 3
 }
 
@@ -59,6 +62,8 @@ type Node struct {
 	Zone string `msg:",omitempty" json:",omitempty"`
 	// Moves counts the changes of Addr. Of two reports of an address, the one with more moves is the later.
 	Moves uint32 `msg:",omitempty" json:",omitempty"`
+	// CordonedUntil is zero unless a [Cordon] holds.
+	CordonedUntil base.Time `msg:",omitempty" json:",omitempty"`
 	// Joined is in the logs of disk format 3, and is no longer used.
 	Joined uint64 `msg:",omitempty" json:",omitempty"`
 }

@@ -177,6 +177,76 @@ func (z Answering) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Backlog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Replicas"
+	o = append(o, 0x83, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+	o = msgp.AppendInt(o, z.Replicas)
+	// string "Bytes"
+	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Bytes)
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt64(o, z.Rate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Backlog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Replicas":
+			z.Replicas, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas")
+				return
+			}
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Backlog) Msgsize() (s int) {
+	s = 1 + 9 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BeginLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -374,8 +444,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -403,7 +473,7 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Doubt == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -581,7 +651,14 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.ClusterVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -911,6 +988,12 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ClusterVersion":
+			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -990,7 +1073,7 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0012 := range z.Recoveries {
 		s += z.Recoveries[za0012].Msgsize()
 	}
-	s += 6
+	s += 15 + z.ClusterVersion.Msgsize() + 6
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
@@ -1238,8 +1321,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(50)
-	var zb0001Mask uint64 /* 50 bits */
+	zb0001Len := uint32(53)
+	var zb0001Mask uint64 /* 53 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1264,10 +1347,6 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.KeepTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
-	}
-	if z.Format == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x80
 	}
 	if z.Origin == nil {
 		zb0001Len--
@@ -1371,39 +1450,43 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000
-	}
-	if z.Recover == nil {
-		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FinishRecovery == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8000000000
-	}
-	if z.Join == nil {
+	if z.Cordon == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.IsDown == false {
+	if z.Recover == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
+	}
+	if z.FinishRecovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.KeepOut == false {
+	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x80000000000
 	}
-	if z.Ranges == nil {
+	if z.IsDown == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
+	}
+	if z.KeepOut == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
+	if z.Ranges == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
+	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask |= 0x8000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000
+		zb0001Mask |= 0x10000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1498,10 +1581,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Format"
-			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-			o = msgp.AppendUint8(o, uint8(z.Format))
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Origin"
@@ -1783,27 +1868,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Verdict == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "Coordinator"
-				o = append(o, 0x83, 0xab, 0x43, 0x6f, 0x6f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x74, 0x6f, 0x72)
-				o, err = z.Verdict.Coordinator.MarshalMsg(o)
+				o, err = z.Verdict.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Verdict", "Coordinator")
-					return
-				}
-				// string "Serial"
-				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
-				o = msgp.AppendUint64(o, z.Verdict.Serial)
-				// string "TS"
-				o = append(o, 0xa2, 0x54, 0x53)
-				o, err = z.Verdict.TS.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdict", "TS")
+					err = msgp.WrapError(err, "Verdict")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		// string "ForgetVerdicts"
+		o = append(o, 0xae, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74, 0x73)
+		o, err = z.ForgetVerdicts.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForgetVerdicts")
+			return
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -1811,7 +1890,33 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.Complete[za0004]))
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		// string "RaiseVersion"
+		o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.RaiseVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RaiseVersion")
+			return
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "Cordon"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
+			if z.Cordon == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Cordon.Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Cordon", "Node")
+					return
+				}
+				// string "For"
+				o = append(o, 0xa3, 0x46, 0x6f, 0x72)
+				o = msgp.AppendDuration(o, z.Cordon.For)
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -1823,7 +1928,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -1850,7 +1955,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1870,7 +1975,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1882,7 +1987,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -1901,7 +2006,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -1913,7 +2018,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -1935,7 +2040,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2108,14 +2213,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Format":
-			{
-				var zb0007 uint8
-				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Format")
-					return
-				}
-				z.Format = Format(zb0007)
+			bts, err = z.Format.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
 			}
 		case "Origin":
 			if msgp.IsNil(bts) {
@@ -2147,16 +2248,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BeginPin":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BeginPin")
 				return
 			}
-			if cap(z.BeginPin) >= int(zb0008) {
-				z.BeginPin = (z.BeginPin)[:zb0008]
+			if cap(z.BeginPin) >= int(zb0007) {
+				z.BeginPin = (z.BeginPin)[:zb0007]
 			} else {
-				z.BeginPin = make([]base.TableID, zb0008)
+				z.BeginPin = make([]base.TableID, zb0007)
 			}
 			for za0002 := range z.BeginPin {
 				bts, err = z.BeginPin[za0002].UnmarshalMsg(bts)
@@ -2222,14 +2323,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -2319,14 +2420,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -2335,13 +2436,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0011 string
-							zb0011, bts, err = msgp.ReadStringBytes(bts)
+							var zb0010 string
+							zb0010, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0011)
+							z.Confirm.ID = ExportID(zb0010)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -2359,16 +2460,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0012) {
-				z.Sent = (z.Sent)[:zb0012]
+			if cap(z.Sent) >= int(zb0011) {
+				z.Sent = (z.Sent)[:zb0011]
 			} else {
-				z.Sent = make([]Sent, zb0012)
+				z.Sent = make([]Sent, zb0011)
 			}
 			for za0003 := range z.Sent {
 				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
@@ -2500,33 +2601,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0013 string
-				zb0013, bts, err = msgp.ReadStringBytes(bts)
+				var zb0012 string
+				zb0012, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0013)
+				z.RenewLoad = LoadID(zb0012)
 			}
 		case "FinishLoad":
 			{
-				var zb0014 string
-				zb0014, bts, err = msgp.ReadStringBytes(bts)
+				var zb0013 string
+				zb0013, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishLoad")
 					return
 				}
-				z.FinishLoad = LoadID(zb0014)
+				z.FinishLoad = LoadID(zb0013)
 			}
 		case "AbandonLoad":
 			{
-				var zb0015 string
-				zb0015, bts, err = msgp.ReadStringBytes(bts)
+				var zb0014 string
+				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0015)
+				z.AbandonLoad = LoadID(zb0014)
 			}
 		case "Verdict":
 			if msgp.IsNil(bts) {
@@ -2539,81 +2640,104 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Verdict == nil {
 					z.Verdict = new(Verdict)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Verdict.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Verdict")
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+			}
+		case "ForgetVerdicts":
+			bts, err = z.ForgetVerdicts.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForgetVerdicts")
+				return
+			}
+		case "Complete":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Complete")
+				return
+			}
+			if cap(z.Complete) >= int(zb0015) {
+				z.Complete = (z.Complete)[:zb0015]
+			} else {
+				z.Complete = make([]CatalogVersion, zb0015)
+			}
+			for za0004 := range z.Complete {
+				{
+					var zb0016 uint64
+					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Complete", za0004)
+						return
+					}
+					z.Complete[za0004] = CatalogVersion(zb0016)
+				}
+			}
+		case "RaiseVersion":
+			bts, err = z.RaiseVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RaiseVersion")
+				return
+			}
+		case "Cordon":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cordon = nil
+			} else {
+				if z.Cordon == nil {
+					z.Cordon = new(Cordon)
+				}
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cordon")
+					return
+				}
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Verdict")
+						err = msgp.WrapError(err, "Cordon")
 						return
 					}
 					switch msgp.UnsafeString(field) {
-					case "Coordinator":
-						bts, err = z.Verdict.Coordinator.UnmarshalMsg(bts)
+					case "Node":
+						bts, err = z.Cordon.Node.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Verdict", "Coordinator")
+							err = msgp.WrapError(err, "Cordon", "Node")
 							return
 						}
-					case "Serial":
-						z.Verdict.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+					case "For":
+						z.Cordon.For, bts, err = msgp.ReadDurationBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Verdict", "Serial")
-							return
-						}
-					case "TS":
-						bts, err = z.Verdict.TS.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Verdict", "TS")
+							err = msgp.WrapError(err, "Cordon", "For")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Verdict")
+							err = msgp.WrapError(err, "Cordon")
 							return
 						}
 					}
 				}
 			}
-		case "Complete":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Complete")
-				return
-			}
-			if cap(z.Complete) >= int(zb0017) {
-				z.Complete = (z.Complete)[:zb0017]
-			} else {
-				z.Complete = make([]CatalogVersion, zb0017)
-			}
-			for za0004 := range z.Complete {
-				{
-					var zb0018 uint64
-					zb0018, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0004)
-						return
-					}
-					z.Complete[za0004] = CatalogVersion(zb0018)
-				}
-			}
 		case "Recover":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0019) {
-				z.Recover = (z.Recover)[:zb0019]
+			if cap(z.Recover) >= int(zb0018) {
+				z.Recover = (z.Recover)[:zb0018]
 			} else {
-				z.Recover = make([]Recovery, zb0019)
+				z.Recover = make([]Recovery, zb0018)
 			}
 			for za0005 := range z.Recover {
 				bts, err = z.Recover[za0005].UnmarshalMsg(bts)
@@ -2633,14 +2757,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -2733,16 +2857,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0021) {
-				z.Ranges = (z.Ranges)[:zb0021]
+			if cap(z.Ranges) >= int(zb0020) {
+				z.Ranges = (z.Ranges)[:zb0020]
 			} else {
-				z.Ranges = make([]Range, zb0021)
+				z.Ranges = make([]Range, zb0020)
 			}
 			for za0006 := range z.Ranges {
 				bts, err = z.Ranges[za0006].UnmarshalMsg(bts)
@@ -2752,26 +2876,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Expel":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0022) {
-				z.Expel = (z.Expel)[:zb0022]
+			if cap(z.Expel) >= int(zb0021) {
+				z.Expel = (z.Expel)[:zb0021]
 			} else {
-				z.Expel = make([]Expel, zb0022)
+				z.Expel = make([]Expel, zb0021)
 			}
 			for za0007 := range z.Expel {
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expel", za0007)
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expel", za0007)
@@ -2800,16 +2924,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0024) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0024]
+			if cap(z.ForgetExpulsions) >= int(zb0023) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0023]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0024)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0023)
 			}
 			for za0008 := range z.ForgetExpulsions {
 				bts, err = z.ForgetExpulsions[za0008].UnmarshalMsg(bts)
@@ -2842,7 +2966,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Doubt.Msgsize()
 	}
-	s += 6 + msgp.TimeSize + 11 + msgp.BoolSize + 7 + msgp.Uint8Size + 7
+	s += 6 + msgp.TimeSize + 11 + msgp.BoolSize + 7 + z.Format.Msgsize() + 7
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {
@@ -2932,9 +3056,15 @@ func (z *Command) Msgsize() (s int) {
 	if z.Verdict == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 12 + z.Verdict.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.Verdict.TS.Msgsize()
+		s += z.Verdict.Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize + (len(z.Complete) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	s += 15 + z.ForgetVerdicts.Msgsize() + 9 + msgp.ArrayHeaderSize + (len(z.Complete) * (msgp.Uint64Size)) + 13 + z.RaiseVersion.Msgsize() + 7
+	if z.Cordon == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + z.Cordon.Node.Msgsize() + 4 + msgp.DurationSize
+	}
+	s += 8 + msgp.ArrayHeaderSize
 	for za0005 := range z.Recover {
 		s += z.Recover[za0005].Msgsize()
 	}
@@ -3032,6 +3162,71 @@ func (z *Confirm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Confirm) Msgsize() (s int) {
 	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Cordon) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "For"
+	o = append(o, 0xa3, 0x46, 0x6f, 0x72)
+	o = msgp.AppendDuration(o, z.For)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cordon) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "For":
+			z.For, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "For")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cordon) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 4 + msgp.DurationSize
 	return
 }
 
@@ -4971,34 +5166,6 @@ func (z Firing) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Format) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Format) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Format(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Format) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Gap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -5941,8 +6108,8 @@ func (z *LeaseID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
@@ -5958,11 +6125,11 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.DiskOwed == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x2000000
 	}
 	if z.Stateless == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6038,15 +6205,47 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "History"
 		o = append(o, 0xa7, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
 		o = msgp.AppendInt64(o, z.Budget.History)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		// string "Release"
+		o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+		o, err = z.Release.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		// string "Secrets"
+		o = append(o, 0xa7, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74, 0x73)
+		// map header, size 2
+		// string "Own"
+		o = append(o, 0x82, 0xa3, 0x4f, 0x77, 0x6e)
+		o = msgp.AppendString(o, z.Secrets.Own)
+		// string "Other"
+		o = append(o, 0xa5, 0x4f, 0x74, 0x68, 0x65, 0x72)
+		o = msgp.AppendString(o, z.Secrets.Other)
+		// string "SyncP99"
+		o = append(o, 0xa7, 0x53, 0x79, 0x6e, 0x63, 0x50, 0x39, 0x39)
+		o = msgp.AppendDuration(o, z.SyncP99)
+		// string "ObserverLag"
+		o = append(o, 0xab, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x65, 0x72, 0x4c, 0x61, 0x67)
+		o = msgp.AppendDuration(o, z.ObserverLag)
+		// string "CertificateExpires"
+		o = append(o, 0xb2, 0x43, 0x65, 0x72, 0x74, 0x69, 0x66, 0x69, 0x63, 0x61, 0x74, 0x65, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CertificateExpires)
 		// string "DiskReturning"
 		o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendInt64(o, z.DiskReturning)
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "DiskOwed"
 			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendInt64(o, z.DiskOwed)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Stateless"
 			o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stateless)))
@@ -6223,6 +6422,71 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Version":
+			bts, err = z.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Release":
+			bts, err = z.Release.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
+		case "Secrets":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Secrets")
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Secrets")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Own":
+					z.Secrets.Own, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Secrets", "Own")
+						return
+					}
+				case "Other":
+					z.Secrets.Other, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Secrets", "Other")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Secrets")
+						return
+					}
+				}
+			}
+		case "SyncP99":
+			z.SyncP99, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SyncP99")
+				return
+			}
+		case "ObserverLag":
+			z.ObserverLag, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObserverLag")
+				return
+			}
+		case "CertificateExpires":
+			z.CertificateExpires, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CertificateExpires")
+				return
+			}
 		case "DiskReturning":
 			z.DiskReturning, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -6236,16 +6500,16 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Stateless":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stateless")
 				return
 			}
-			if cap(z.Stateless) >= int(zb0003) {
-				z.Stateless = (z.Stateless)[:zb0003]
+			if cap(z.Stateless) >= int(zb0004) {
+				z.Stateless = (z.Stateless)[:zb0004]
 			} else {
-				z.Stateless = make([]base.RangeID, zb0003)
+				z.Stateless = make([]base.RangeID, zb0004)
 			}
 			for za0001 := range z.Stateless {
 				bts, err = z.Stateless[za0001].UnmarshalMsg(bts)
@@ -6268,7 +6532,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Stateless {
 		s += z.Stateless[za0001].Msgsize()
 	}
@@ -6544,8 +6808,8 @@ func (z *Measurement) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Role == 0 {
 		zb0001Len--
@@ -6565,7 +6829,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Joined == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6614,7 +6878,14 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Moves)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		// string "CordonedUntil"
+		o = append(o, 0xad, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+		o, err = z.CordonedUntil.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CordonedUntil")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Joined"
 			o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Joined)
@@ -6705,6 +6976,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
+		case "CordonedUntil":
+			bts, err = z.CordonedUntil.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CordonedUntil")
+				return
+			}
 		case "Joined":
 			z.Joined, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -6725,7 +7002,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 14 + z.CordonedUntil.Msgsize() + 7 + msgp.Uint64Size
 	return
 }
 
@@ -6788,9 +7065,9 @@ func (z NodeState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 13
 	// string "ID"
-	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8d, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -6820,6 +7097,15 @@ func (z *NodeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Oracle"
 	o = append(o, 0xa6, 0x4f, 0x72, 0x61, 0x63, 0x6c, 0x65)
 	o = msgp.AppendBool(o, z.Oracle)
+	// string "Yield"
+	o = append(o, 0xa5, 0x59, 0x69, 0x65, 0x6c, 0x64)
+	o = msgp.AppendString(o, string(z.Yield))
+	// string "CordonLeft"
+	o = append(o, 0xaa, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e, 0x4c, 0x65, 0x66, 0x74)
+	o = msgp.AppendDuration(o, z.CordonLeft)
+	// string "RangesBehind"
+	o = append(o, 0xac, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
+	o = msgp.AppendInt(o, z.RangesBehind)
 	// string "Load"
 	o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 	o, err = z.Load.MarshalMsg(o)
@@ -6910,6 +7196,28 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Oracle")
 				return
 			}
+		case "Yield":
+			{
+				var zb0004 string
+				zb0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield")
+					return
+				}
+				z.Yield = Yield(zb0004)
+			}
+		case "CordonLeft":
+			z.CordonLeft, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CordonLeft")
+				return
+			}
+		case "RangesBehind":
+			z.RangesBehind, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RangesBehind")
+				return
+			}
 		case "Load":
 			bts, err = z.Load.UnmarshalMsg(bts)
 			if err != nil {
@@ -6930,7 +7238,7 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeUsage) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 5 + z.Load.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(string(z.Yield)) + 11 + msgp.DurationSize + 13 + msgp.IntSize + 5 + z.Load.Msgsize()
 	return
 }
 
@@ -8358,8 +8666,8 @@ func (z Remainders) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -8399,11 +8707,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Early == false {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Answering == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8515,12 +8823,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.Load))
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -8695,6 +9010,12 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Load = LoadID(zb0004)
 			}
+		case "Version":
+			bts, err = z.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
 		case "Early":
 			z.Early, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -8764,7 +9085,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 6 + msgp.BoolSize + 10
+	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 8 + z.Version.Msgsize() + 6 + msgp.BoolSize + 10
 	if z.Answering == nil {
 		s += msgp.NilSize
 	} else {
@@ -9015,6 +9336,67 @@ func (z *Schedule) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Tables[za0001])
 	}
 	s += 5 + msgp.StringPrefixSize + len(z.Cron) + 9 + msgp.StringPrefixSize + len(z.TimeZone) + 6 + msgp.DurationSize + 8 + msgp.TimeSize + 5 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SecretIDs) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Own"
+	o = append(o, 0x82, 0xa3, 0x4f, 0x77, 0x6e)
+	o = msgp.AppendString(o, z.Own)
+	// string "Other"
+	o = append(o, 0xa5, 0x4f, 0x74, 0x68, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Other)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SecretIDs) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Own":
+			z.Own, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Own")
+				return
+			}
+		case "Other":
+			z.Other, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Other")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SecretIDs) Msgsize() (s int) {
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Own) + 6 + msgp.StringPrefixSize + len(z.Other)
 	return
 }
 
@@ -9704,8 +10086,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -9735,13 +10117,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Format == 0 {
+	if z.Evictions == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x10000
 	}
 	if z.Sum == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -9844,12 +10226,36 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Format"
-			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-			o = msgp.AppendUint8(o, uint8(z.Format))
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		// string "Verdicts"
+		o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74, 0x73)
+		// map header, size 2
+		// string "Horizon"
+		o = append(o, 0x82, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
+		o, err = z.Verdicts.Horizon.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdicts", "Horizon")
+			return
+		}
+		// string "Oldest"
+		o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+		o, err = z.Verdicts.Oldest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdicts", "Oldest")
+			return
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Evictions"
+			o = append(o, 0xa9, 0x45, 0x76, 0x69, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendUint64(o, z.Evictions)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Sum"
 			o = append(o, 0xa3, 0x53, 0x75, 0x6d)
 			o = msgp.AppendBytes(o, z.Sum)
@@ -10021,14 +10427,51 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Format":
-			{
-				var zb0008 uint8
-				zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			bts, err = z.Format.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+		case "Verdicts":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdicts")
+				return
+			}
+			for zb0008 > 0 {
+				zb0008--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Format")
+					err = msgp.WrapError(err, "Verdicts")
 					return
 				}
-				z.Format = Format(zb0008)
+				switch msgp.UnsafeString(field) {
+				case "Horizon":
+					bts, err = z.Verdicts.Horizon.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Verdicts", "Horizon")
+						return
+					}
+				case "Oldest":
+					bts, err = z.Verdicts.Oldest.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Verdicts", "Oldest")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Verdicts")
+						return
+					}
+				}
+			}
+		case "Evictions":
+			z.Evictions, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Evictions")
+				return
 			}
 		case "Sum":
 			z.Sum, bts, err = msgp.ReadBytesBytes(bts, z.Sum)
@@ -10066,7 +10509,7 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Sent {
 		s += z.Sent[za0004].Msgsize()
 	}
-	s += 11 + msgp.BoolSize + 7 + msgp.Uint8Size + 4 + msgp.BytesPrefixSize + len(z.Sum)
+	s += 11 + msgp.BoolSize + 7 + z.Format.Msgsize() + 9 + 1 + 8 + z.Verdicts.Horizon.Msgsize() + 7 + z.Verdicts.Oldest.Msgsize() + 10 + msgp.Uint64Size + 4 + msgp.BytesPrefixSize + len(z.Sum)
 	return
 }
 
@@ -10218,9 +10661,16 @@ func (z *Table) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 13
+	// string "ClusterVersion"
+	o = append(o, 0x8d, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.ClusterVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClusterVersion")
+		return
+	}
 	// string "Now"
-	o = append(o, 0x8b, 0xa3, 0x4e, 0x6f, 0x77)
+	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
 	o, err = z.Now.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Now")
@@ -10277,6 +10727,18 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Repair"
+	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
+	// map header, size 3
+	// string "Replicas"
+	o = append(o, 0x83, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+	o = msgp.AppendInt(o, z.Repair.Replicas)
+	// string "Bytes"
+	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Repair.Bytes)
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt64(o, z.Repair.Rate)
 	// string "Pins"
 	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 	o = msgp.AppendInt(o, z.Pins)
@@ -10307,6 +10769,12 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "ClusterVersion":
+			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		case "Now":
 			bts, err = z.Now.UnmarshalMsg(bts)
 			if err != nil {
@@ -10436,6 +10904,47 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Repair":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repair")
+				return
+			}
+			for zb0007 > 0 {
+				zb0007--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Repair")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Replicas":
+					z.Repair.Replicas, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Repair", "Replicas")
+						return
+					}
+				case "Bytes":
+					z.Repair.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Repair", "Bytes")
+						return
+					}
+				case "Rate":
+					z.Repair.Rate, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Repair", "Rate")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Repair")
+						return
+					}
+				}
+			}
 		case "Pins":
 			z.Pins, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -10468,7 +10977,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 4 + z.Now.Msgsize() + 6 + 1 + 9 + msgp.ArrayHeaderSize + (len(z.Walls.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	s = 1 + 15 + z.ClusterVersion.Msgsize() + 4 + z.Now.Msgsize() + 6 + 1 + 9 + msgp.ArrayHeaderSize + (len(z.Walls.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Nodes {
 		s += z.Nodes[za0002].Msgsize()
 	}
@@ -10480,30 +10989,46 @@ func (z *Usage) Msgsize() (s int) {
 	for za0004 := range z.Outages {
 		s += z.Outages[za0004].Msgsize()
 	}
-	s += 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
+	s += 7 + 1 + 9 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Coordinator"
-	o = append(o, 0x83, 0xab, 0x43, 0x6f, 0x6f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x74, 0x6f, 0x72)
-	o, err = z.Coordinator.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Coordinator")
-		return
-	}
-	// string "Serial"
-	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
-	o = msgp.AppendUint64(o, z.Serial)
-	// string "TS"
-	o = append(o, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Coordinator"
+		o = append(o, 0xab, 0x43, 0x6f, 0x6f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x74, 0x6f, 0x72)
+		o, err = z.Coordinator.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Coordinator")
+			return
+		}
+		// string "Serial"
+		o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+		o = msgp.AppendUint64(o, z.Serial)
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		// string "Began"
+		o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
+		o, err = z.Began.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
 	}
 	return
 }
@@ -10544,6 +11069,12 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TS")
 				return
 			}
+		case "Began":
+			bts, err = z.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Began")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10558,7 +11089,76 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + 12 + z.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.TS.Msgsize()
+	s = 1 + 12 + z.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.TS.Msgsize() + 6 + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Verdicts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Horizon"
+	o = append(o, 0x82, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
+	o, err = z.Horizon.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Horizon")
+		return
+	}
+	// string "Oldest"
+	o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o, err = z.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdicts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Horizon":
+			bts, err = z.Horizon.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Horizon")
+				return
+			}
+		case "Oldest":
+			bts, err = z.Oldest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Oldest")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Verdicts) Msgsize() (s int) {
+	s = 1 + 8 + z.Horizon.Msgsize() + 7 + z.Oldest.Msgsize()
 	return
 }
 
@@ -10701,5 +11301,33 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Witness) Msgsize() (s int) {
 	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Yield) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Yield) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Yield(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Yield) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }

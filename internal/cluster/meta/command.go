@@ -20,8 +20,10 @@ type Command struct {
 	Doubt *Doubt    `msg:",omitempty"`
 	Epoch time.Time `msg:",omitempty"`
 	// KeepTables has the tables of every snapshot that ends from now on recorded, and partners' exports counted, which older logs do not expect.
-	KeepTables bool   `msg:",omitempty"`
-	Format     Format `msg:",omitempty"`
+	KeepTables bool `msg:",omitempty"`
+	// Format is the version at which its proposer ran. A log must replay to the state that it first led to, so a rule that changes
+	// what a command does applies only from the first command of its version on. Versions before 4 left it zero.
+	Format base.Version `msg:",omitempty"`
 	// Origin goes with an admin's change. Older logs have none.
 	Origin *Origin `msg:",omitempty"`
 
@@ -61,8 +63,13 @@ type Command struct {
 	AbandonLoad LoadID     `msg:",omitempty"`
 
 	Verdict *Verdict `msg:",omitempty"`
+	// ForgetVerdicts says that no range will ever need the verdict on an attempt that began before then.
+	ForgetVerdicts base.Time `msg:",omitempty"`
 	// Complete names the revocations that every range concerned has heard of.
 	Complete []CatalogVersion `msg:",omitempty"`
+
+	RaiseVersion base.Version `msg:",omitempty"`
+	Cordon       *Cordon      `msg:",omitempty"`
 
 	Recover        []Recovery      `msg:",omitempty"`
 	FinishRecovery *FinishRecovery `msg:",omitempty"`
@@ -154,6 +161,7 @@ type Result struct {
 	Schedule *Schedule      `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
 	Load     LoadID         `msg:",omitempty"`
+	Version  base.Version   `msg:",omitempty"` // the cluster's
 	// Early, in formats before 4, says that a table was not created, because a node may still take its name to mean a deleted one.
 	Early bool `msg:",omitempty"`
 	// Answering is only in the recorded results of disk format 3.

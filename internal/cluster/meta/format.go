@@ -1,19 +1,31 @@
 package meta
 
-// Format is the disk format of the release that proposed a command. A log must replay to the state that it first led to,
-// so a rule that changes what a command does applies only from the first command of its format on. Formats before 4 left it zero.
-type Format uint8
+import "github.com/quarrytide/tidemark/internal/base"
 
-// CurrentFormat is the format of this release.
-const CurrentFormat Format = 4
+// CurrentFormat is the [Command.Format] of a cluster that has all of this release's rules.
+const CurrentFormat = base.LatestVersion
 
 // upgrade brings the state of an earlier format under the present rules, at the first command that was proposed under those.
-func (m *Machine) upgrade(to Format) {
-	if to <= m.Format {
+func (m *Machine) upgrade(to base.Version) {
+	from := m.Format
+	if to <= from {
 		return
 	}
 	m.Format = to
-	m.beginSum()
-	m.dropDoubts()
-	m.endOrphanedGrants()
+	m.raiseVersion(to)
+	if from < 4 {
+		m.beginSum()
+		m.dropDoubts()
+		m.endOrphanedGrants()
+	}
+}
+
+// raiseVersion records that the nodes may take a version. It changes nothing else, since the replica that applies it may not have taken that yet.
+func (m *Machine) raiseVersion(to base.Version) Result {
+	raised := to > m.Catalog.ClusterVersion
+	if raised {
+		m.Catalog.ClusterVersion = to
+		m.changed()
+	}
+	return Result{Version: m.Catalog.ClusterVersion, Created: raised}
 }

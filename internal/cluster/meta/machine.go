@@ -4,7 +4,7 @@
 // Invariants:
 //   - A pin's timestamp is a ceiling, which the oracle never issues.
 //   - A ready pin lives exactly as long as an active export or a live snapshot uses it.
-//   - An export or a snapshot that has ended stays ended, and its reason is kept for ever.
+//   - An export or a snapshot that has ended stays ended. Its reason is kept for ever, unless a schedule took it and no request ended it.
 //   - A schedule takes at most one snapshot for each of its times.
 package meta
 
@@ -31,6 +31,7 @@ const (
 	finishedLoadSpace  = statemachine.MetaSpace + "l"
 	exportCountSpace   = statemachine.MetaSpace + "c"
 	measurementSpace   = statemachine.MetaSpace + "m"
+	evictionSpace      = statemachine.MetaSpace + "v"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
@@ -45,13 +46,15 @@ type State struct {
 	Removed    []base.NodeID `msg:",omitempty"` // by an operator, and forgotten since
 	Former     []string      `msg:",omitempty"` // the tokens of all members that have been forgotten
 	LastKey    KeyID
-	GapTerm    uint64    `msg:",omitempty"` // of the last [Gap]
-	DoubtTerm  uint64    `msg:",omitempty"` // of the last [Doubt]
-	Epoch      time.Time `msg:",omitempty"` // the last [Command.Epoch] from before any doubt that stands
-	Sent       []Sent    `msg:",omitempty"` // the last leader's counts, for the next
-	KeepTables bool      `msg:",omitempty"` // see [Command]
-	Format     Format    `msg:",omitempty"` // the highest that a command has had
-	Sum        []byte    `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
+	GapTerm    uint64       `msg:",omitempty"` // of the last [Gap]
+	DoubtTerm  uint64       `msg:",omitempty"` // of the last [Doubt]
+	Epoch      time.Time    `msg:",omitempty"` // the last [Command.Epoch] from before any doubt that stands
+	Sent       []Sent       `msg:",omitempty"` // the last leader's counts, for the next
+	KeepTables bool         `msg:",omitempty"` // see [Command]
+	Format     base.Version `msg:",omitempty"` // the highest that a command has had
+	Verdicts   Verdicts
+	Evictions  uint64 `msg:",omitempty"` // see [Machine.noteEviction]
+	Sum        []byte `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -133,6 +136,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.logged.Store(int64(m.Now))
 	m.upgrade(c.Format)
 	m.expireLeases()
+	m.expireCordons()
 	m.crossGap(term, c.Gap)
 	m.expireByWall(c.Passed)
 	m.hearTimers(c.Timers)
@@ -208,6 +212,12 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		m.completeRevocations(c.Complete)
 	case c.Verdict != nil:
 		return m.judge(*c.Verdict)
+	case c.ForgetVerdicts != 0:
+		m.forgetVerdicts(c.ForgetVerdicts)
+	case c.RaiseVersion != 0:
+		return m.raiseVersion(c.RaiseVersion)
+	case c.Cordon != nil:
+		return m.cordon(c.Cordon)
 	case c.Join != nil:
 		return m.join(*c.Join)
 	case c.Drain != 0:

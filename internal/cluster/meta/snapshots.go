@@ -63,6 +63,9 @@ func (m *Machine) tableNames(ids []base.TableID) (names []string) {
 // recordEnd keeps why a snapshot has ended, and its tables, which say who may be told.
 func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
 	m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
+	if s.Schedule != "" && reason != base.EndReleased && m.Format >= 4 {
+		m.noteEviction(s.Name)
+	}
 	if m.KeepTables {
 		name := subject("snapshot", s.Name)
 		h := m.history(name)

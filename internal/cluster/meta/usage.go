@@ -8,6 +8,7 @@ import (
 
 // Usage is what the meta leader has gathered from the nodes' last reports.
 type Usage struct {
+	ClusterVersion      base.Version
 	Now                 base.Time
 	Walls               WallClocks
 	Nodes               []NodeUsage
@@ -16,9 +17,25 @@ type Usage struct {
 	UnderReplicated     int // the meta group included
 	MetaUnderReplicated bool
 	Outages             []Outage
+	Repair              Backlog
 	Pins                int
 	HistoryBytes        int64
 	CacheBytes          int64
+}
+
+// Backlog is what repair has yet to copy.
+type Backlog struct {
+	Replicas int
+	Bytes    int64 // of their rows, as NDJSON
+	Rate     int64 // at which those have lately been copied, a second
+}
+
+// SecondsLeft is zero if there is no backlog, or no progress.
+func (b Backlog) SecondsLeft() float64 {
+	if b.Rate == 0 {
+		return 0
+	}
+	return float64(b.Bytes) / float64(b.Rate)
 }
 
 // Outage counts some ranges of one table that cannot serve.
@@ -52,38 +69,47 @@ const (
 
 // NodeUsage describes one node.
 type NodeUsage struct {
-	ID        base.NodeID
-	URL       string
-	PublicURL string
-	Role      NodeRole
-	Zone      string
-	State     NodeState
-	Replicas  int
-	Leaders   int
-	Oracle    bool // it leads the meta group
-	Load      Load
+	ID           base.NodeID
+	URL          string
+	PublicURL    string
+	Role         NodeRole
+	Zone         string
+	State        NodeState
+	Replicas     int
+	Leaders      int
+	Oracle       bool // it leads the meta group
+	Yield        Yield
+	CordonLeft   time.Duration
+	RangesBehind int // in which it has much to catch up on
+	Load         Load
 }
 
 // Load is what a node says of itself in each heartbeat.
 type Load struct {
-	HistoryBytes int64
-	CacheBytes   int64
-	DiskBytes    int64
-	DiskFree     int64
-	DiskFilling  int64         // bytes a second that go into the store, before compression
-	Started      int64         // when the process started, in Unix microseconds by its own clock
-	CPU          time.Duration // used since then
-	ReadP99      time.Duration // of point reads, over the last few seconds
-	BaselineP99  time.Duration // the same, when no export was running
-	ExportRate   int64         // wire bytes a second
-	Crowded      bool          // live traffic leaves no room for exports
-	Saturated    bool          // exports are using all that the node can give them
-	DiskBound    bool          // its disk holds them back: it is slow, or has no room for the cache
-	Damaged      bool          `msg:",omitempty"` // a part of its store cannot be read
-	WentBack     bool          `msg:",omitempty"` // another node has seen writes of its log that it lacked at its start
-	Waiting      string        `msg:",omitempty"` // why it answers, but does not act as a member
-	Replicas     int           // on the node, observers included
-	Budget       Budget
+	HistoryBytes       int64
+	CacheBytes         int64
+	DiskBytes          int64
+	DiskFree           int64
+	DiskFilling        int64         // bytes a second that go into the store, before compression
+	Started            int64         // when the process started, in Unix microseconds by its own clock
+	CPU                time.Duration // used since then
+	ReadP99            time.Duration // of point reads, over the last few seconds
+	BaselineP99        time.Duration // the same, when no export was running
+	ExportRate         int64         // wire bytes a second
+	Crowded            bool          // live traffic leaves no room for exports
+	Saturated          bool          // exports are using all that the node can give them
+	DiskBound          bool          // its disk holds them back: it is slow, or has no room for the cache
+	Damaged            bool          `msg:",omitempty"` // a part of its store cannot be read
+	WentBack           bool          `msg:",omitempty"` // another node has seen writes of its log that it lacked at its start
+	Waiting            string        `msg:",omitempty"` // why it answers, but does not act as a member
+	Replicas           int           // on the node, observers included
+	Budget             Budget
+	Version            base.Version // at which it runs
+	Release            base.Version // the last that it knows
+	Secrets            SecretIDs
+	SyncP99            time.Duration // of its last writes to its log
+	ObserverLag        time.Duration // of an export node
+	CertificateExpires int64         // in Unix seconds; zero without TLS
 	// DiskReturning is the room that the store is about to give back. It is measured only on a disk so full that pins may end.
 	DiskReturning int64
 	// DiskOwed is the room that writes which have been accepted have yet to take. It is measured only on a disk that is short.
@@ -91,6 +117,9 @@ type Load struct {
 	// Stateless has the ranges whose saved state it has lost to a bad block, and cannot get from a peer.
 	Stateless []base.RangeID `msg:",omitempty"`
 }
+
+// SecretIDs name the secret that a node uses, and any other that it accepts.
+type SecretIDs struct{ Own, Other string }
 
 // Budget is a node's disk for exports, and the bytes of files that count against it.
 type Budget struct {

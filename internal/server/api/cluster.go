@@ -19,6 +19,7 @@ type Cluster interface {
 	Loads
 	Recoveries
 	Administration
+	Maintenance
 	Rescue
 }
 

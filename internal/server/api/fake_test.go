@@ -209,6 +209,15 @@ func (f *fakeCluster) RemoveNode(_ context.Context, _ *meta.Origin, id base.Node
 	return nil
 }
 
+func (f *fakeCluster) Cordon(_ context.Context, _ *meta.Origin, c meta.Cordon) error {
+	f.record(c)
+	return nil
+}
+
+func (f *fakeCluster) FinishUpgrade(context.Context, *meta.Origin) (base.Version, bool, error) {
+	return 5, true, nil
+}
+
 func (f *fakeCluster) Survey(ctx context.Context) (meta.Usage, error) { return f.Usage(ctx) }
 
 func (f *fakeCluster) Usage(context.Context) (meta.Usage, error) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 func (s *server) health(c *call) error {
@@ -38,30 +37,36 @@ func (s *server) status(c *call) error {
 		return err
 	}
 	status := client.Status{
-		Nodes: []client.Node{}, Outages: describeOutages(usage.Outages), Unavailable: usage.Unavailable(),
+		ClusterVersion: int(usage.ClusterVersion), Nodes: []client.Node{}, Outages: describeOutages(usage.Outages), Unavailable: usage.Unavailable(),
 		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, MetaUnderReplicated: usage.MetaUnderReplicated, Snapshots: usage.Pins,
 		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes,
+		Repair: client.Repair{Replicas: usage.Repair.Replicas, Bytes: usage.Repair.Bytes, BytesPerSecond: usage.Repair.Rate, SecondsLeft: usage.Repair.SecondsLeft()},
 	}
 	for _, n := range usage.Nodes {
+		status.ClusterVersion = max(status.ClusterVersion, int(n.Load.Version)) // only the nodes can say while the meta group is down
 		status.Nodes = append(status.Nodes, client.Node{
 			ID: uint32(n.ID), URL: n.URL, PublicURL: n.PublicURL, Role: n.Role.String(), Zone: n.Zone, State: string(n.State),
 			Replicas: n.Replicas, Leaders: n.Leaders, Oracle: n.Oracle, Waiting: n.Load.Waiting,
 			DiskBytes: n.Load.DiskBytes, DiskFreeBytes: n.Load.DiskFree, DiskPressure: int(control.PressureOf(n.Load)),
 			ReadP99Millis: millis(n.Load.ReadP99), BaselineP99Millis: millis(n.Load.BaselineP99),
-			StartedAt: startedAt(n.Load), CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
+			StartedAt: reportedTime(n.Load.Started), CPUSeconds: n.Load.CPU.Seconds(), ExportBytesPerSecond: n.Load.ExportRate,
 			ExportDiskBytes: n.Load.Budget.Limit, ExportDiskUsedBytes: n.Load.Budget.Used,
+			Version: int(n.Load.Version), ReleaseVersion: int(n.Load.Release), SecretID: n.Load.Secrets.Own, AcceptedSecretID: n.Load.Secrets.Other,
+			Yielding: string(n.Yield), CordonLeftSeconds: n.CordonLeft.Seconds(),
+			RangesBehind: n.RangesBehind, ObserverLagMillis: millis(n.Load.ObserverLag), SyncP99Millis: millis(n.Load.SyncP99),
+			CertificateExpiresAt: reportedTime(n.Load.CertificateExpires * 1e6),
 		})
 	}
 	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return cmp.Compare(a.ID, b.ID) })
 	return c.reply(http.StatusOK, status)
 }
 
-// startedAt returns when a node's process started, or zero if the node has not reported.
-func startedAt(load meta.Load) time.Time {
-	if load.Started == 0 {
+// reportedTime is zero for a time that a node has not reported.
+func reportedTime(unixMicros int64) time.Time {
+	if unixMicros == 0 {
 		return time.Time{}
 	}
-	return time.UnixMicro(load.Started).UTC()
+	return time.UnixMicro(unixMicros).UTC()
 }
 
 func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

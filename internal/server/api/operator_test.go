@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -55,6 +56,19 @@ func TestCanStopSaysWhatWouldNotServe(t *testing.T) {
 	must.Equal(t, "the answer", decoded[client.StopCheck](n.do("GET", "/v1/nodes/can-stop?ids=2,3", "").want(200)),
 		client.StopCheck{Outages: []client.Outage{{Table: "ledger", Ranges: 2, WaitingFor: []uint32{2, 3}}}})
 	n.do("GET", "/v1/nodes/can-stop", "").wantError(400, base.BadRequest, "number")
+}
+
+func TestMaintenanceCalls(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/nodes/2/cordon", `{"for_s": 90}`).want(204)
+	must.Equal(t, "the cordon", n.cluster.takeLast(), any(meta.Cordon{Node: 2, For: 90 * time.Second}))
+	n.do("POST", "/v1/nodes/2/uncordon", "").want(204)
+	must.Equal(t, "its end", n.cluster.takeLast(), any(meta.Cordon{Node: 2}))
+	for _, body := range []string{`{}`, `{"for_s": 0}`, `{"for_s": -5}`, `{"for_s": 1e30}`} {
+		n.do("POST", "/v1/nodes/2/cordon", body).wantError(400, base.BadRequest, "for_s")
+	}
+	must.Equal(t, "the upgrade", decoded[client.Upgrade](n.do("POST", "/v1/upgrade/finish", "").want(200)), client.Upgrade{ClusterVersion: 5, Raised: true})
 }
 
 func TestTheSecretOpensOnlyTheCallsOfARescue(t *testing.T) {

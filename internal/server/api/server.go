@@ -32,11 +32,12 @@ import (
 
 // Config is what the HTTP interface is built from.
 type Config struct {
-	Cluster Cluster
-	Exports *export.Service
-	Secret  []byte // the cluster's; it signs download URLs and resume tokens
-	Logger  *slog.Logger
-	Metrics *prometheus.Registry
+	Cluster     Cluster
+	Exports     *export.Service
+	Secret      []byte // the cluster's; it signs download URLs and resume tokens
+	OtherSecret []byte // optional; what it has signed is accepted too
+	Logger      *slog.Logger
+	Metrics     *prometheus.Registry
 	// Forward, if set, takes every transaction to another node.
 	Forward Forwarder
 	// PublicPath is the path of the node's public URL, if that has one. Requests may begin with it.
@@ -103,7 +104,7 @@ type Handler interface {
 func New(cfg Config) Handler {
 	s := &server{
 		Config:        cfg,
-		signer:        signing.New(cfg.Secret),
+		signer:        signing.New(cfg.Secret).Accepting(cfg.OtherSecret),
 		metrics:       newMetrics(cfg.Metrics, cfg.Cluster),
 		mux:           http.NewServeMux(),
 		calls:         admission.Quota{Limit: cfg.Memory.Bytes(maxCalls)},

@@ -12,13 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 )
-
-// diskFormat is the version of everything in a node's folder. Each format only adds to the one before it: fields and
-// records that an earlier release would ignore, and so apply the log differently.
-const diskFormat, oldestDiskFormat = 4, 1
 
 // Folder is a node's directory:
 //
@@ -28,6 +25,9 @@ const diskFormat, oldestDiskFormat = 4, 1
 //	set-aside-*/   an earlier data/, kept until the cluster has rebuilt what it held
 //	outgrown-*/    an earlier data/ that may have taken writes alone, kept until an operator deletes it
 type Folder struct {
+	// Latest is the last format that it opens. It may be set before the first use.
+	Latest base.Version
+
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
@@ -42,7 +42,7 @@ var ErrDamaged = errors.New("the node's data is damaged")
 
 // Open locks a directory, which it makes if need be. [Folder.SettleRole] and [Folder.Load] come next.
 func Open(files vfs.FS, dir string) (*Folder, error) {
-	f := &Folder{fs: files, dir: dir}
+	f := &Folder{Latest: base.LatestVersion, fs: files, dir: dir}
 	if !f.exists(dir) {
 		if err := raftlog.MakeDir(f.fs, filepath.Clean(dir)); err != nil {
 			return nil, err
@@ -126,22 +126,10 @@ func (f *Folder) Load() error {
 	return f.syncDir(f.Data()) // the last process may have been killed between renaming the identity and syncing that
 }
 
-// IsMigrated reports whether the folder has the present format.
-func (f *Folder) IsMigrated() bool { return f.Identity().Format == diskFormat }
-
-// Migrate raises the folder to the present format, after which earlier releases refuse it.
-// It must be durable before the node logs or stores anything.
-func (f *Folder) Migrate() error {
-	if f.IsMigrated() {
-		return nil
-	}
-	return f.Update(func(id *Identity) { id.Format = diskFormat })
-}
-
 // create saves a new store's identity. If that does not fit, [Folder.Identity] still says where the peers are.
 func (f *Folder) create() error {
 	former, _ := f.readFormer() // empty for a new folder
-	f.identity = Identity{Format: diskFormat, Token: rand.Text(), Role: f.role, LineageName: former.LineageName}
+	f.identity = Identity{Format: int(base.OldestVersion), Token: rand.Text(), Role: f.role, LineageName: former.LineageName}
 	f.identity.SetRoster(former.Roster())
 	if err := errors.Join(f.fs.MkdirAll(f.Data(), 0o700), f.syncDir(f.dir)); err != nil {
 		return err

@@ -126,7 +126,7 @@ func TestANewStoreKnowsItsClusterThoughTheOldDataWentBeforeItWasMade(t *testing.
 	old := f.Identity()
 	must.Do(f.SetAside(2), f.Sweep(func(base.NodeID) bool { return true }), os.RemoveAll(f.Data()))
 
-	f = &Folder{fs: vfs.Default, dir: f.dir} // the next process
+	f = &Folder{Latest: base.LatestVersion, fs: vfs.Default, dir: f.dir} // the next process
 	must.Do(f.SettleRole(nil), f.Load(), f.Load())
 	if id := f.Identity(); id.Node != 0 || id.Token == old.Token || id.Role != old.Role || id.LineageName != old.LineageName || !slices.Equal(id.Members, old.Members) {
 		t.Fatalf("the new store is %+v", id)

@@ -155,8 +155,8 @@ func (f *Folder) decode(text []byte) (Identity, error) {
 		return Identity{}, fmt.Errorf("%w: %s: %w", ErrDamaged, identityName, err)
 	case id.Checksum != sum && (id.Checksum != 0 || id.Format >= firstFormatWithChecksum):
 		return Identity{}, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, identityName)
-	case id.Format < oldestDiskFormat || id.Format > diskFormat:
-		return Identity{}, fmt.Errorf("%s has disk format %d, and this release reads formats %d to %d", f.dir, id.Format, oldestDiskFormat, diskFormat)
+	case id.Format < oldestDiskFormat || id.Format > int(f.Latest):
+		return Identity{}, fmt.Errorf("%s has disk format %d, and this release reads formats %d to %d", f.dir, id.Format, oldestDiskFormat, f.Latest)
 	}
 	return id, nil
 }

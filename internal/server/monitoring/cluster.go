@@ -3,6 +3,7 @@ package monitoring
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +49,10 @@ var (
 		{clusterDesc("ranges", "Ranges."), func(u *meta.Usage) int64 { return int64(u.Ranges) }},
 		{clusterDesc("under_replicated_ranges", "Ranges with too few caught-up replicas on live nodes."), func(u *meta.Usage) int64 { return int64(u.UnderReplicated) }},
 		{clusterDesc("unavailable_ranges", "Ranges that cannot serve."), func(u *meta.Usage) int64 { return int64(u.Unavailable()) }},
+		{clusterDesc("version", "The version of the formats in use."), func(u *meta.Usage) int64 { return int64(u.ClusterVersion) }},
+		{clusterDesc("repair_replicas", "Replicas that repair has yet to copy."), func(u *meta.Usage) int64 { return int64(u.Repair.Replicas) }},
+		{clusterDesc("repair_bytes", "Their rows, as NDJSON."), func(u *meta.Usage) int64 { return u.Repair.Bytes }},
+		{clusterDesc("repair_left_seconds", "How long they will take at the pace of the last two minutes; 0 without progress."), func(u *meta.Usage) int64 { return int64(math.Ceil(u.Repair.SecondsLeft())) }},
 		{clusterDesc("pinned_instants", "Pinned instants."), func(u *meta.Usage) int64 { return int64(u.Pins) }},
 		{clusterDesc("active_exports", "Active exports."), func(u *meta.Usage) int64 { return int64(len(u.Exports)) }},
 		{clusterDesc("history_bytes", "Old row versions on all nodes."), func(u *meta.Usage) int64 { return u.HistoryBytes }},
@@ -56,6 +61,7 @@ var (
 )
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
+	describeNodes(descs)
 	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, slowdownDesc, pressureDesc} {
 		descs <- desc
 	}
@@ -76,6 +82,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	gauge(reachableDesc, 1)
+	collectNodes(usage.Nodes, out)
 	for _, g := range clusterGauges {
 		gauge(g.desc, g.value(&usage))
 	}

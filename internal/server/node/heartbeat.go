@@ -120,6 +120,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	}
 	n.briefing.view.Store(n.clock.upToNow(n.briefing.view.Load()))
 	n.timers.brief(n.Clock.Now(), &n.briefing.view.Load().Catalog, resp.Briefing.Clock)
+	n.followVersion(n.briefing.view.Load())
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
 	if !resp.Briefing.More || int64(sent) < n.briefing.goodTo.Load() {
 		n.briefing.goodTo.Store(int64(sent + control.ViewTime))
@@ -198,10 +199,13 @@ func (n *Node) load(m *member) meta.Load {
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
 	load.WentBack = n.inquiry.wentBack.Load()
+	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
+	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
 	load.Damaged = n.damaged.Load() || !m.scrubber.Sound()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
 	if m.feed != nil { // an export node has no pace, unless it shares its machine
 		load.Saturated = load.Saturated || m.keeper.CoresSaturated()
+		load.ObserverLag = m.feed.Lag()
 	}
 	return load
 }

@@ -104,6 +104,7 @@ func (n *Node) found(f founding) error {
 	return n.folder.Update(func(id *folder.Identity) {
 		id.Cluster, id.Members, id.Addr, id.LoneVoter = state.Catalog.Cluster, state.Catalog.Nodes, n.Addr, true
 		id.Node, id.Genesis = state.Catalog.Nodes[0].ID, statemachine.Encode(nil, &state)
+		id.Format = int(n.Release) // a new cluster has nothing to go back to
 	})
 }
 

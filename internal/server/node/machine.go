@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
@@ -19,6 +20,8 @@ type Machine struct {
 	Dial  transport.Dialer
 	Clock boottime.Clock
 	Cores governor.Machine
+	// Release is the last version that the installed program knows.
+	Release base.Version
 	// CacheDir holds the rendered pieces. They are sent with sendfile, so it is a real folder whatever FS is.
 	CacheDir string
 	// AtExit is given what the node leaves open when [Run] returns, since requests may still be using it. The end of a process frees that.
@@ -27,6 +30,7 @@ type Machine struct {
 
 // fillIn gives the fields that are not set their values on this computer, for a node whose folder is dir.
 func (m *Machine) fillIn(dir string) {
+	m.Release = cmp.Or(m.Release, base.LatestVersion)
 	m.FS = cmp.Or(m.FS, vfs.Default)
 	m.Cores = cmp.Or[governor.Machine](m.Cores, governor.ThisMachine{})
 	m.CacheDir = cmp.Or(m.CacheDir, filepath.Join(dir, "cache"))

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/monitoring"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -31,6 +32,7 @@ type member struct {
 	keeper      *upkeep.Keeper
 	scrubber    *scrub.Scrubber
 	steps       stepTimes
+	syncs       *monitoring.Syncs
 }
 
 // startMember starts the replicas and the loops. They run until the node's life ends.
@@ -42,7 +44,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &member{node: n, steps: newStepTimes(n.metrics)}
+	m := &member{node: n, steps: newStepTimes(n.metrics), syncs: monitoring.NewSyncs(n.metrics)}
 	nudged := make(chan struct{}, 1)
 	var peers []base.NodeID
 	for _, other := range meta.StorageNode.Among(id.Members) {
@@ -55,8 +57,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail,
+		Gate:    n.commandGate(),
 		Restart: func() { n.restartIf(true, true) },
-		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d) },
+		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
 	})
 	if err != nil {
 		n.fail(err)

@@ -61,6 +61,9 @@ type Config struct {
 	TLS      *tls.Config // for clients; nil for plain text
 	Logger   *slog.Logger
 
+	// OtherSecret, if it is set, is accepted wherever Secret is. Nothing is signed with it.
+	OtherSecret []byte
+
 	// PublicURL, unless it is empty, is what partners are given in place of URL.
 	PublicURL url.URL
 
@@ -88,6 +91,7 @@ type Node struct {
 	Config
 	life      context.Context // ends when [Run] returns, and every goroutine of the node ends with it
 	started   time.Time
+	secrets   meta.SecretIDs
 	folder    *folder.Folder
 	transport *transport.Transport
 	book      *route.Book
@@ -141,6 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer end()
 	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
 	n.clock.machine, n.briefing.clock = cfg.Clock, cfg.Clock
+	n.secrets = meta.SecretIDs{Own: transport.SecretID(cfg.Secret), Other: transport.SecretID(cfg.OtherSecret)}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
 	n.quitting = ctx.Done()
@@ -150,6 +155,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer n.folder.Close()
+	n.folder.Latest = cfg.Release
 	if err := store.MakeRoom(n.FS, n.folder.Data("store"), n.Logger); err != nil {
 		n.Logger.Warn("could not delete the store's unfinished files", "error", err)
 	}
@@ -167,7 +173,7 @@ func Run(ctx context.Context, cfg Config) error {
 		public = listener.WithTLS(public, cfg.TLS)
 	}
 	handler := api.New(api.Config{
-		Cluster: n, Exports: n.exports, Secret: cfg.Secret, Logger: cfg.Logger, Metrics: n.metrics,
+		Cluster: n, Exports: n.exports, Secret: cfg.Secret, OtherSecret: cfg.OtherSecret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
 		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path, Memory: cfg.Memory.Scale,
 		Clock: cfg.Clock,
@@ -224,7 +230,8 @@ func within(limit time.Duration, f func(context.Context)) {
 func (n *Node) assemble() (err error) {
 	n.callers.called, n.unsaved = make(chan struct{}, 1), make(chan struct{}, 1)
 	if n.transport, err = transport.New(transport.Config{
-		Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, Logger: n.Logger, Memory: n.Memory.Scale,
+		Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, OtherSecret: n.OtherSecret, Logger: n.Logger, Memory: n.Memory.Scale,
+		Latest: n.Release, Raising: n.saveVersion,
 		Refused: n.noteCaller, Learning: n.noteRun, Learned: func() { wait.Signal(n.unsaved) },
 	}); err != nil {
 		return err
@@ -266,6 +273,9 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	}
 	if err == nil && n.folder.Identity().Node == 0 {
 		err = n.join(ctx)
+	}
+	if err == nil {
+		err = n.settleVersion()
 	}
 	if err != nil {
 		return nil, err

@@ -4,10 +4,12 @@
 /**
  * @typedef {{id: number, url: string, role: string, zone: string, state: string, replicas: number, leaders: number, oracle: boolean,
  *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
- *   export_bytes_per_s: number}} ClusterNode
+ *   export_bytes_per_s: number, sync_p99_ms: number, ranges_behind: number, observer_lag_ms?: number, yielding?: string,
+ *   release_version?: number, certificate_expires_at?: string}} ClusterNode
  * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean, lost_state?: number[]}} Outage
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
- *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number}} Status
+ *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number,
+ *   cluster_version: number, repair: {replicas: number, bytes: number, left_s?: number}}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string, progress?: number}} Export
@@ -21,6 +23,7 @@ const silenceMs = 3000; // after which what the page shows is out of date
 const chartMs = 5 * 60 * 1000;
 const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps about
 const endedShown = 5;
+const certificateWarningMs = 14 * 24 * 3600 * 1000;
 const keyItem = "tidemark-key";
 
 /** @type {Sample[]} */
@@ -132,6 +135,7 @@ function showStatus(status) {
   byId("outages").replaceChildren(...status.outages.map(outageItem));
   byId("totals").replaceChildren(...totals.map(([name, value, bad]) =>
     element("div", "", element("dt", "", name), element("dd", bad ? "bad" : "", value))));
+  byId("upkeep").replaceChildren(...upkeepBadges(status).flatMap((b) => [b, " "]));
   byId("nodes").replaceChildren(...status.nodes.map(nodeRow));
 
   const slowest = up.toSorted((a, b) => b.read_p99_ms - a.read_p99_ms)[0];
@@ -141,6 +145,25 @@ function showStatus(status) {
   unanswered = false;
   showChart("reads-chart", ["live", "baseline", "limit"], millis, 1);
   showChart("traffic-chart", ["traffic"], perSecond, 1e6);
+}
+
+/** Describes the zones, repair, the version and the certificates. @param {Status} status */
+function upkeepBadges({ nodes, repair, cluster_version }) {
+  const badges = [...new Set(nodes.map((n) => n.zone))].filter(Boolean).sort().map((zone) => {
+    const all = nodes.filter((n) => n.zone === zone);
+    const up = all.filter((n) => n.state !== "down").length;
+    return badge(up === all.length ? "good" : up ? "warn" : "bad", `zone ${zone}: ${up} of ${all.length} up`);
+  });
+  if (repair.replicas) {
+    const pace = repair.left_s ? `${duration(repair.left_s)} to go` : "none finished lately";
+    badges.push(badge("warn", `repair: ${repair.replicas} replicas, ${bytes(repair.bytes)}, ${pace}`));
+  }
+  const upgraded = nodes.filter((n) => (n.release_version ?? 0) > cluster_version).length;
+  const version = `cluster version ${cluster_version}`;
+  badges.push(upgraded ? badge("warn", `${version}: ${upgraded} of ${nodes.length} nodes run a later release`) : badge("faint", version));
+  const expires = nodes.flatMap((n) => n.certificate_expires_at ?? []).sort()[0];
+  if (expires) badges.push(badge(Date.parse(expires) - Date.now() < certificateWarningMs ? "bad" : "faint", `certificates valid until ${expires.slice(0, 10)}`));
+  return badges;
 }
 
 /** @param {Outage} o */
@@ -156,12 +179,14 @@ function outageItem(o) {
 function nodeRow(n) {
   const figures = [
     n.read_p99_ms ? millis(n.read_p99_ms) : "–", n.baseline_p99_ms ? millis(n.baseline_p99_ms) : "–",
+    n.sync_p99_ms ? millis(n.sync_p99_ms) : "–",
+    n.ranges_behind ? `${n.ranges_behind} ranges` : n.observer_lag_ms ? millis(n.observer_lag_ms) : "–",
     perSecond(n.export_bytes_per_s), bytes(n.disk_free_bytes),
   ];
   const state = badge(n.state === "up" ? "good" : n.state === "down" ? "bad" : "warn", n.state);
   const disk = n.disk_pressure > 0 ? badge("bad", "disk low") : "";
   return element("tr", "",
-    cell(`${n.id}`), cell(n.url), cell(n.zone ? `${n.role}, zone ${n.zone}` : n.role), cell(state, " ", n.oracle ? badge("faint", "oracle") : "", " ", disk),
+    cell(`${n.id}`), cell(n.url), cell(n.zone ? `${n.role}, zone ${n.zone}` : n.role), cell(state, " ", n.oracle ? badge("faint", "oracle") : "", " ", disk, " ", n.yielding ? badge("warn", n.yielding) : ""),
     numberCell(`${n.replicas}`), numberCell(`${n.leaders}`), ...figures.map((text) => numberCell(n.state === "down" ? "–" : text)));
 }
 

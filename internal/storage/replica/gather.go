@@ -18,7 +18,7 @@ type gathered struct {
 // ProposeUnhurried is [Replica.Propose] for a command that nobody is waiting for. It goes with the
 // group's next proposal, or at the next tick, and so mostly costs no message or sync of its own.
 func (r *Replica) ProposeUnhurried(command []byte, done Done) {
-	if r.refusesSize(command, done) {
+	if r.refuses(command, done) {
 		return
 	}
 	_, data := r.withID(command)

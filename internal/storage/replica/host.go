@@ -84,6 +84,8 @@ type Config struct {
 	Peers []base.NodeID
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
+	// Gate, if set, says why a command may not be proposed, if it may not.
+	Gate func(base.RangeID, []byte) error
 	// Changed is told when a leader here may have something new to report. It must not block.
 	Changed func()
 	// Alone, if set, is called once [Host.VotesAlone] has become true, and before that replica commits anything alone. It may block.

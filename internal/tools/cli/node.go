@@ -30,6 +30,7 @@ var zoneName = regexp.MustCompile(`^[\pL\pN._:/-]{0,64}$`)
 // nodeFlags are the flags that do not go into a [node.Config] as they are.
 type nodeFlags struct {
 	listen, advertise, secretFile string
+	acceptSecretFile              string
 	cert                          certificate
 	role                          string
 	plaintext                     bool
@@ -73,6 +74,7 @@ SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certi
 	flags.StringVar(&f.advertise, "advertise", "", "`host`, or host:port, at which others reach this node (default as --listen)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "`host:port` of the cluster's first nodes, separated by commas")
 	flags.StringVar(&f.secretFile, "secret-file", "", "`file` with the secret that all nodes share")
+	flags.StringVar(&f.acceptSecretFile, "accept-secret-file", "", "`file` with a second secret that is accepted too, while the secret is being changed")
 	flags.StringVar(&f.cert.certFile, "tls-cert", "", "PEM `file` with the certificate for clients")
 	flags.StringVar(&f.cert.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	flags.BoolVar(&f.plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
@@ -104,12 +106,12 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 	}
 	cfg.CacheBytes, cfg.Memory, cfg.TrustDisks = int64(s.cacheBytes), s.memory, s.trustDisks
 	cfg.PublicURL, cfg.ExportDiskBytes = s.publicURL.URL, int64(s.exportDiskBytes)
-	secret, err := os.ReadFile(f.secretFile)
+	var err error
+	if cfg.Secret, err = readSecret(f.secretFile); err == nil && f.acceptSecretFile != "" {
+		cfg.OtherSecret, err = readSecret(f.acceptSecretFile)
+	}
 	if err != nil {
 		return err
-	}
-	if cfg.Secret = bytes.TrimSpace(secret); len(cfg.Secret) < minSecretBytes {
-		return usageErrorf("%s must hold at least %d bytes; make one with: head -c 32 /dev/urandom | base64", f.secretFile, minSecretBytes)
 	}
 	if cfg.Listener, err = net.Listen("tcp", f.listen); err != nil {
 		return err
@@ -128,6 +130,14 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 		cfg.URL = "http://" + cfg.Addr
 	}
 	return err
+}
+
+func readSecret(path string) ([]byte, error) {
+	secret, err := os.ReadFile(path)
+	if secret = bytes.TrimSpace(secret); err == nil && len(secret) < minSecretBytes {
+		err = usageErrorf("%s must hold at least %d bytes; make one with: head -c 32 /dev/urandom | base64", path, minSecretBytes)
+	}
+	return secret, err
 }
 
 // withPort turns a host, a host:port or a node's URL into a host:port.

@@ -25,7 +25,7 @@ const (
 func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "nodes",
-		Short: "List the nodes, remove one, or end a wait for one",
+		Short: "List the nodes, cordon or remove one, or end a wait for one",
 		Example: `  tidemark nodes
   tidemark nodes remove 4`,
 	}
@@ -37,12 +37,13 @@ func newNodesCommand() *cobra.Command {
 		}
 		return printNodes(cmd, flags, status.Nodes)
 	})
-	cmd.AddCommand(newNodesRemoveCommand(flags), newNodesCanStopCommand(flags), newNodesVouchCommand(flags), newNodesGiveUpCommand(flags))
+	cmd.AddCommand(newNodesRemoveCommand(flags), newNodesCordonCommand(flags), newNodesUncordonCommand(flags),
+		newNodesCanStopCommand(flags), newNodesVouchCommand(flags), newNodesGiveUpCommand(flags))
 	return cmd
 }
 
 func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) error {
-	header := []string{"ID", "URL", "ROLE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING"}
+	header := []string{"ID", "URL", "ROLE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "READ P99", "EXPORTING", "SYNC P99", "LAG"}
 	zoned := slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Zone != "" })
 	if zoned {
 		header = append(header, "ZONE")
@@ -52,20 +53,33 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 		if n.Oracle {
 			state += ", oracle"
 		}
+		if n.CordonLeftSeconds > 0 {
+			state += fmt.Sprint(", cordoned for ", wholeSeconds(n.CordonLeftSeconds))
+		} else if n.Yielding != "" {
+			state += ", " + n.Yielding
+		}
 		if n.DiskPressure > 0 {
 			state += ", disk low"
 		}
 		row := []string{fmt.Sprint(n.ID), n.URL, n.Role, state, strconv.Itoa(n.Replicas), strconv.Itoa(n.Leaders)}
 		if n.State == "down" {
-			row = append(row, "-", "-", "-", "-")
+			row = append(row, "-", "-", "-", "-", "-", "-")
 		} else {
 			row = append(row, size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond)+"/s")
+			row = append(row, fmt.Sprintf("%.1f ms", n.SyncP99Millis), describeLag(n))
 		}
 		if zoned {
 			row = append(row, cmp.Or(n.Zone, "-"))
 		}
 		return row
 	})
+}
+
+func describeLag(n client.Node) string {
+	if n.Role == meta.ExportNode.String() {
+		return fmt.Sprintf("%.0f ms", n.ObserverLagMillis)
+	}
+	return fmt.Sprint(n.RangesBehind, " ranges")
 }
 
 func newNodesRemoveCommand(flags *clientFlags) *cobra.Command {

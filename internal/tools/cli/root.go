@@ -56,6 +56,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 		newKeysCommand(),
 		newNodesCommand(),
 		newRangesCommand(),
+		newUpgradeCommand(),
 		newVersionCommand(),
 	)
 	return root

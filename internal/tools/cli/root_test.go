@@ -208,7 +208,7 @@ func TestANodeThatIsDownShowsNoFigures(t *testing.T) {
 	cmd := new(cobra.Command)
 	cmd.SetOut(&out)
 	err := printNodes(cmd, new(clientFlags), []client.Node{{ID: 3, URL: "http://db3", State: "down", Replicas: 49}})
-	if got := strings.Join(strings.Fields(out.String()), " "); err != nil || !strings.HasSuffix(got, "3 http://db3 down 49 0 - - - -") {
+	if got := strings.Join(strings.Fields(out.String()), " "); err != nil || !strings.HasSuffix(got, "3 http://db3 down 49 0 - - - - - -") {
 		t.Errorf("got %q, %v", got, err)
 	}
 }

@@ -33,7 +33,7 @@ func newStatusCommand() *cobra.Command {
 		if status.MetaUnderReplicated {
 			ranges = fmt.Sprintf("%d, of which %d under-replicated; the meta group is under-replicated", status.Ranges, status.UnderReplicated-1)
 		}
-		lines := append([][]string{{"Ranges", ranges}}, outageLines(status)...)
+		lines := slices.Concat([][]string{{"Ranges", ranges}}, outageLines(status), upkeepLines(status))
 		if !slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Table == "" }) { // only the meta group knows these
 			lines = append(lines, [][]string{
 				{"Pinned instants", strconv.Itoa(status.Snapshots)},

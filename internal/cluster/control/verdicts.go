@@ -1,0 +1,41 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+const (
+	// A sweep wakes every range, so there is one only when a verdict is sweepAfter old. It leaves those that are younger than keepVerdicts.
+	sweepAfter, keepVerdicts = 15 * time.Minute, 5 * time.Minute
+	sweepEvery, sweepTime    = time.Minute, 10 * time.Second
+)
+
+// sweepVerdicts has the meta group forget its old verdicts, if every range says that it will never need them.
+func (l *Leader) sweepVerdicts() {
+	now := l.now()
+	var oldest base.Time
+	var spans []base.Span
+	l.inspect(func(m *meta.Machine) {
+		oldest = m.Verdicts.Oldest
+		for _, t := range tableNames(&m.Catalog) {
+			spans = append(spans, base.TableSpan(t.ID))
+		}
+	})
+	l.mu.Lock()
+	someDown := len(l.outages.Ranges) > 0
+	l.mu.Unlock()
+	if oldest == 0 || now.Sub(oldest) < sweepAfter || someDown {
+		return
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, sweepTime)
+	defer cancel()
+	if horizon := now.Add(-keepVerdicts); txn.Sweep(ctx, l.inWaves(l.Cluster), spans, horizon) == nil {
+		_, _ = l.propose(l.ctx, &meta.Command{ForgetVerdicts: horizon}) // if this fails, the next leader does it
+		l.Logger.Info("forgot the verdicts that no range needs")
+	}
+}
