@@ -75,17 +75,20 @@ func (c *Client) Export(ctx context.Context, id string) (Export, error) {
 
 // DeleteExport finishes an export, so that the cluster can let go of its instant.
 func (c *Client) DeleteExport(ctx context.Context, id string) error {
-	return c.FinishExport(ctx, id, "")
+	return c.endExport(ctx, id, "")
 }
 
-// FinishExport is [Client.DeleteExport] for a client that has checked all of the export's bytes. The cluster keeps
-// their SHA-256, given in hexadecimal, so that a copy can be checked after the export has ended. It may be empty.
+// FinishExport is [Client.DeleteExport] for a client that has checked all of the export's bytes, so that its [Delivery] shows as verified.
+// The cluster keeps their SHA-256, given in hexadecimal, so that a copy can be checked after the export has ended. It may be empty.
 func (c *Client) FinishExport(ctx context.Context, id, sha256 string) error {
-	finish := &call{method: http.MethodDelete, path: exportPath(id), effect: deletion}
-	if sha256 != "" {
-		finish.query = "sha256=" + url.QueryEscape(sha256)
+	if sha256 == "" {
+		return c.endExport(ctx, id, "verified=true")
 	}
-	_, err := c.do(ctx, finish)
+	return c.endExport(ctx, id, "sha256="+url.QueryEscape(sha256))
+}
+
+func (c *Client) endExport(ctx context.Context, id, query string) error {
+	_, err := c.do(ctx, &call{method: http.MethodDelete, path: exportPath(id), query: query, effect: deletion})
 	return err
 }
 

@@ -140,7 +140,7 @@ type Snapshot struct {
 	ETag         string    `json:"etag"`               // no other snapshot will have it
 }
 
-// Key describes an API key. Its secret, Key, is given only when it is created.
+// Key describes an API key. Its secret, Key, is given only when it is created or rotated.
 type Key struct {
 	Name       string   `json:"name"`
 	Role       string   `json:"role"`
@@ -152,6 +152,9 @@ type Key struct {
 
 	// MaxLeaseSeconds is the longest lease or idle limit that a partner may ask for. The default is 8 hours.
 	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`
+	// ExpiresAt, unless it is zero, is when the key stops working and its exports end. It then stays in lists, as Expired.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Expired   bool      `json:"expired,omitempty"`
 }
 
 // Grant confines a partner to some columns and rows of a table. Its exports are narrowed to those without its asking.

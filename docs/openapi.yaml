@@ -334,7 +334,8 @@ paths:
       operationId: deleteExport
       summary: Finish an export (admin, partner)
       parameters:
-        - {name: sha256, in: query, description: "The hash of the export's bytes, for the cluster to keep.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
+        - {$ref: "#/components/parameters/Verified"}
+        - {$ref: "#/components/parameters/SHA256"}
       responses:
         "204": {description: "It has ended, now or before."}
         default: {$ref: "#/components/responses/Error"}
@@ -450,8 +451,33 @@ paths:
       operationId: deleteDownload
       summary: Finish the export
       security: []
+      parameters: [{$ref: "#/components/parameters/Verified"}, {$ref: "#/components/parameters/SHA256"}]
       responses:
         "204": {description: "It has ended, now or before."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/deliveries:
+    get:
+      operationId: listDeliveries
+      summary: List who took which rows of which instant, newest first (admin, partner)
+      parameters:
+        - {name: owner, in: query, description: A key's name., schema: {type: string}}
+        - {name: table, in: query, schema: {type: string}}
+        - {name: snapshot, in: query, description: A snapshot's own name., schema: {type: string}}
+        - {name: latest, in: query, description: "Only each partner's last request, in the order of the keys.", schema: {type: boolean}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 2000}}
+        - {name: after, in: query, description: The next of an earlier answer., schema: {type: string}}
+      responses:
+        "200":
+          description: Those that are active, or ended in the last 35 days. A partner sees only its own.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deliveries]
+                properties:
+                  deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
+                  next: {type: string, description: There may be more.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/snapshots:
@@ -573,6 +599,29 @@ paths:
 
   /v1/keys/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    patch:
+      operationId: changeKey
+      summary: Change a key, and end the exports that it no longer allows (admin)
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: What is left out stays. A list replaces the key's own, and a table that it names leaves the other list.
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                tables: {type: array, items: {type: string}}
+                grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+                max_exports: {type: integer, minimum: 0}
+                max_lease_s: {type: number, minimum: 1}
+                expires_at: {type: string, format: date-time, nullable: true, description: Null means never.}
+      responses:
+        "200": {$ref: "#/components/responses/ChangedKey"}
+        "202": {$ref: "#/components/responses/ChangedKey"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteKey
       summary: Revoke a key and end its exports (admin)
@@ -580,6 +629,26 @@ paths:
       responses:
         "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/keys/{name}/rotate:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: rotateKey
+      summary: Give a key a new secret (admin)
+      description: Its exports run on. A repeat with the same Idempotency-Key gets the same secret.
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                overlap_s: {type: number, minimum: 0, default: 0, description: The longest that any earlier secret goes on working.}
+      responses:
+        "200": {$ref: "#/components/responses/NewKey"}
+        "202": {$ref: "#/components/responses/ChangedKey"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/nodes/{id}:
@@ -718,6 +787,8 @@ components:
     key: {type: http, scheme: bearer}
 
   parameters:
+    Verified: {name: verified, in: query, description: "Reports a whole, checked copy.", schema: {type: boolean}}
+    SHA256: {name: sha256, in: query, description: "Does the same, and leaves the hash of the export's bytes for the cluster to keep.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
     Table: {name: table, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     LoadID: {name: id, in: path, required: true, schema: {type: string}}
@@ -770,6 +841,9 @@ components:
     Schedule:
       description: The schedule.
       content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+    ChangedKey:
+      description: The key as it is now. With 202 the change has been made, but nodes that are out of reach could still serve by the old key.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
     NewKey:
       description: The key, with the only copy of its secret.
       content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Key"}, {required: [key]}]}}}
@@ -914,6 +988,31 @@ components:
           column: {type: string}
           op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, is null, is not null]}
           value: {nullable: true, description: 'Written as in a row, though a decimal may be a number. A list for "in", and none for the tests for null.'}
+    Delivery:
+      type: object
+      additionalProperties: false
+      required: [export, owner, table, format, snapshot_ts, state, sent_bytes, verified]
+      properties:
+        export: {type: string, description: The export's id.}
+        owner: {type: string, description: The key's name.}
+        table: {type: string}
+        format: {$ref: "#/components/schemas/Format"}
+        snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+        snapshot_time: {type: string, format: date-time}
+        snapshot: {type: string}
+        columns: {$ref: "#/components/schemas/SliceColumns"}
+        where: {$ref: "#/components/schemas/Where"}
+        grant: {$ref: "#/components/schemas/Grant"}
+        rows: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
+        checksum: {type: string}
+        state: {type: string, enum: [preparing, active, released, expired]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        created_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+        sent_bytes: {type: integer, format: int64, description: "Uncompressed, and with repeats."}
+        verified: {type: boolean, description: "Its client has reported a whole, checked copy."}
+        sha256: {type: string}
     ExportRequest:
       type: object
       additionalProperties: false
@@ -1015,6 +1114,9 @@ components:
           items: {$ref: "#/components/schemas/Grant"}
         max_exports: {type: integer, minimum: 0, description: Active at once; 64 for a partner if left out.}
         max_lease_s: {type: number, minimum: 1, description: "The longest lease_s or idle_s that a partner may ask for; 28800 if left out. Other roles have none."}
+        expires_at: {type: string, format: date-time, description: When it stops working and its exports end.}
+        expired: {type: boolean, readOnly: true}
+        waiting_for: {type: array, readOnly: true, description: "With 202, the ids of the nodes that have yet to hear of a change.", items: {type: integer}}
         key: {type: string, readOnly: true}
         etag: {$ref: "#/components/schemas/ETag"}
     Outages:

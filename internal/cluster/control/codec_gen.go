@@ -170,14 +170,11 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
 		for za0006 := range z.Marks {
-			// array header, size 2
-			o = append(o, 0x92)
-			o, err = z.Marks[za0006].Node.MarshalMsg(o)
+			o, err = z.Marks[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Marks", za0006, "Node")
+				err = msgp.WrapError(err, "Marks", za0006)
 				return
 			}
-			o = msgp.AppendUint64(o, z.Marks[za0006].Seq)
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Shared"
@@ -473,36 +470,10 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Marks = make([]Mark, zb0009)
 			}
 			for za0006 := range z.Marks {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Marks[za0006].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Marks", za0006)
 					return
-				}
-				for zb0010 > 0 {
-					bts, err = z.Marks[za0006].Node.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Marks", za0006, "Node")
-						return
-					}
-					if zb0010--; zb0010 == 0 {
-						break
-					}
-					z.Marks[za0006].Seq, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Marks", za0006, "Seq")
-						return
-					}
-					if zb0010--; zb0010 == 0 {
-						break
-					}
-					for ; zb0010 > 0; zb0010-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 		case "Shared":
@@ -570,7 +541,7 @@ func (z *Briefing) Msgsize() (s int) {
 	}
 	s += 6 + msgp.ArrayHeaderSize
 	for za0006 := range z.Marks {
-		s += 1 + z.Marks[za0006].Node.Msgsize() + msgp.Uint64Size
+		s += z.Marks[za0006].Msgsize()
 	}
 	s += 7 + msgp.Uint32Size
 	return
@@ -580,36 +551,36 @@ func (z *Briefing) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.Outages == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Unconfirmed == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.Deleted == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	if z.Survey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.Seat == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -632,6 +603,9 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Seq"
 		o = append(o, 0xa3, 0x53, 0x65, 0x71)
 		o = msgp.AppendUint64(o, z.Seq)
+		// string "MadeUp"
+		o = append(o, 0xa6, 0x4d, 0x61, 0x64, 0x65, 0x55, 0x70)
+		o = msgp.AppendUint64(o, z.MadeUp)
 		// string "Clock"
 		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 		// map header, size 3
@@ -675,7 +649,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Map")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Parts"
 			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -683,12 +657,12 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.Parts[za0001])[:])
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Outages"
 			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Outages)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Unconfirmed"
 			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
@@ -700,7 +674,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Deleted"
 			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
@@ -719,7 +693,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -732,7 +706,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
 			if z.Seat == nil {
@@ -760,7 +734,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
@@ -816,6 +790,12 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "MadeUp":
+			z.MadeUp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MadeUp")
 				return
 			}
 		case "Clock":
@@ -1079,7 +1059,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 7 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 7 + z.Timers.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 7 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 7 + z.Timers.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
 	for za0003 := range z.Unconfirmed {
 		s += z.Unconfirmed[za0003].Msgsize()
 	}
@@ -1332,14 +1312,16 @@ func (z *Led) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Seq)
+	o = msgp.AppendUint64(o, z.Run)
+	o = msgp.AppendUint64(o, z.MadeUp)
 	return
 }
 
@@ -1368,6 +1350,22 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MadeUp, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MadeUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1382,7 +1380,7 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Node.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2020,8 +2018,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2043,44 +2041,48 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Usage == false {
+	if z.Deliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Retire == nil {
+	if z.Usage == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Recover == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Revocations == false {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Member == "" {
+	if z.Revocations == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Spare == nil {
+	if z.Member == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Belated == false {
+	if z.Spare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Without == nil {
+	if z.Belated == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Balance == false {
+	if z.Without == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -2149,11 +2151,24 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Deliveries"
+			o = append(o, 0xaa, 0x44, 0x65, 0x6c, 0x69, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
+			if z.Deliveries == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Deliveries.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliveries")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendBool(o, z.Usage)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2166,7 +2181,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			if z.Recover == nil {
@@ -2185,17 +2200,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Recover.Plan)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Member"
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Spare"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
 			if z.Spare == nil {
@@ -2208,12 +2223,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Belated"
 			o = append(o, 0xa7, 0x42, 0x65, 0x6c, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Belated)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
@@ -2225,7 +2240,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2329,6 +2344,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Sections.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Sections")
+					return
+				}
+			}
+		case "Deliveries":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Deliveries = nil
+			} else {
+				if z.Deliveries == nil {
+					z.Deliveries = new(meta.DeliveryQuery)
+				}
+				bts, err = z.Deliveries.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliveries")
 					return
 				}
 			}
@@ -2475,7 +2507,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + 11 + msgp.IntSize + 10
+	s = 3 + 11 + msgp.IntSize + 10
 	if z.Heartbeat == nil {
 		s += msgp.NilSize
 	} else {
@@ -2498,6 +2530,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Sections.Msgsize()
+	}
+	s += 11
+	if z.Deliveries == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Deliveries.Msgsize()
 	}
 	s += 6 + msgp.BoolSize + 7
 	if z.Retire == nil {
@@ -2529,8 +2567,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -2556,13 +2594,17 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Usage == nil {
+	if z.Deliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Recovery == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Recovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2643,6 +2685,19 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Deliveries"
+			o = append(o, 0xaa, 0x44, 0x65, 0x6c, 0x69, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
+			if z.Deliveries == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Deliveries.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliveries")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			if z.Usage == nil {
@@ -2655,7 +2710,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Recovery"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
@@ -2774,6 +2829,23 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sections")
 				return
 			}
+		case "Deliveries":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Deliveries = nil
+			} else {
+				if z.Deliveries == nil {
+					z.Deliveries = new(meta.DeliveryPage)
+				}
+				bts, err = z.Deliveries.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliveries")
+					return
+				}
+			}
 		case "Usage":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2832,7 +2904,13 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Briefing.Msgsize()
 	}
-	s += 9 + z.Sections.Msgsize() + 6
+	s += 9 + z.Sections.Msgsize() + 11
+	if z.Deliveries == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Deliveries.Msgsize()
+	}
+	s += 6
 	if z.Usage == nil {
 		s += msgp.NilSize
 	} else {

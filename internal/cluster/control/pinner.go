@@ -69,9 +69,10 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	var a application
 	leave := l.lobby.enter(func(others []applicant) *applicant {
 		var partner *meta.Key
+		var units int
 		l.inspect(func(m *meta.Machine) {
 			if w.tables, answer = m.Vet(c); answer == nil {
-				partner = partnerOf(m, c)
+				partner, units = partnerOf(m, c), m.RecordUnits(c)
 				if a = applicationOf(m, c, others); a.fresh {
 					answer = cmp.Or(m.Catalog.RoomForPin(), memoryForPin(m, w.tables, l.MemoryLimit))
 				}
@@ -82,7 +83,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		}
 		refusal := l.admit(a)
 		if refusal == nil && partner != nil {
-			refusal = l.lobby.ration(partner, len(c.Exports()))
+			refusal = l.lobby.ration(partner, units)
 		}
 		if refusal != nil {
 			answer = &meta.Result{Err: refusal}

@@ -13,15 +13,16 @@ import (
 
 // Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
 type Request struct {
-	Timestamps int           `msg:",omitempty"`
-	Heartbeat  *Heartbeat    `msg:",omitempty"`
-	Command    *meta.Command `msg:",omitempty"`
-	Claim      *meta.Claim   `msg:",omitempty"`
-	Export     meta.ExportID `msg:",omitempty"`
-	Sections   *SectionsOf   `msg:",omitempty"`
-	Usage      bool          `msg:",omitempty"`
-	Retire     *Retirement   `msg:",omitempty"`
-	Recover    *Recover      `msg:",omitempty"`
+	Timestamps int                 `msg:",omitempty"`
+	Heartbeat  *Heartbeat          `msg:",omitempty"`
+	Command    *meta.Command       `msg:",omitempty"`
+	Claim      *meta.Claim         `msg:",omitempty"`
+	Export     meta.ExportID       `msg:",omitempty"`
+	Sections   *SectionsOf         `msg:",omitempty"`
+	Deliveries *meta.DeliveryQuery `msg:",omitempty"`
+	Usage      bool                `msg:",omitempty"`
+	Retire     *Retirement         `msg:",omitempty"`
+	Recover    *Recover            `msg:",omitempty"`
 	// Revocations asks for nothing but [Response.Revoked].
 	Revocations bool `msg:",omitempty"`
 	// Member is a token. It is refused with [base.NotFound] if its store has been given up, and with [base.Forbidden] if that was never a member.
@@ -76,11 +77,12 @@ type Response struct {
 	// Lapsed says that the lease of the export which was asked for may have run out.
 	Lapsed bool `msg:",omitempty"`
 
-	Result   meta.Result
-	Briefing *Briefing        `msg:",omitempty"`
-	Sections meta.Sections    `msg:",omitempty"`
-	Usage    *meta.Usage      `msg:",omitempty"`
-	Recovery *recovery.Report `msg:",omitempty"`
+	Result     meta.Result
+	Briefing   *Briefing          `msg:",omitempty"`
+	Sections   meta.Sections      `msg:",omitempty"`
+	Deliveries *meta.DeliveryPage `msg:",omitempty"`
+	Usage      *meta.Usage        `msg:",omitempty"`
+	Recovery   *recovery.Report   `msg:",omitempty"`
 }
 
 // Heartbeat is what a node tells the meta leader, a few times a second.

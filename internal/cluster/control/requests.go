@@ -76,6 +76,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Export != "":
 		resp.Result = l.export(req.Export)
 		resp.Lapsed = resp.Result.Export != nil && resp.Result.Export.LapsesBy(l.now(), l.voterClocks())
+	case req.Deliveries != nil:
+		resp.Deliveries = l.deliveries(*req.Deliveries)
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
 	case req.Recover != nil:
@@ -129,6 +131,12 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 		refusal.Err = l.placeTable(&c.BeginLoad.Table)
 	case c.CreateSchedule != nil:
 		refusal.Err = l.dateSchedule(c.CreateSchedule)
+	case c.RotateKey != nil:
+		dated := meta.Claim{WallTime: c.RotateKey.WallTime}
+		l.dateClaim(&dated)
+		c.RotateKey.WallTime = dated.WallTime.Add(dated.Leeway)
+	case c.EndExport != nil:
+		c.EndExport.Sent = l.sentOf(c.EndExport.ID)
 	case c.Drain != 0:
 		l.mu.Lock()
 		c.IsDown = l.silence(c.Drain) >= downAfter

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -88,13 +89,20 @@ func (l *Leader) carryOn(counts []meta.Sent) {
 	}
 }
 
-// countsToLog returns the exports' counts for the next leader, or nil if the log has them already.
+// countsToLog returns the exports' counts for the next leader and for their deliveries, or nil if the log has them already.
 func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent) (counts []meta.Sent) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	ended := maps.Clone(l.exports)
 	for _, e := range active {
 		if r := l.exports[e.ID]; r != nil && (r.speed.beganWith > 0 || r.via != nil) {
 			counts = append(counts, meta.Sent{ID: e.ID, Bytes: r.speed.beganWith, Via: slices.Clone(r.via)}) // the bytes change only once a sample
+		}
+		delete(ended, e.ID)
+	}
+	for _, id := range slices.Sorted(maps.Keys(ended)) {
+		if sent := ended[id].speed.sent; sent > 0 {
+			counts = append(counts, meta.Sent{ID: id, Bytes: sent})
 		}
 	}
 	if slices.EqualFunc(counts, logged, func(a, b meta.Sent) bool { return a.ID == b.ID && a.Bytes == b.Bytes && slices.Equal(a.Via, b.Via) }) {

@@ -29,6 +29,7 @@ type exportReport struct {
 	via       []base.NodeID // the nodes at which it has been used
 	excused   time.Time     // when a node that its client may be asking last could not serve it
 	overSince time.Time     // zero while it is within its budget
+	lived     time.Time     // when it was last seen not to have ended
 	speed     speed
 	prepared  int // percent
 }
@@ -72,10 +73,9 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	unable := slices.DeleteFunc(slices.Clone(members), func(n meta.Node) bool {
 		return !n.Staying() || l.up(n) && (l.nodes[n.ID] == nil || !l.nodes[n.ID].refuses)
 	})
-	ids := map[meta.ExportID]bool{}
 	for _, e := range active {
-		ids[e.ID] = true
 		r := lookup(l.exports, e.ID)
+		r.lived = now
 		refused := e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls)
 		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
 			r.excused = now
@@ -84,7 +84,9 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
 		}
 	}
-	maps.DeleteFunc(l.exports, func(id meta.ExportID, _ *exportReport) bool { return !ids[id] })
+	maps.DeleteFunc(l.exports, func(_ meta.ExportID, r *exportReport) bool {
+		return min(now.Sub(r.lived), now.Sub(r.active)) > countsSettle
+	})
 
 	for _, n := range meta.StorageNode.Among(members) {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) {

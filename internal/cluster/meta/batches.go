@@ -57,3 +57,11 @@ func (m *Machine) WholeTables(c Claim) (tables []base.TableID) {
 	}
 	return tables
 }
+
+// RecordUnits returns how many exports a claim counts as, for the room that its deliveries will take. Each KiB of a slice counts as one more.
+func (m *Machine) RecordUnits(c Claim) (units int) {
+	for _, spec := range c.Exports() {
+		units += 1 + (&Recipe{Asked: spec.Slice, Granted: m.key(spec.Owner).Granted(spec.Table)}).Msgsize()>>10
+	}
+	return units
+}

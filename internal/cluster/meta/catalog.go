@@ -117,6 +117,11 @@ type Key struct {
 	MaxLease time.Duration `msg:",omitempty"` // see [Key.LongestLease]
 	// Seed is set in the key that init made, whose secret follows from it and the cluster's secret.
 	Seed string `msg:",omitempty"`
+
+	Revision   uint32      `msg:",omitempty"` // how often its settings have changed
+	OldSecrets []OldSecret `msg:",omitempty"`
+	ExpiresAt  time.Time   `msg:",omitempty"` // zero for never
+	Expired    bool        `msg:",omitempty"`
 }
 
 // Pin holds some tables as they stood at one timestamp.
@@ -195,6 +200,12 @@ type Export struct {
 	Needs     base.Key       // the start of the first section that it may still read
 	Ended     base.EndReason // empty while it is active
 	SHA256    string         `msg:",omitempty"` // of the whole file, if the client that deleted the export gave it
+
+	// These are for its [Delivery]. The times are by the wall clocks.
+	CreatedAt time.Time `msg:",omitempty"`
+	EndedAt   time.Time `msg:",omitempty"`
+	Sent      int64     `msg:",omitempty"` // see [Sent]; it is set when the export ends
+	Verified  bool      `msg:",omitempty"` // its client has reported a whole, checked copy
 
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
 	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s

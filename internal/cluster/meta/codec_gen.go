@@ -1321,8 +1321,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(53)
-	var zb0001Mask uint64 /* 53 bits */
+	zb0001Len := uint32(55)
+	var zb0001Mask uint64 /* 55 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1424,69 +1424,77 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Answering == nil {
+	if z.ChangeKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.BeginLoad == nil {
+	if z.RotateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.RenewLoad == "" {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.FinishLoad == "" {
+	if z.BeginLoad == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.AbandonLoad == "" {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Verdict == nil {
+	if z.FinishLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Complete == nil {
+	if z.AbandonLoad == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
+	}
+	if z.Verdict == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Cordon == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Recover == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20000000000
-	}
-	if z.FinishRecovery == nil {
+	if z.Cordon == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Join == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.IsDown == false {
+	if z.FinishRecovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
+	}
+	if z.Join == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.KeepOut == false {
+	if z.IsDown == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
+	if z.KeepOut == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
+	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x10000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000000
+		zb0001Mask |= 0x20000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000000
+		zb0001Mask |= 0x40000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1822,6 +1830,32 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "ChangeKey"
+			o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
+			if z.ChangeKey == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ChangeKey.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ChangeKey")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "RotateKey"
+			o = append(o, 0xa9, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
+			if z.RotateKey == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.RotateKey.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RotateKey")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1834,7 +1868,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1847,22 +1881,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1882,7 +1916,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -1897,7 +1931,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -1916,7 +1950,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -1928,7 +1962,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -1955,7 +1989,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -1975,7 +2009,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -1987,7 +2021,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2006,7 +2040,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2018,7 +2052,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2040,7 +2074,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2565,6 +2599,40 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeleteKey")
 				return
 			}
+		case "ChangeKey":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ChangeKey = nil
+			} else {
+				if z.ChangeKey == nil {
+					z.ChangeKey = new(KeyChange)
+				}
+				bts, err = z.ChangeKey.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ChangeKey")
+					return
+				}
+			}
+		case "RotateKey":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.RotateKey = nil
+			} else {
+				if z.RotateKey == nil {
+					z.RotateKey = new(Rotation)
+				}
+				bts, err = z.RotateKey.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RotateKey")
+					return
+				}
+			}
 		case "Answering":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3041,6 +3109,18 @@ func (z *Command) Msgsize() (s int) {
 		s += z.CreateKey.Msgsize()
 	}
 	s += 10 + msgp.StringPrefixSize + len(z.DeleteKey) + 10
+	if z.ChangeKey == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ChangeKey.Msgsize()
+	}
+	s += 10
+	if z.RotateKey == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.RotateKey.Msgsize()
+	}
+	s += 10
 	if z.Answering == nil {
 		s += msgp.NilSize
 	} else {
@@ -3396,6 +3476,270 @@ func (z *CreateTable) Msgsize() (s int) {
 		s += z.Demoted[za0002].Msgsize()
 	}
 	s += 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Export"
+	o = append(o, 0x82, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+	o, err = z.Export.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Export")
+		return
+	}
+	// string "Until"
+	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Export":
+			bts, err = z.Export.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Export")
+				return
+			}
+		case "Until":
+			bts, err = z.Until.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Until")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Delivery) Msgsize() (s int) {
+	s = 1 + 7 + z.Export.Msgsize() + 6 + z.Until.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DeliveryPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Exports"
+	o = append(o, 0x82, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+	for za0001 := range z.Exports {
+		o, err = z.Exports[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exports", za0001)
+			return
+		}
+	}
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendString(o, z.Next)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeliveryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Exports":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports")
+				return
+			}
+			if cap(z.Exports) >= int(zb0002) {
+				z.Exports = (z.Exports)[:zb0002]
+			} else {
+				z.Exports = make([]Export, zb0002)
+			}
+			for za0001 := range z.Exports {
+				bts, err = z.Exports[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Exports", za0001)
+					return
+				}
+			}
+		case "Next":
+			z.Next, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeliveryPage) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Exports {
+		s += z.Exports[za0001].Msgsize()
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Next)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DeliveryQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "OwnerName"
+	o = append(o, 0x87, 0xa9, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.OwnerName)
+	// string "Owner"
+	o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
+	o = msgp.AppendUint64(o, uint64(z.Owner))
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Table)
+	// string "Snapshot"
+	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o = msgp.AppendString(o, z.Snapshot)
+	// string "Latest"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.Latest)
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendString(o, z.After)
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeliveryQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "OwnerName":
+			z.OwnerName, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnerName")
+				return
+			}
+		case "Owner":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owner")
+					return
+				}
+				z.Owner = KeyID(zb0002)
+			}
+		case "Table":
+			z.Table, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "Latest":
+			z.Latest, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latest")
+				return
+			}
+		case "After":
+			z.After, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeliveryQuery) Msgsize() (s int) {
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.OwnerName) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 7 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.After) + 6 + msgp.IntSize
 	return
 }
 
@@ -3777,12 +4121,20 @@ func (z ETag) Msgsize() (s int) {
 func (z *EndExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.SHA256 == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Verified == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Sent == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3803,6 +4155,16 @@ func (z *EndExport) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SHA256"
 			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
 			o = msgp.AppendString(o, z.SHA256)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Verified"
+			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Verified)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Sent"
+			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.Sent)
 		}
 	}
 	return
@@ -3848,6 +4210,18 @@ func (z *EndExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SHA256")
 				return
 			}
+		case "Verified":
+			z.Verified, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verified")
+				return
+			}
+		case "Sent":
+			z.Sent, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3862,7 +4236,7 @@ func (z *EndExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EndExport) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + z.Reason.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256)
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + z.Reason.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 9 + msgp.BoolSize + 5 + msgp.Int64Size
 	return
 }
 
@@ -3985,8 +4359,8 @@ func (z *Expel) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -4004,17 +4378,33 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.CrossedGap == false {
+	if z.CreatedAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Leeway == 0 {
+	if z.EndedAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Doubt == 0 {
+	if z.Sent == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.Verified == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.CrossedGap == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.Leeway == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4168,16 +4558,36 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.SHA256)
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "CreatedAt"
+			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendTime(o, z.CreatedAt)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "EndedAt"
+			o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendTime(o, z.EndedAt)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "Sent"
+			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.Sent)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Verified"
+			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Verified)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "CrossedGap"
 			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
 			o = msgp.AppendBool(o, z.CrossedGap)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Leeway"
 			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
 			o = msgp.AppendDuration(o, z.Leeway)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -4407,6 +4817,30 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SHA256")
 				return
 			}
+		case "CreatedAt":
+			z.CreatedAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+		case "EndedAt":
+			z.EndedAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndedAt")
+				return
+			}
+		case "Sent":
+			z.Sent, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent")
+				return
+			}
+		case "Verified":
+			z.Verified, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verified")
+				return
+			}
 		case "CrossedGap":
 			z.CrossedGap, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4451,7 +4885,7 @@ func (z *Export) Msgsize() (s int) {
 	} else {
 		s += z.Measured.Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
+	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -5743,8 +6177,8 @@ func (z *History) Msgsize() (s int) {
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Grants == nil {
 		zb0001Len--
@@ -5757,6 +6191,22 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seed == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Revision == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.OldSecrets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.ExpiresAt == (time.Time{}) {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Expired == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5811,6 +6261,33 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Seed"
 			o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x64)
 			o = msgp.AppendString(o, z.Seed)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Revision"
+			o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, z.Revision)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "OldSecrets"
+			o = append(o, 0xaa, 0x4f, 0x6c, 0x64, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.OldSecrets)))
+			for za0004 := range z.OldSecrets {
+				o, err = z.OldSecrets[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OldSecrets", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "ExpiresAt"
+			o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+			o = msgp.AppendTime(o, z.ExpiresAt)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Expired"
+			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Expired)
 		}
 	}
 	return
@@ -5951,6 +6428,43 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seed")
 				return
 			}
+		case "Revision":
+			z.Revision, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		case "OldSecrets":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldSecrets")
+				return
+			}
+			if cap(z.OldSecrets) >= int(zb0007) {
+				z.OldSecrets = (z.OldSecrets)[:zb0007]
+			} else {
+				z.OldSecrets = make([]OldSecret, zb0007)
+			}
+			for za0004 := range z.OldSecrets {
+				bts, err = z.OldSecrets[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OldSecrets", za0004)
+					return
+				}
+			}
+		case "ExpiresAt":
+			z.ExpiresAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		case "Expired":
+			z.Expired, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expired")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5973,7 +6487,328 @@ func (z *Key) Msgsize() (s int) {
 	for za0003 := range z.Grants {
 		s += 1 + 6 + msgp.StringPrefixSize + len(z.Grants[za0003].Table) + 6 + z.Grants[za0003].Slice.Msgsize()
 	}
-	s += 9 + msgp.DurationSize + 5 + msgp.StringPrefixSize + len(z.Seed)
+	s += 9 + msgp.DurationSize + 5 + msgp.StringPrefixSize + len(z.Seed) + 9 + msgp.Uint32Size + 11 + msgp.ArrayHeaderSize
+	for za0004 := range z.OldSecrets {
+		s += z.OldSecrets[za0004].Msgsize()
+	}
+	s += 10 + msgp.TimeSize + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Tables == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Grants == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.MaxExports == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.MaxLease == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.ExpiresAt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Tables"
+			o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+			if z.Tables == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendArrayHeader(o, uint32(len(*z.Tables)))
+				for za0001 := range *z.Tables {
+					o = msgp.AppendString(o, (*z.Tables)[za0001])
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Grants"
+			o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+			if z.Grants == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendArrayHeader(o, uint32(len(*z.Grants)))
+				for za0002 := range *z.Grants {
+					// map header, size 2
+					// string "Table"
+					o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+					o = msgp.AppendString(o, (*z.Grants)[za0002].Table)
+					// string "Slice"
+					o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
+					o, err = (*z.Grants)[za0002].Slice.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0002, "Slice")
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "MaxExports"
+			o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+			if z.MaxExports == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt(o, *z.MaxExports)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "MaxLease"
+			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x4c, 0x65, 0x61, 0x73, 0x65)
+			if z.MaxLease == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendDuration(o, *z.MaxLease)
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ExpiresAt"
+			o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+			if z.ExpiresAt == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendTime(o, *z.ExpiresAt)
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Tables":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Tables = nil
+			} else {
+				if z.Tables == nil {
+					z.Tables = new([]string)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables")
+					return
+				}
+				if cap(*z.Tables) >= int(zb0002) {
+					*z.Tables = (*z.Tables)[:zb0002]
+				} else {
+					*z.Tables = make([]string, zb0002)
+				}
+				for za0001 := range *z.Tables {
+					(*z.Tables)[za0001], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tables", za0001)
+						return
+					}
+				}
+			}
+		case "Grants":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Grants = nil
+			} else {
+				if z.Grants == nil {
+					z.Grants = new([]Grant)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants")
+					return
+				}
+				if cap(*z.Grants) >= int(zb0003) {
+					*z.Grants = (*z.Grants)[:zb0003]
+				} else {
+					*z.Grants = make([]Grant, zb0003)
+				}
+				for za0002 := range *z.Grants {
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0002)
+						return
+					}
+					for zb0004 > 0 {
+						zb0004--
+						field, bts, err = msgp.ReadMapKeyZC(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0002)
+							return
+						}
+						switch msgp.UnsafeString(field) {
+						case "Table":
+							(*z.Grants)[za0002].Table, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Grants", za0002, "Table")
+								return
+							}
+						case "Slice":
+							bts, err = (*z.Grants)[za0002].Slice.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Grants", za0002, "Slice")
+								return
+							}
+						default:
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Grants", za0002)
+								return
+							}
+						}
+					}
+				}
+			}
+		case "MaxExports":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MaxExports = nil
+			} else {
+				if z.MaxExports == nil {
+					z.MaxExports = new(int)
+				}
+				*z.MaxExports, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MaxExports")
+					return
+				}
+			}
+		case "MaxLease":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MaxLease = nil
+			} else {
+				if z.MaxLease == nil {
+					z.MaxLease = new(time.Duration)
+				}
+				*z.MaxLease, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MaxLease")
+					return
+				}
+			}
+		case "ExpiresAt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ExpiresAt = nil
+			} else {
+				if z.ExpiresAt == nil {
+					z.ExpiresAt = new(time.Time)
+				}
+				*z.ExpiresAt, bts, err = msgp.ReadTimeBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExpiresAt")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyChange) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7
+	if z.Tables == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize
+		for za0001 := range *z.Tables {
+			s += msgp.StringPrefixSize + len((*z.Tables)[za0001])
+		}
+	}
+	s += 7
+	if z.Grants == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize
+		for za0002 := range *z.Grants {
+			s += 1 + 6 + msgp.StringPrefixSize + len((*z.Grants)[za0002].Table) + 6 + (*z.Grants)[za0002].Slice.Msgsize()
+		}
+	}
+	s += 11
+	if z.MaxExports == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.IntSize
+	}
+	s += 9
+	if z.MaxLease == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.DurationSize
+	}
+	s += 10
+	if z.ExpiresAt == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.TimeSize
+	}
 	return
 }
 
@@ -7239,6 +8074,80 @@ func (z *NodeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeUsage) Msgsize() (s int) {
 	s = 1 + 3 + z.ID.Msgsize() + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.StringPrefixSize + len(string(z.State)) + 9 + msgp.IntSize + 8 + msgp.IntSize + 7 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(string(z.Yield)) + 11 + msgp.DurationSize + 13 + msgp.IntSize + 5 + z.Load.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OldSecret) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Hash"
+	o = append(o, 0x83, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "Deadline"
+	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+	o, err = z.Deadline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
+	// string "ExpiresAt"
+	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+	o = msgp.AppendTime(o, z.ExpiresAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OldSecret) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Hash":
+			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "Deadline":
+			bts, err = z.Deadline.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadline")
+				return
+			}
+		case "ExpiresAt":
+			z.ExpiresAt, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OldSecret) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize
 	return
 }
 
@@ -8666,8 +9575,8 @@ func (z Remainders) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -8697,21 +9606,25 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Claims == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Load == "" {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
+	if z.Load == "" {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
 	if z.Early == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.Answering == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8807,6 +9720,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Key"
+			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+			if z.Key == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Key.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Claims"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -8818,7 +9744,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Load"
 			o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.Load))
@@ -8830,12 +9756,12 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Version")
 			return
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -8981,6 +9907,23 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Key":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Key = nil
+			} else {
+				if z.Key == nil {
+					z.Key = new(Key)
+				}
+				bts, err = z.Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+			}
 		case "Claims":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -9080,6 +10023,12 @@ func (z *Result) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Schedule.Msgsize()
+	}
+	s += 4
+	if z.Key == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Key.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Claims {
@@ -9210,6 +10159,85 @@ func (z *Role) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Role) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Name"
+	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Hash"
+	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "Overlap"
+	o = append(o, 0xa7, 0x4f, 0x76, 0x65, 0x72, 0x6c, 0x61, 0x70)
+	o = msgp.AppendDuration(o, z.Overlap)
+	// string "WallTime"
+	o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendTime(o, z.WallTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Hash":
+			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "Overlap":
+			z.Overlap, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overlap")
+				return
+			}
+		case "WallTime":
+			z.WallTime, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WallTime")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rotation) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 8 + msgp.DurationSize + 9 + msgp.TimeSize
 	return
 }
 

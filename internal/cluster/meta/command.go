@@ -55,6 +55,8 @@ type Command struct {
 	PurgeTable  base.TableID `msg:",omitempty"` // its ranges are closed and finished, so they can go
 	CreateKey   *Key         `msg:",omitempty"`
 	DeleteKey   string       `msg:",omitempty"`
+	ChangeKey   *KeyChange   `msg:",omitempty"`
+	RotateKey   *Rotation    `msg:",omitempty"`
 	Answering   *Answering   `msg:",omitempty"` // only in logs of disk format 3
 
 	BeginLoad   *BeginLoad `msg:",omitempty"`
@@ -120,9 +122,11 @@ type SnapshotSpec struct {
 
 // EndExport ends an export, if it has not ended.
 type EndExport struct {
-	ID     ExportID
-	Reason base.EndReason
-	SHA256 string `msg:",omitempty"` // see [Export]
+	ID       ExportID
+	Reason   base.EndReason
+	SHA256   string `msg:",omitempty"` // see [Export], as for the others
+	Verified bool   `msg:",omitempty"`
+	Sent     int64  `msg:",omitempty"`
 }
 
 // Confirm says that a client has stored the bytes below Offset.
@@ -159,6 +163,7 @@ type Result struct {
 	With     []Export       `msg:",omitempty"` // see [Claim]
 	Snapshot *Snapshot      `msg:",omitempty"`
 	Schedule *Schedule      `msg:",omitempty"`
+	Key      *Key           `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
 	Load     LoadID         `msg:",omitempty"`
 	Version  base.Version   `msg:",omitempty"` // the cluster's

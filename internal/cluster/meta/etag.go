@@ -19,8 +19,8 @@ func etag(kind, name string, identity ...any) ETag {
 // ETag returns the table's tag.
 func (t *Table) ETag() ETag { return etag("table", t.Definition.Name, t.ID, int64(t.Created)) }
 
-// ETag returns the key's tag.
-func (k *Key) ETag() ETag { return etag("key", k.Name, k.ID, k.Hash) }
+// ETag returns the key's tag, which changes with its settings and its secret.
+func (k *Key) ETag() ETag { return etag("key", k.Name, k.ID, k.Hash, k.Revision) }
 
 // ETag returns the snapshot's tag.
 func (s *Snapshot) ETag() ETag { return etag("snapshot", s.Name, uint64(s.TS)) }
@@ -28,13 +28,15 @@ func (s *Snapshot) ETag() ETag { return etag("snapshot", s.Name, uint64(s.TS)) }
 // ETag returns the schedule's tag.
 func (s *Schedule) ETag() ETag { return etag("schedule", s.Name, s.Created.UnixNano()) }
 
-// doomed returns the tag of what a command would delete, or "" if nothing has that name.
+// doomed returns the tag of what a command would delete or change, or "" if nothing has that name.
 func (m *Machine) doomed(c *Command) ETag {
 	switch {
 	case c.DeleteTable != "" && m.table(c.DeleteTable) != nil:
 		return m.table(c.DeleteTable).ETag()
 	case c.DeleteKey != "" && m.keyNamed(c.DeleteKey) != nil:
 		return m.keyNamed(c.DeleteKey).ETag()
+	case c.changedKey() != "" && m.keyNamed(c.changedKey()) != nil:
+		return m.keyNamed(c.changedKey()).ETag()
 	case c.DeleteSnapshot != "" && m.liveSnapshot(c.DeleteSnapshot) != nil:
 		return m.liveSnapshot(c.DeleteSnapshot).ETag()
 	case c.DeleteSchedule != "" && m.Catalog.Schedule(c.DeleteSchedule) != nil:
@@ -54,6 +56,6 @@ func (m *Machine) hasDeleted(c *Command) bool {
 	if c.Origin == nil || c.Origin.IfMatch == nil || slices.Contains(c.Origin.IfMatch, m.doomed(c)) && m.doomed(c) != "" {
 		return false
 	}
-	s, _ := c.Subject()
-	return slices.ContainsFunc(c.Origin.IfMatch, func(tag ETag) bool { return m.store.Get(deletionKey(c.Origin.Key, s, tag)) != nil })
+	s, deletes := c.Subject()
+	return deletes && slices.ContainsFunc(c.Origin.IfMatch, func(tag ETag) bool { return m.store.Get(deletionKey(c.Origin.Key, s, tag)) != nil })
 }

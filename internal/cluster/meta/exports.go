@@ -84,11 +84,10 @@ func (m *Machine) LeaseOf(spec *ExportSpec) time.Duration {
 }
 
 func (m *Machine) checkLimits(c Claim) *Result {
-	owner := m.key(c.Export.Owner)
-	if owner == nil {
-		return new(failure(base.Unauthorized, "the API key has been deleted"))
+	if refusal := m.vetCaller(c.Export.Owner); refusal != nil {
+		return refusal
 	}
-	all, own := 0, 0
+	owner, all, own := m.key(c.Export.Owner), 0, 0
 	for _, e := range m.Catalog.Exports {
 		if e.Ended == "" {
 			if all++; e.Owner == owner.ID {
@@ -159,7 +158,9 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 	if e.CrossedGap = named != nil && named.CrossedGap; e.CrossedGap && named.ExpiresAt.Add(named.Leeway).Before(e.ExpiresAt.Add(e.Leeway)) {
 		e.ExpiresAt, e.Leeway = named.ExpiresAt, named.Leeway
 	}
-	m.size(&e, spec)
+	if m.size(&e, spec); m.Format >= 4 {
+		e.CreatedAt = c.WallTime
+	}
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
 	m.countExport(spec.Owner)
 	return e
@@ -214,6 +215,9 @@ func (m *Machine) endExport(c *EndExport) {
 	active := func(e Export) bool { return e.ID == c.ID && e.Ended == "" }
 	if e := find(m.Catalog.Exports, active); e != nil {
 		e.SHA256 = c.SHA256
+		e.note(c.Sent, c.Verified)
+	} else {
+		m.amendDelivery(c.ID, c.Sent, c.Verified)
 	}
 	m.endExports(c.Reason, active)
 }
@@ -230,30 +234,35 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 			rest = append(rest, e)
 			continue
 		}
-		if e.Ended = reason; e.Recipe != nil {
+		e.Ended = reason
+		if m.recordDelivery(&e); e.Recipe != nil {
 			e.Recipe = &Recipe{ID: e.Recipe.ID}
 		}
 		m.store.Set(endedExportSpace+e.ID.Stem(), statemachine.Encode(nil, &e))
 		ended = append(ended, e)
 	}
-	m.Catalog.Exports = withoutLongEnded(append(rest, ended...))
+	m.Catalog.Exports = m.withoutLongEnded(append(rest, ended...))
 	m.dropMeasurements(ended)
 	m.trimPins()
 }
 
-// withoutLongEnded removes all but the last few of the exports that have ended.
-func withoutLongEnded(exports []Export) []Export {
-	surplus := -recentlyEnded
-	for _, e := range exports {
-		if e.Ended != "" {
-			surplus++
+// withoutLongEnded removes all but a few of the exports that have ended. Each time it takes the oldest of an owner that has most, so that no owner pushes the others' out.
+func (m *Machine) withoutLongEnded(exports []Export) []Export {
+	type ranked struct{ index, newer int }
+	var ended []ranked
+	newer := map[KeyID]int{}
+	for i, e := range slices.Backward(exports) {
+		if e.Ended == "" {
+			continue
+		}
+		if ended = append(ended, ranked{i, newer[e.Owner]}); m.Format >= 4 {
+			newer[e.Owner]++
 		}
 	}
-	return slices.DeleteFunc(exports, func(e Export) bool {
-		if e.Ended == "" {
-			return false
-		}
-		surplus--
-		return surplus >= 0
-	})
+	slices.SortStableFunc(ended, func(a, b ranked) int { return a.newer - b.newer })
+	dropped := map[ExportID]bool{}
+	for _, r := range ended[min(len(ended), recentlyEnded):] {
+		dropped[exports[r.index].ID] = true
+	}
+	return slices.DeleteFunc(exports, func(e Export) bool { return dropped[e.ID] })
 }

@@ -27,7 +27,7 @@ func sizeOf[T any, P interface {
 	return bytes
 }
 
-// Defines returns the size of the table, load, key or schedule that a command creates, or zero.
+// Defines returns the size of the table, load, key or schedule that a command creates or changes, or zero.
 func (c *Command) Defines() int {
 	switch {
 	case c.CreateTable != nil:
@@ -36,6 +36,8 @@ func (c *Command) Defines() int {
 		return c.BeginLoad.Msgsize()
 	case c.CreateKey != nil:
 		return c.CreateKey.Msgsize()
+	case c.ChangeKey != nil:
+		return c.ChangeKey.Msgsize()
 	case c.CreateSchedule != nil:
 		return c.CreateSchedule.Msgsize()
 	}
@@ -48,6 +50,7 @@ func (m *Machine) RoomFor(c *Command, pending int) *Result {
 	switch all := &m.Catalog; {
 	case c.CreateTable != nil && m.table(c.CreateTable.Definition.Name) != nil:
 	case c.CreateKey != nil && find(all.Keys, func(k Key) bool { return k.Name == c.CreateKey.Name }) != nil:
+	case c.ChangeKey != nil && !m.enlarges(c.ChangeKey):
 	case c.CreateSchedule != nil && all.Schedule(c.CreateSchedule.Name) != nil:
 	case sizeOf(all.Tables)+sizeOf(all.Closing)+sizeOf(all.Loads)+sizeOf(all.Keys)+sizeOf(all.Schedules)+pending > maxDefinedBytes:
 		return new(failure(base.BadRequest, "the definitions of the cluster's tables, keys and schedules would pass their limit of %d MiB: delete some first", maxDefinedBytes>>20))

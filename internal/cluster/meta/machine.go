@@ -32,6 +32,8 @@ const (
 	exportCountSpace   = statemachine.MetaSpace + "c"
 	measurementSpace   = statemachine.MetaSpace + "m"
 	evictionSpace      = statemachine.MetaSpace + "v"
+	deliverySpace      = statemachine.MetaSpace + "x"
+	deliveryIndexSpace = statemachine.MetaSpace + "y"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
@@ -67,6 +69,7 @@ type Machine struct {
 	sections map[sectionsKey]Sections // decoded from the store
 
 	confirmations confirmations
+	passed        time.Time // of the command that is being applied
 }
 
 // Genesis returns the state of a new cluster with one node and one key.
@@ -132,13 +135,16 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	if err := commandDecoder.Decode(encoded, &c); err != nil {
 		return statemachine.Outcome{Unknown: err}
 	}
-	m.Now, m.KeepTables = max(m.Now, c.Now), m.KeepTables || c.KeepTables
+	before := m.Now
+	m.Now, m.passed, m.KeepTables = max(m.Now, c.Now), c.Passed, m.KeepTables || c.KeepTables
 	m.logged.Store(int64(m.Now))
+	m.sweepDeliveries(before)
 	m.upgrade(c.Format)
 	m.expireLeases()
 	m.expireCordons()
 	m.crossGap(term, c.Gap)
 	m.expireByWall(c.Passed)
+	m.expireSecrets()
 	m.hearTimers(c.Timers)
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
@@ -175,7 +181,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.EndExport != nil:
 		m.endExport(c.EndExport)
 	case c.Sent != nil:
-		m.Sent = c.Sent
+		m.countSent(c.Sent)
 	case c.Confirm != nil:
 		return m.confirm(c.Confirm)
 	case c.DeleteSnapshot != "":
@@ -202,6 +208,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.createKey(*c.CreateKey)
 	case c.DeleteKey != "":
 		return m.deleteKey(c.DeleteKey)
+	case c.ChangeKey != nil:
+		return m.changeKey(c.ChangeKey, c.Origin)
+	case c.RotateKey != nil:
+		return m.rotateKey(c.RotateKey, c.Origin)
 	case c.Answering != nil:
 		m.answering(c.Answering)
 	case c.Recover != nil:

@@ -32,7 +32,7 @@ type Subject string
 
 func subject(kind, name string) Subject { return Subject(fmt.Sprintf("%s %q", kind, name)) }
 
-// Subject returns what a command creates or deletes, if it does either.
+// Subject returns what a command creates, changes or deletes. A change counts as making its subject anew.
 func (c *Command) Subject() (s Subject, deletes bool) {
 	switch {
 	case c.CreateTable != nil:
@@ -41,6 +41,8 @@ func (c *Command) Subject() (s Subject, deletes bool) {
 		return subject("table", c.DeleteTable), true
 	case c.CreateKey != nil:
 		return subject("key", c.CreateKey.Name), false
+	case c.changedKey() != "":
+		return subject("key", c.changedKey()), false
 	case c.DeleteKey != "":
 		return subject("key", c.DeleteKey), true
 	case c.CreateSchedule != nil:
@@ -109,8 +111,8 @@ func (m *Machine) screen(o *Origin, key *Key) *Result {
 			return new(failure(base.AlreadyExists, "this request has already created key %q, whose secret cannot be shown again: delete it, and create another", key.Name))
 		}
 		return &done.Result
-	case m.key(o.Key) == nil:
-		return new(failure(base.Unauthorized, "the API key has been deleted"))
+	case m.vetCaller(o.Key) != nil:
+		return m.vetCaller(o.Key)
 	case m.Now.Sub(o.Sent) > base.RequestLifetime:
 		return &Result{Err: tooLate("the request took too long to arrive")}
 	}
@@ -122,7 +124,11 @@ func (m *Machine) Screen(c *Command) *Result {
 	if m.hasDeleted(c) {
 		return &Result{}
 	}
-	return m.screen(c.Origin, c.CreateKey)
+	answer := m.screen(c.Origin, c.CreateKey)
+	if c.RotateKey != nil && answer != nil && answer.Key != nil && answer.Key.Hash != c.RotateKey.Hash {
+		return new(failure(base.AlreadyExists, "this request has already rotated key %q, whose secret cannot be shown again: rotate it once more", answer.Key.Name))
+	}
+	return answer
 }
 
 // administer applies a command that has an origin.
@@ -152,7 +158,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	before := m.Catalog.Version
 	result := m.dispatch(term, c)
 	if m.Catalog.Version != before {
-		if m.noteChange(c.Origin, s, deletes); c.Origin.IfMatch != nil {
+		if m.noteChange(c.Origin, s, deletes); deletes && c.Origin.IfMatch != nil {
 			m.store.Set(deletionKey(c.Origin.Key, s, doomed), statemachine.Encode(nil, &Done{}))
 		}
 		m.replayAnswer(c, &result)

@@ -20,6 +20,8 @@ func (c *Command) Revokes() Subject {
 	switch {
 	case c.DeleteKey != "":
 		return subject("key", c.DeleteKey)
+	case c.ChangeKey != nil, c.RotateKey != nil && c.RotateKey.Overlap == 0:
+		return subject("key", c.changedKey())
 	case c.DeleteTable != "":
 		return subject("table", c.DeleteTable)
 	case c.FinishLoad != "":

@@ -172,4 +172,4 @@ type Activity struct {
 }
 
 // SentBytes returns how much of the export has been sent. A change of meta leader loses the last moments' count, so it may have been less than the client has confirmed.
-func (e *Export) SentBytes(u ExportUsage) int64 { return max(u.SentBytes, e.Confirmed) }
+func (e *Export) SentBytes(u ExportUsage) int64 { return max(u.SentBytes, e.Confirmed, e.Sent) }

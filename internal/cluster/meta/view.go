@@ -45,7 +45,7 @@ func NewView(c Catalog) *View {
 		Catalog: c,
 		Edition: c.Version,
 		nodes:   index(c.Nodes, func(n *Node) base.NodeID { return n.ID }),
-		keys:    index(c.Keys, func(k *Key) [32]byte { return k.Hash }),
+		keys:    bySecret(c.Keys),
 		exports: make(map[ExportID]int, len(c.Exports)),
 		tables:  map[string]*OpenTable{},
 		byID:    map[base.TableID]*OpenTable{},

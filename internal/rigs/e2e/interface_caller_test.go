@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -160,6 +161,11 @@ func (a answer) text(path string) string {
 	a.t.Helper()
 	value := json.RawMessage(a.body)
 	for name := range strings.SplitSeq(path, ".") {
+		var items []json.RawMessage
+		if i, err := strconv.Atoi(name); err == nil && json.Unmarshal(value, &items) == nil && i < len(items) {
+			value = items[i]
+			continue
+		}
 		var members map[string]json.RawMessage
 		if err := json.Unmarshal(value, &members); err != nil || members[name] == nil {
 			a.t.Fatalf("%s: no %s in %d %.300s", a.asked, path, a.status, a.body)

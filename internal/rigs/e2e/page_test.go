@@ -164,6 +164,8 @@ func TestStatusPage(t *testing.T) {
 		t.Error("a poll replaced a button, and would have lost a click on it")
 	}
 	admin.get(slow.text("url")).expired("released")
+	b.awaitText("#deliveries tr", owner, "not verified")
+	b.awaitText("#deliveries-note", "0 of 1")
 	admin.get("/v1/exports/"+steady.text("id")).is(200).has("state", "active")
 
 	noError(t, other.Pause())

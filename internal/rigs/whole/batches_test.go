@@ -30,12 +30,6 @@ func (c *Cluster) newBooks() *books {
 
 func (b *books) end() {
 	ctx := context.Background()
-	for _, s := range must.Get(b.admin.Schedules(ctx)) {
-		b.check(b.admin.DeleteSchedule(ctx, s.Name))
-	}
-	for _, s := range must.Get(b.admin.Snapshots(ctx)) {
-		b.check(b.admin.DeleteSnapshot(ctx, s.Name))
-	}
 	for _, e := range must.Get(b.admin.Exports(ctx)) {
 		if e.Owner == "acme" {
 			b.check(b.admin.DeleteExport(ctx, e.ID))
@@ -126,6 +120,7 @@ func TestAnExportWaitsOnlyForASnapshotThatWillCome(t *testing.T) {
 		exports, _, err = ask("often", time.Hour, "a")
 		c.check(err)
 		must.Equal(t, "once the latest has ended", exports[0].Snapshot, name(due.Add(20*time.Second)))
+		c.check(b.admin.DeleteSchedule(context.Background(), "often"))
 		b.end()
 	})
 }

@@ -20,7 +20,7 @@ const lookupTimeout = 4 * time.Second
 // revokedEvery is how often long work checks its caller's key.
 const revokedEvery = 100 * time.Millisecond
 
-var errNoKey = base.Errorf(base.Unauthorized, "the key is unknown, or has been deleted")
+var errNoKey = base.Errorf(base.Unauthorized, "the key is unknown, or has been deleted or rotated, or has expired")
 
 func bearer(r *http.Request) string {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")

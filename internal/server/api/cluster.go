@@ -61,8 +61,9 @@ type Exports interface {
 	// LookupExport finds any export that ever existed, or fails with ExportNotFound. It has the meta leader's word for
 	// the export's state, and once it returns, the view has the deletions that were made before the call.
 	LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error)
-	// ReleaseExport ends an export, and keeps the hash of its file if the client has given one.
-	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error
+	// ReleaseExport ends an export, and keeps what its client reports of its copy.
+	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string, verified bool) error
+	Deliveries(ctx context.Context, q meta.DeliveryQuery) (meta.DeliveryPage, error)
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
 	CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
 	DeleteSnapshot(ctx context.Context, o *meta.Origin, name string) error
@@ -79,6 +80,9 @@ type Administration interface {
 	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
 	SplitTable(ctx context.Context, keys []base.Key) error
 	CreateKey(ctx context.Context, o *meta.Origin, key meta.Key) error // assigns the id
+	// ChangeKey and RotateKey return the key as it is afterwards, even if the change is pending.
+	ChangeKey(ctx context.Context, o *meta.Origin, change meta.KeyChange) (meta.Key, error)
+	RotateKey(ctx context.Context, o *meta.Origin, rotation meta.Rotation) (meta.Key, error)
 	DeleteKey(ctx context.Context, o *meta.Origin, name string) error
 	// RemoveNode starts moving a node's replicas away. It leaves the cluster when it has none.
 	RemoveNode(ctx context.Context, o *meta.Origin, id base.NodeID) error

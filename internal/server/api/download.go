@@ -49,7 +49,7 @@ func (s *server) deleteByURL(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.release(c, &e, "")
+	return s.release(c, &e)
 }
 
 func (s *server) download(c *call) error {

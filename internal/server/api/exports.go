@@ -73,7 +73,8 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 	for _, e := range exports {
 		details := []any{"export", e.ID, "table", e.TableName, "format", e.Format.String(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}
 		if e.Recipe != nil {
-			details = append(details, "slice", true)
+			details = append(details, "slice", true, "asked", jsonText(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Asked})),
+				"grant", jsonText(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Granted})))
 		}
 		if e.Sized() {
 			details = append(details, "rows", e.Rows, "bytes", e.Size.Bytes)
@@ -135,12 +136,14 @@ func (s *server) listExports(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
+	exports, err := s.exportsToList(c)
+	if err != nil {
+		return err
+	}
 	usage := s.usageIfAny(c)
 	var list []client.Export
-	for i := range c.view.Exports {
-		if e := &c.view.Exports[i]; maySee(c.key, e) {
-			list = append(list, s.describeExport(c, e, usage))
-		}
+	for i := range exports {
+		list = append(list, s.describeExport(c, &exports[i], usage))
 	}
 	return replyList(s, c, "exports", list)
 }
@@ -171,9 +174,7 @@ func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) clie
 		return described
 	}
 	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
-		if described.Where = e.Recipe.Asked.Where; e.Owner != c.key.ID && !e.Recipe.Granted.IsZero() {
-			described.Grant = new(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Granted}))
-		}
+		described.Where, described.Grant = e.Recipe.Asked.Where, grantShown(c, e)
 	}
 	return described
 }
@@ -283,7 +284,18 @@ func (s *server) deleteExport(c *call) error {
 	if err != nil {
 		return err
 	}
+	return s.release(c, &e)
+}
+
+var sha256Pattern = regexp.MustCompile(`^[[:xdigit:]]{64}$`)
+
+// release ends an export. Only its own client can report a verified copy, and may do that after the end too.
+func (s *server) release(c *call, e *meta.Export) error {
 	query, err := c.query()
+	if err != nil {
+		return err
+	}
+	verified, err := flagIn(query, "verified")
 	if err != nil {
 		return err
 	}
@@ -291,16 +303,11 @@ func (s *server) deleteExport(c *call) error {
 	if query.Has("sha256") && !sha256Pattern.MatchString(sum) {
 		return base.Errorf(base.BadRequest, "sha256 must be 64 hexadecimal digits, not %.100q", sum)
 	}
-	return s.release(c, &e, strings.ToLower(sum))
-}
-
-var sha256Pattern = regexp.MustCompile(`^[[:xdigit:]]{64}$`)
-
-func (s *server) release(c *call, e *meta.Export, sha256 string) error {
-	if e.Ended != "" {
+	verified = (verified || sum != "") && (c.key == nil || c.key.ID == e.Owner)
+	if e.Ended != "" && (e.Verified || !verified) {
 		return c.replyDone(nil)
 	}
-	err := s.Cluster.ReleaseExport(c.ctx(), e.ID, sha256)
+	err = s.Cluster.ReleaseExport(c.ctx(), e.ID, strings.ToLower(sum), verified)
 	return c.replyDone(s.auditChange(c, true, err, "export deleted", "export", e.ID))
 }
 

@@ -114,6 +114,10 @@ func (f *fakeCluster) CreateExports(_ context.Context, specs []meta.ExportSpec) 
 	return exports, nil
 }
 
+func (f *fakeCluster) Deliveries(context.Context, meta.DeliveryQuery) (meta.DeliveryPage, error) {
+	return meta.DeliveryPage{}, nil
+}
+
 // LookupExport also knows one export that has left the catalog.
 func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Export, error) {
 	if id == longGone.ID {
@@ -132,7 +136,7 @@ func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Ex
 
 var longGone = meta.Export{ID: "gone", TableName: "ledger", Ended: base.EndIdle}
 
-func (f *fakeCluster) ReleaseExport(_ context.Context, id meta.ExportID, sha256 string) error {
+func (f *fakeCluster) ReleaseExport(_ context.Context, id meta.ExportID, sha256 string, _ bool) error {
 	f.data.ChangeExport(id, func(e *meta.Export) { e.Ended, e.SHA256 = base.EndReleased, sha256 })
 	return nil
 }
@@ -231,4 +235,12 @@ func (f *fakeCluster) Usage(context.Context) (meta.Usage, error) {
 		}
 	}
 	return usage, f.failed()
+}
+
+func (f *fakeCluster) ChangeKey(_ context.Context, _ *meta.Origin, c meta.KeyChange) (meta.Key, error) {
+	return meta.Key{Name: c.Name, Role: meta.Partner}, f.failed()
+}
+
+func (f *fakeCluster) RotateKey(_ context.Context, _ *meta.Origin, r meta.Rotation) (meta.Key, error) {
+	return meta.Key{Name: r.Name, Role: meta.Partner}, f.failed()
 }

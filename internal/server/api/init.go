@@ -13,7 +13,7 @@ func (s *server) initCluster(c *call) error {
 		return base.Errorf(base.Unauthorized, "init needs proof of the cluster's secret: use tidemark init --secret-file")
 	}
 	admin := meta.Key{Name: "admin", Role: meta.Admin, Seed: rand.Text()}
-	secret := setSecret(&admin, s.signer.FirstKey(admin.Seed))
+	secret := setSecret(&admin, s.signer.KeyText(admin.Seed))
 	end := s.beginChange(c, "cluster created")
 	err := end(true, s.Cluster.Init(c.ctx(), admin))
 	switch {
@@ -32,7 +32,7 @@ func (s *server) showFirstKey(c *call, exists error) error {
 		return err
 	}
 	first := c.view.Keys[0]
-	secret := setSecret(&first, s.signer.FirstKey(first.Seed))
+	secret := setSecret(&first, s.signer.KeyText(first.Seed))
 	if c.view.LastTable != 0 || len(c.view.Keys) > 1 || c.view.Key(first.Hash) == nil {
 		return exists
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -28,7 +27,7 @@ func (s *server) createKey(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	key := meta.Key{Name: req.Name, Role: meta.Role(req.Role), Tables: distinct(req.Tables), MaxExports: req.MaxExports}
+	key := meta.Key{Name: req.Name, Role: meta.Role(req.Role), Tables: distinct(req.Tables), MaxExports: req.MaxExports, ExpiresAt: req.ExpiresAt}
 	if err := input.CheckName("key", key.Name); err != nil {
 		return err
 	}
@@ -39,31 +38,28 @@ func (s *server) createKey(c *call) error {
 		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, writer or partner", key.Role)
 	case key.Role == meta.Partner && len(key.Tables)+len(req.Grants) == 0:
 		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables" or "grants"`)
-	case key.Role != meta.Partner && len(req.Grants) > 0:
-		return base.Errorf(base.BadRequest, `only a partner's key can have "grants"`)
-	case key.Role == meta.Admin && len(key.Tables) > 0:
-		return base.Errorf(base.BadRequest, `an admin's key cannot be limited to "tables"`)
-	case key.MaxExports < 0:
-		return base.Errorf(base.BadRequest, "max_exports must not be negative, but is %d", key.MaxExports)
-	case key.Role != meta.Partner && req.MaxLeaseSeconds != nil:
-		return base.Errorf(base.BadRequest, `only a partner's key can have a "max_lease_s"`)
 	}
 	var err error
 	if key.MaxLease, err = input.Seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
 		return err
 	}
-	if err := addGrants(&key, req.Grants); err != nil {
+	if key.Grants, err = grantsOf(req.Grants, key.Tables); err != nil {
+		return err
+	}
+	if err := key.Check(); err != nil {
 		return err
 	}
 	if key.Role == meta.Partner && key.MaxExports == 0 {
 		key.MaxExports = defaultPartnerExports
 	}
-	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease, req.Grants)
+	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease, req.Grants, key.ExpiresAt)
 	secret := setSecret(&key, rand.Text())
 	details := []any{"name", key.Name, "role", key.Role, "tables", key.Tables}
 	if len(req.Grants) > 0 {
-		text, _ := encode(req.Grants) // they were decoded from JSON
-		details = append(details, "grants", strings.TrimSpace(string(text)))
+		details = append(details, "grants", jsonText(req.Grants))
+	}
+	if !key.ExpiresAt.IsZero() {
+		details = append(details, "expires_at", key.ExpiresAt)
 	}
 	end := s.beginChange(c, "key created", details...)
 	if err := end(true, s.Cluster.CreateKey(c.ctx(), origin, key)); err != nil {
@@ -72,21 +68,22 @@ func (s *server) createKey(c *call) error {
 	return c.reply(http.StatusCreated, describeKey(key, secret))
 }
 
-// addGrants gives a partner's key its grants. The meta group checks them against their tables.
-func addGrants(key *meta.Key, grants []client.Grant) error {
-	for _, g := range grants {
+// grantsOf takes the grants that a request has beside some whole tables. The meta group checks them against their tables.
+func grantsOf(given []client.Grant, tables []string) ([]meta.Grant, error) {
+	key := meta.Key{Role: meta.Partner, Tables: tables}
+	for _, g := range given {
 		slice, err := sliceOf(g.Columns, g.Where)
 		switch {
 		case g.Table == "":
-			return base.Errorf(base.BadRequest, `a grant needs a "table"`)
+			return nil, base.Errorf(base.BadRequest, `a grant needs a "table"`)
 		case err != nil:
-			return base.Errorf(base.BadRequest, "the grant on %.100q: %v", g.Table, err)
+			return nil, base.Errorf(base.BadRequest, "the grant on %.100q: %v", g.Table, err)
 		case key.MayUse(g.Table):
-			return base.Errorf(base.BadRequest, `the table %.100q is granted twice: name it once, in either "tables" or "grants"`, g.Table)
+			return nil, base.Errorf(base.BadRequest, `the table %.100q is granted twice: name it once, in either "tables" or "grants"`, g.Table)
 		}
 		key.Grants = append(key.Grants, meta.Grant{Table: g.Table, Slice: slice})
 	}
-	return nil
+	return key.Grants, nil
 }
 
 func (s *server) listKeys(c *call) error {
@@ -113,7 +110,7 @@ func (s *server) deleteKey(c *call) error {
 }
 
 func describeKey(key meta.Key, secret string) client.Key {
-	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret}
+	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret, ExpiresAt: key.ExpiresAt.UTC(), Expired: key.Expired}
 	for _, g := range key.Grants {
 		described.Grants = append(described.Grants, describeGrant(g))
 	}

@@ -82,6 +82,7 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/exports/{id}/progress", roles: partners, handle: s.confirmProgress},
 		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
 		{pattern: piecesPattern, roles: partners, handle: s.listPieces},
+		{pattern: "GET /v1/deliveries", roles: partners, handle: s.refreshed(s.listDeliveries)},
 		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
 		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},
 		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},
@@ -95,6 +96,8 @@ func (s *server) routes() []route {
 
 		{pattern: "POST /v1/keys", roles: admins, handle: s.createKey},
 		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},
+		{pattern: "PATCH /v1/keys/{name}", roles: admins, handle: s.changeKey},
+		{pattern: "POST /v1/keys/{name}/rotate", roles: admins, handle: s.rotateKey},
 		{pattern: "DELETE /v1/keys/{name}", roles: admins, handle: s.deleteKey},
 		{pattern: "DELETE /v1/nodes/{id}", roles: admins, handle: s.removeNode},
 		{pattern: "POST /v1/nodes/{id}/cordon", roles: admins, handle: s.cordon},

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/logging"
 )
@@ -30,5 +31,6 @@ func (n *Node) logEndings(old, view *meta.View) {
 
 func (n *Node) logEnding(e meta.Export) {
 	logging.Audit(n.Logger, "export ended", "export", e.ID, "owner", e.OwnerName, "table", e.TableName,
-		"snapshot_ts", e.TS.String(), "reason", e.Ended, "confirmed_bytes", e.Confirmed, "bytes", e.Size.Bytes)
+		"snapshot_ts", e.TS.String(), "reason", e.Ended, "confirmed_bytes", e.Confirmed, "bytes", e.Size.Bytes,
+		"snapshot", e.Snapshot, "rows", e.Rows, "checksum", client.FormatChecksum(e.Size.Checksum), "sent_bytes", e.SentBytes(meta.ExportUsage{}), "verified", e.Verified, "sha256", e.SHA256)
 }

@@ -78,8 +78,17 @@ func (n *Node) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export,
 }
 
 // ReleaseExport implements [api.Cluster].
-func (n *Node) ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string) error {
-	return n.command(ctx, meta.Command{EndExport: &meta.EndExport{ID: id, Reason: base.EndReleased, SHA256: sha256}})
+func (n *Node) ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string, verified bool) error {
+	return n.command(ctx, meta.Command{EndExport: &meta.EndExport{ID: id, Reason: base.EndReleased, SHA256: sha256, Verified: verified}})
+}
+
+// Deliveries implements [api.Cluster].
+func (n *Node) Deliveries(ctx context.Context, q meta.DeliveryQuery) (meta.DeliveryPage, error) {
+	resp, err := n.askMeta(ctx, &control.Request{Deliveries: &q})
+	if err != nil {
+		return meta.DeliveryPage{}, err
+	}
+	return *resp.Deliveries, nil
 }
 
 // ConfirmExport implements [api.Cluster].

@@ -63,8 +63,8 @@ func IsProof(bearer string) bool {
 	return err == nil && len(decoded) == sha256.Size
 }
 
-// FirstKey returns text like that of [crypto/rand.Text], for the secret of the first admin key. Any node can make it again from the seed.
-func (s Signer) FirstKey(seed string) string {
+// KeyText returns text like that of [crypto/rand.Text], for the secret of an API key. Any node can make it again from the seed.
+func (s Signer) KeyText(seed string) string {
 	return base32.StdEncoding.EncodeToString(hmacOf(s.adminKey, []byte(seed)))[:26]
 }
 

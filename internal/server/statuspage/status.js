@@ -13,12 +13,15 @@
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string, progress?: number}} Export
+ * @typedef {{export: string, owner: string, table: string, format: string, snapshot?: string, snapshot_time?: string, snapshot_ts: string,
+ *   rows?: number, bytes?: number, sent_bytes: number, state: string, reason?: string, verified: boolean}} Delivery
  * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number, afterGap: boolean}} Sample
  * @typedef {"live" | "baseline" | "limit" | "traffic"} Series
  * @typedef {{sent: number, rates: number[]}} Progress
  */
 
 const pollMs = 2000;
+const deliveriesPollMs = 6000; // there is a look-up for each partner
 const silenceMs = 3000; // after which what the page shows is out of date
 const chartMs = 5 * 60 * 1000;
 const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps about
@@ -28,6 +31,7 @@ const keyItem = "tidemark-key";
 
 /** @type {Sample[]} */
 let samples = [];
+let deliveriesAt = -Infinity; // when they were last shown
 let unanswered = false; // a poll has failed or been late since the last sample
 /** @type {Map<string, Progress>} by export */
 let progress = new Map();
@@ -260,7 +264,7 @@ function fillExportRow(row, e) {
   if (!known) row.querySelector("button")?.remove();
 }
 
-/** The cluster does not keep how much of an ended export was sent. @param {Export} e @returns {[string, HTMLElement[]]} */
+/** @param {Export} e @returns {[string, HTMLElement[]]} */
 function endedCells(e) {
   const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
   return ["ended", [Object.assign(cell(e.bytes === undefined ? "ended while it was preparing" : `ended; its file had ${bytes(e.bytes)}`), { colSpan: 5 }), cell(state)]];
@@ -329,12 +333,31 @@ function showExports(exports) {
   byId("exports-note").textContent = exports ? "There have been none yet." : "Only an admin key can see exports.";
 }
 
+/** @param {Delivery} d */
+function deliveryRow(d) {
+  const unverified = d.reason ? badge("warn", `not verified (${d.reason})`) : badge("faint", d.state);
+  return element("tr", "",
+    nameCell(d.owner, d.export), nameCell(d.table, d.format), nameCell(d.snapshot ?? d.snapshot_ts, d.snapshot_time ?? ""),
+    numberCell(d.rows?.toLocaleString("en") ?? "–"), numberCell(d.bytes === undefined ? "–" : `${bytes(d.sent_bytes)} of ${bytes(d.bytes)}`),
+    cell(d.verified ? badge("good", "verified") : unverified));
+}
+
+/** Lists first the deliveries that need attention. @param {Delivery[]} deliveries */
+function showDeliveries(deliveries) {
+  deliveriesAt = performance.now();
+  byId("deliveries-card").hidden = deliveries.length === 0;
+  byId("deliveries-note").textContent = `${deliveries.filter((d) => d.verified).length} of ${deliveries.length} copies are reported as verified.`;
+  byId("deliveries").replaceChildren(...deliveries.toSorted((a, b) => Number(a.verified) - Number(b.verified)).map(deliveryRow));
+}
+
 /** @param {string | null} key */
 function useKey(key) {
   if (key) sessionStorage.setItem(keyItem, key);
   else sessionStorage.removeItem(keyItem);
   byId("sign-in").hidden = Boolean(key);
   byId("sign-out").hidden = !key;
+  byId("deliveries-card").hidden = true;
+  deliveriesAt = -Infinity;
   byId("status").hidden = byId("health").hidden = true; // until the key has worked
 }
 
@@ -357,6 +380,7 @@ async function refresh() {
     showExports(exports);
     byId("status").hidden = byId("health").hidden = false;
     showProblem(null);
+    if (exports && performance.now() - deliveriesAt >= deliveriesPollMs) showDeliveries((await call("GET", "v1/deliveries?latest=true")).deliveries);
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) useKey(null);
     showNoAnswer(error);

@@ -15,7 +15,7 @@ import (
 func newKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "keys",
-		Short: "List, create or revoke API keys",
+		Short: "List, create, change, rotate or revoke API keys",
 		Example: `  tidemark keys create acme --role partner --tables ledger
   tidemark keys delete acme`,
 	}
@@ -25,8 +25,11 @@ func newKeysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS", "MAX LEASE"}, func(k client.Key) []string {
-			row := []string{k.Name, k.Role, "-", "-", "-"}
+		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS", "MAX LEASE", "EXPIRES"}, func(k client.Key) []string {
+			row := []string{k.Name, k.Role, "-", "-", "-", wallTime(k.ExpiresAt)}
+			if k.Expired {
+				row[5] += " (expired)"
+			}
 			for _, g := range k.Grants {
 				k.Tables = append(k.Tables, describeGrant(g))
 			}
@@ -44,7 +47,7 @@ func newKeysCommand() *cobra.Command {
 			return row
 		})
 	})
-	cmd.AddCommand(newKeysCreateCommand(flags), deletingTagged(&cobra.Command{
+	cmd.AddCommand(newKeysCreateCommand(flags), newKeysUpdateCommand(flags), newKeysRotateCommand(flags), deletingTagged(&cobra.Command{
 		Short:   "Revoke a key and end its exports",
 		Aliases: []string{"revoke"},
 		Example: `  tidemark keys delete acme`,
@@ -56,6 +59,7 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 	var key client.Key
 	var maxLease time.Duration
 	var slice sliceFlags
+	var expiry expiryFlag
 	cmd := &cobra.Command{
 		Use:   "create NAME --role ROLE",
 		Short: "Create a key and print it, this once",
@@ -85,17 +89,14 @@ With --columns or --where, a partner gets only that slice of each of those table
 			if err := confine(cmd, c, &key, &slice); err != nil {
 				return err
 			}
+			key.ExpiresAt = expiry.At
 			created, err := c.CreateKey(cmd.Context(), key)
 			if client.CodeOf(err) == client.OutcomeUnknown {
 				return fmt.Errorf("%w; if 'tidemark keys' lists %s, delete it and create it again", err, key.Name)
 			} else if err != nil {
 				return err
 			}
-			if flags.json {
-				return printJSON(cmd.OutOrStdout(), created)
-			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), created.Key)
-			return err
+			return printSecret(cmd, flags, created)
 		}),
 	}
 	cmd.Flags().StringVar(&key.Role, "role", "", "admin, monitor, writer or partner")
@@ -103,9 +104,18 @@ With --columns or --where, a partner gets only that slice of each of those table
 	cmd.Flags().IntVar(&key.MaxExports, "max-exports", 0, "the most exports that the key may have at once (default 64 for a partner)")
 	cmd.Flags().DurationVar(&maxLease, "max-lease", 0, "the longest lease or idle limit that a partner may ask for (default 8h)")
 	slice.addSliceFlags(cmd)
+	expiry.addTo(cmd)
 	roles := []string{"admin", "monitor", "writer", "partner"}
 	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
+}
+
+func printSecret(cmd *cobra.Command, flags *clientFlags, key client.Key) error {
+	if flags.json {
+		return printJSON(cmd.OutOrStdout(), key)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), key.Key)
+	return err
 }
 
 // confine turns a key's tables into grants, if the flags name a slice.
@@ -114,7 +124,7 @@ func confine(cmd *cobra.Command, c *client.Client, key *client.Key, slice *slice
 		return err
 	}
 	if key.Role != "partner" || len(key.Tables) == 0 {
-		return usageErrorf("--columns and --where need --role partner and --tables")
+		return usageErrorf("--columns and --where need --tables, and a key with --role partner")
 	}
 	for _, table := range slices.Compact(slices.Sorted(slices.Values(key.Tables))) {
 		where, err := slice.conditions(cmd.Context(), c, table)

@@ -330,7 +330,12 @@ func (j Job) release(ctx context.Context, export *client.Export, sha256 string) 
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	err := j.Client.FinishExport(ctx, export.ID, sha256)
+	var err error
+	if sha256 == "" {
+		err = j.Client.DeleteExport(ctx, export.ID)
+	} else {
+		err = j.Client.FinishExport(ctx, export.ID, sha256)
+	}
 	if err != nil && client.CodeOf(err) != client.ExportNotFound {
 		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))
 	}

@@ -1,0 +1,91 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// An expiry is a time of day, so it comes once most of the voters' wall clocks have reached it.
+// An overlap is a length of time, so it ends once either the cluster's time or most of those clocks say so.
+
+const (
+	maxOldSecrets = 16
+	// leastAdminOverlap gives the only admin the time to repeat a rotation whose answer was lost.
+	leastAdminOverlap = time.Minute
+)
+
+// Rotation gives a key a new secret. None of its earlier secrets outlasts the overlap.
+type Rotation struct {
+	Name     string
+	Hash     [32]byte
+	Overlap  time.Duration
+	WallTime time.Time // now, by the wall clocks
+}
+
+// OldSecret is a secret that has been replaced, and still opens its key.
+type OldSecret struct {
+	Hash      [32]byte
+	Deadline  base.Time
+	ExpiresAt time.Time // Deadline by the wall clocks, as they were at the rotation
+}
+
+func (m *Machine) rotateKey(r *Rotation, o *Origin) Result {
+	k, refusal := m.keyToChange(r.Name, o)
+	switch {
+	case refusal != nil:
+		return *refusal
+	case r.Overlap < leastAdminOverlap && !m.hasAdminBesides(k.ID):
+		return failure(base.InUse, "%q is the only admin key that does not expire, so a lost answer would lock you out: give an overlap of %v or more", k.Name, leastAdminOverlap)
+	case r.Overlap > 0 && len(k.OldSecrets) >= maxOldSecrets:
+		return failure(base.InUse, "key %q has %d earlier secrets that still work: wait for one to end, or rotate it with no overlap", k.Name, maxOldSecrets)
+	}
+	last := OldSecret{k.Hash, m.Now.Add(r.Overlap), r.WallTime.Add(r.Overlap)}
+	old := append(slices.Clone(k.OldSecrets), last)
+	for i, s := range old {
+		if s.Deadline > last.Deadline {
+			old[i].Deadline, old[i].ExpiresAt = last.Deadline, last.ExpiresAt
+		}
+	}
+	k.Hash, k.Seed, k.OldSecrets = r.Hash, "", old
+	m.changed()
+	m.expireSecrets()
+	return Result{Key: new(*k)}
+}
+
+// expireSecrets ends the keys and the overlaps whose time has come.
+func (m *Machine) expireSecrets() {
+	over := func(s OldSecret) bool { return s.Deadline <= m.Now || !m.passed.Before(s.ExpiresAt) }
+	for i := range m.Catalog.Keys {
+		k := &m.Catalog.Keys[i]
+		expires := !k.Expired && k.expiresBy(m.passed)
+		if !expires && !slices.ContainsFunc(k.OldSecrets, over) {
+			continue
+		}
+		if k.OldSecrets = slices.DeleteFunc(slices.Clone(k.OldSecrets), over); expires {
+			k.Expired = true
+			m.endExports(base.EndReleased, func(e Export) bool { return e.Owner == k.ID })
+		}
+		m.changed()
+		m.revoke(subject("key", k.Name))
+	}
+}
+
+func (k *Key) expiresBy(t time.Time) bool { return !k.ExpiresAt.IsZero() && !t.Before(k.ExpiresAt) }
+
+// bySecret indexes the keys that have not expired. An old secret finds a copy of its key that has its own hash, so that looking that up again shows when it has ended.
+func bySecret(keys []Key) map[[32]byte]*Key {
+	found := make(map[[32]byte]*Key, len(keys))
+	for i, k := range keys {
+		if k.Expired {
+			continue
+		}
+		found[k.Hash] = &keys[i]
+		for _, old := range k.OldSecrets {
+			k.Hash = old.Hash
+			found[old.Hash] = new(k)
+		}
+	}
+	return found
+}
