@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -93,6 +94,9 @@ func (o options) run() (verdict history.Verdict, err error) {
 	context.AfterFunc(ctx, stop)
 	if o.local.Binary == "" && o.urls == "" {
 		if o.local.Binary, err = faults.Build(ctx, o.Dir); err != nil {
+			return verdict, err
+		}
+		if o.local.NextBinary, err = faults.BuildNext(ctx, filepath.Join(o.Dir, "next")); err != nil {
 			return verdict, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,7 +16,7 @@ import (
 const offsetVariable = "TIDEMARK_FAULTS_CLOCK"
 
 // clockEdits are the pieces of package time by which every reading of a clock passes, with their replacements.
-var clockEdits = map[string]string{
+var clockEdits = edits{
 	"\tsec, nsec, mono := runtimeNow()\n":     "\tsec, nsec, mono := runtimeNow()\n\tsec += offsets.wall.Load()\n\tmono -= offsets.suspended.Load()\n",
 	"subMono(runtimeNano()-startNano, t.ext)": "subMono(runtimeNano()-startNano-offsets.suspended.Load(), t.ext)",
 	"subMono(t.ext, runtimeNano()-startNano)": "subMono(t.ext, runtimeNano()-startNano-offsets.suspended.Load())",
@@ -57,12 +58,12 @@ func Build(ctx context.Context, dir string) (string, error) { return build(ctx, 
 
 // BuildFreezable is [Build], except that [Suspend] holds back the clock that counts suspensions too, as a hypervisor can.
 func BuildFreezable(ctx context.Context, dir string) (string, error) {
-	return build(ctx, dir, map[string]string{"boottime.go": frozenBoottime})
+	return buildWithBoottime(ctx, dir, "boottime.go", frozenBoottime)
 }
 
 // BuildRebooting is [Build], except that each start of a node seems to follow one of its machine, whose uptime then tells it nothing.
 func BuildRebooting(ctx context.Context, dir string) (string, error) {
-	return build(ctx, dir, map[string]string{"boot.go": unknownBoot})
+	return buildWithBoottime(ctx, dir, "boot.go", unknownBoot)
 }
 
 const unknownBoot = `package boottime
@@ -84,13 +85,43 @@ var processStart = time.Now()
 func Now() time.Duration { return time.Since(processStart) + 1 }
 `
 
-// build takes new sources for some files of package boottime.
-func build(ctx context.Context, dir string, boottimeFiles map[string]string) (string, error) {
+// buildWithBoottime takes a new source for a file of package boottime.
+func buildWithBoottime(ctx context.Context, dir, file, source string) (string, error) {
+	boottime, err := packageDir(ctx, "system/boottime")
+	if err != nil {
+		return "", err
+	}
+	return build(ctx, dir, map[string][]byte{filepath.Join(boottime, file): []byte(source)})
+}
+
+func packageDir(ctx context.Context, name string) (string, error) {
+	return goTool(ctx, "list", "-f", "{{.Dir}}", "github.com/quarrytide/tidemark/internal/"+name)
+}
+
+// edits are some pieces of a source file, with their replacements.
+type edits map[string]string
+
+func (e edits) apply(path string) ([]byte, error) {
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for text, replacement := range e {
+		if n := bytes.Count(source, []byte(text)); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once", path, text, n)
+		}
+		source = bytes.Replace(source, []byte(text), []byte(replacement), 1)
+	}
+	return source, nil
+}
+
+// build takes new sources for some files, by their paths.
+func build(ctx context.Context, dir string, sources map[string][]byte) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err
 	}
-	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"), boottimeFiles)
+	overlay, err := writeOverlay(ctx, filepath.Join(dir, "overlay"), sources)
 	if err != nil {
 		return "", err
 	}
@@ -100,35 +131,23 @@ func build(ctx context.Context, dir string, boottimeFiles map[string]string) (st
 }
 
 // writeOverlay returns the file to give to go build -overlay.
-func writeOverlay(ctx context.Context, dir string, boottimeFiles map[string]string) (string, error) {
+func writeOverlay(ctx context.Context, dir string, sources map[string][]byte) (string, error) {
 	library, err := goTool(ctx, "list", "-f", "{{.Dir}}", "time")
 	if err != nil {
 		return "", err
 	}
-	source, err := os.ReadFile(filepath.Join(library, "time.go"))
+	source, err := clockEdits.apply(filepath.Join(library, "time.go"))
 	if err != nil {
 		return "", err
-	}
-	for text, replacement := range clockEdits {
-		if n := bytes.Count(source, []byte(text)); n != 1 {
-			return "", fmt.Errorf("%s/time.go has %q %d times, not once", library, text, n)
-		}
-		source = bytes.Replace(source, []byte(text), []byte(replacement), 1)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
 	files := map[string][]byte{filepath.Join(library, "time.go"): source, filepath.Join(library, "offset.go"): []byte(offsetSource)}
-	boottime, err := goTool(ctx, "list", "-f", "{{.Dir}}", "github.com/quarrytide/tidemark/internal/system/boottime")
-	if err != nil {
-		return "", err
-	}
-	for name, content := range boottimeFiles {
-		files[filepath.Join(boottime, name)] = []byte(content)
-	}
+	maps.Copy(files, sources)
 	replace := map[string]string{}
 	for name, content := range files {
-		path := filepath.Join(dir, filepath.Base(name)+".txt")
+		path := filepath.Join(dir, fmt.Sprintf("%d-%s.txt", len(replace), filepath.Base(name)))
 		replace[name] = path
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			return "", err

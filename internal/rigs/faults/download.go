@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -125,7 +126,12 @@ func (w *workload) fetch(ctx context.Context, node string, silence time.Duration
 	defer cancel()
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
-	call, resp := w.open(ctx, node, l.request)
+	r := l.request
+	if present, known := w.links.Load(l.Export); known {
+		first, _, _ := strings.Cut(r.path, "?")
+		r.path = present.(string) + r.path[len(first):]
+	}
+	call, resp := w.open(ctx, node, r)
 	if l.Call = call; resp == nil {
 		return l
 	}

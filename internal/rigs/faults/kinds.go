@@ -33,6 +33,8 @@ var storageKinds = []kind{
 	{name: "kill-twice", strike: (*nemesis).killTwice},
 	{name: "kill-all", strike: (*nemesis).killAll},
 	{name: "rolling-restart", strike: (*nemesis).rollingRestart},
+	{name: rollingUpgrade, strike: (*nemesis).rollingUpgrade},
+	{name: "secret-change", strike: (*nemesis).changeSecret},
 	{name: "pause", strike: (*nemesis).pause},
 	{name: "long-pause", strike: (*nemesis).longPause},
 	{name: "suspend", strike: (*nemesis).suspend},

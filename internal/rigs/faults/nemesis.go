@@ -24,6 +24,7 @@ const (
 // Local describes the cluster that [Inject] starts, and what befalls it.
 type Local struct {
 	Binary      string // from [Build], if clocks are to be stepped
+	NextBinary  string // from [BuildNext]; without it, there is no rolling upgrade
 	Nodes       int    // at least 4, so that a dead node's replicas have somewhere to go
 	ExportNodes int
 	Port        int      // 0 for any
@@ -38,14 +39,15 @@ type Local struct {
 // nemesis injects faults.
 type nemesis struct {
 	*workload
-	cfg       Config
-	cluster   *localcluster.Cluster
-	network   *localcluster.Network
-	members   []*localcluster.Node // the storage nodes that should be up between faults
-	exporters []*localcluster.Node // likewise, the export nodes
-	waitLimit time.Duration
-	smallDisk *localcluster.Node
-	crashes   chan error
+	cfg                Config
+	cluster            *localcluster.Cluster
+	network            *localcluster.Network
+	members            []*localcluster.Node // the storage nodes that should be up between faults
+	exporters          []*localcluster.Node // likewise, the export nodes
+	waitLimit          time.Duration
+	smallDisk          *localcluster.Node
+	binary, nextBinary string // the first is for new nodes
+	crashes            chan error
 }
 
 // Inject starts a cluster, and runs the clients against it while it suffers one fault after another.
@@ -54,10 +56,16 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	if err != nil {
 		return history.Verdict{}, err
 	}
+	if local.NextBinary == "" {
+		if slices.Contains(local.Kinds, rollingUpgrade) {
+			return history.Verdict{}, fmt.Errorf("the fault %s needs executables that are built from this module", rollingUpgrade)
+		}
+		deck = slices.DeleteFunc(deck, func(k kind) bool { return k.name == rollingUpgrade })
+	}
 	for i := range deck {
 		deck[i].thorough = deck[i].thorough || local.EveryRole
 	}
-	n := &nemesis{cfg: cfg, network: localcluster.NewNetwork(0), crashes: make(chan error, 1), waitLimit: local.WaitLimit}
+	n := &nemesis{cfg: cfg, network: localcluster.NewNetwork(0), crashes: make(chan error, 1), waitLimit: local.WaitLimit, binary: local.Binary, nextBinary: local.NextBinary}
 	defer n.network.Close()
 	dir := filepath.Join(cfg.Dir, "cluster")
 	var disks smallDisks
@@ -77,6 +85,7 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: localcluster.RelayHost,
 		OnNew: func(node *localcluster.Node) (err error) {
+			node.Command[0] = n.binary
 			node.Sheltered = true // after an interrupt, the clients still need the nodes to settle their transactions
 			if node.Export && len(disks) > 0 {
 				err = disks.mount(node.Dir)

@@ -228,6 +228,7 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 		return nil
 	}
 	x.Span, x.ID, x.TS, x.Rows, x.Bytes, x.Checksum = call.Span, answer.ID, answer.TS, answer.Rows, answer.Bytes, answer.Checksum
+	w.links.Store(x.ID, link.Path)
 	return &download{Export: x, path: link.Path, answer: raw, snapshot: answer.Snapshot}
 }
 

@@ -43,6 +43,7 @@ const (
 // repeating what they have started, under the context finish, until it has an outcome.
 type workload struct {
 	*caller
+	links   sync.Map // the path of each export's present URL, by its id
 	seed    uint64
 	rate    int
 	crowd   int

@@ -95,6 +95,7 @@ func TestAnyNodeCanGoBackUntilAnUpgradeIsFinishedAndNoneAfterwards(t *testing.T)
 
 // Packets take a while, so the fault comes before, between or after the roll call, the commit and the nodes' hearing of it.
 func TestAFinishThatMeetsAFaultHappensEverywhereOrNowhere(t *testing.T) {
+	needLongTests(t)
 	outcomes := map[int]int{}
 	for seed := range uint64(6) {
 		Run(t, Options{Seed: seed, Storage: 3}, func(c *Cluster) {
