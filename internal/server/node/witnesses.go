@@ -81,6 +81,7 @@ func (n *Node) inquire(m *member) {
 		return quorum.Silent
 	}
 	n.hearWitnesses(nil)
+	go n.clearSurvivors(m)
 	for pause := retryPause; n.folder.Role() == meta.StorageNode; {
 		silent := slices.DeleteFunc(meta.StorageNode.Among(n.roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
 		if !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(n.book.Down(), o.ID) }) {
@@ -99,6 +100,31 @@ func (n *Node) inquire(m *member) {
 		}
 		if len(silent) > 0 {
 			n.askWitnesses(n.addresses(silent))
+		}
+	}
+}
+
+// clearSurvivors lets replicas count beside expelled partners, once every storage node, even one that was down, has said that it saw nothing which the log lacks.
+// It asks by the members' method, so whoever answers has admitted this run.
+func (n *Node) clearSurvivors(m *member) {
+	madeUp, clean := n.madeUp(), map[base.NodeID]bool{m.host.Node: true}
+	for wait.For(n.life, heartbeatEvery) == nil && len(m.host.Unconfirmed()) > 0 {
+		view, err := n.View()
+		if err != nil || len(view.Expelled) == 0 {
+			continue
+		}
+		rest := slices.DeleteFunc(meta.StorageNode.Among(view.Nodes), func(o meta.Node) bool { return o.Lost || clean[o.ID] })
+		answers := n.askPeersBy(n.life, route.MethodWitness, n.addresses(rest))
+		t := identity.Testify(n.facts(), answers)
+		if n.hearWitnesses(answers); max(t.Forgot, n.folder.Identity().Forgot) > madeUp {
+			return
+		}
+		if len(rest) == 0 {
+			m.host.Clear()
+			return
+		}
+		for _, node := range t.Witnesses {
+			clean[node] = true
 		}
 	}
 }

@@ -117,6 +117,8 @@ type state struct {
 	hadSplit         bool    // a split had been committed by then, so the amnesiac may have forgotten a replica of the new range
 
 	expelled [2]uint8 // in the order of the rulings
+	shown    bool     // some node has saved a mark that shows the image to be old
+	private  uint8    // how many of the last committed entries the imaged node has committed since, as a survivor. None of them is a command.
 }
 
 func (m *model) initial() (s state) {
@@ -146,15 +148,7 @@ func (m *model) disowns(s *state, i int, c *config) bool {
 // reached reports whether a quorum has acknowledged an index of a leader's log or, given 1, has voted for a candidate.
 // A replica hears of expulsions in order, and takes no advantage of any that follows its own.
 func (m *model) reached(s *state, i int, index uint8) bool {
-	n, states := &s.nodes[i], 0
-	c := m.configOf(n)
-	for j := range m.nodes {
-		if n.trusted[j] >= index {
-			states |= int(quorum.Confirmed) << (2 * j)
-		} else if n.held[j] >= index && !m.disowns(s, j, c) {
-			states |= int(quorum.Unconfirmed) << (2 * j)
-		}
-	}
+	c, states := m.configOf(&s.nodes[i]), m.statesAt(s, &s.nodes[i], index)
 	for _, j := range s.expelled {
 		if j == nobody || int(j) == i && m.flaw != expelledSurvivor {
 			break
@@ -166,6 +160,18 @@ func (m *model) reached(s *state, i int, index uint8) bool {
 		}
 	}
 	return c.reached[states]
+}
+
+// statesAt returns how each node counts in a replica's tally for an index.
+func (m *model) statesAt(s *state, n *node, index uint8) (states int) {
+	for j := range m.nodes {
+		if n.trusted[j] >= index {
+			states |= int(quorum.Confirmed) << (2 * j)
+		} else if n.held[j] >= index && !m.disowns(s, j, m.configOf(n)) {
+			states |= int(quorum.Unconfirmed) << (2 * j)
+		}
+	}
+	return states
 }
 
 func (m *model) hear(s *state, i, from int, index uint8) {
@@ -182,7 +188,10 @@ func (m *model) steps(s *state) {
 		m.faults(s, i)
 		n := &s.nodes[i]
 		if change := n.lastChange(); n.role != candidate && change > n.applied && n.shares(&s.committed) >= change {
-			m.try(s, step{"applies a change", i, i}, func(s *state) { m.apply(s, i, change) })
+			m.try(s, step{"applies a change", i, i}, func(s *state) {
+				s.shown = s.shown || int(s.imaged) != i && change > max(s.committed.length-s.private, s.image.shares(&s.committed)) && m.flaw != marksAreNotSaved
+				m.apply(s, i, change)
+			})
 		}
 		if n.role != leader && m.candidates.has(i) && m.configOf(n).voters.has(i) && n.term < m.terms && n.length < m.entries {
 			m.try(s, step{"campaigns", i, i}, func(s *state) { m.campaign(s, i) })
@@ -209,6 +218,9 @@ func (m *model) faults(s *state, i int) {
 	}
 	if int(s.imaged) == i && s.amnesiac == nobody {
 		m.try(s, step{"goes back to the image", i, i}, func(s *state) { m.rollBack(s, i) })
+		if !s.shown && s.expelled[0] != nobody {
+			m.try(s, step{"goes back to the image, and is cleared", i, i}, func(s *state) { m.rollBackUnseen(s, i) })
+		}
 	}
 	for k, ruling := range s.expelled {
 		if ruling == nobody && m.expellable.has(i) && int(s.expelled[0]) != i {
@@ -227,6 +239,7 @@ func (m *model) rollBack(s *state, i int) {
 	}
 	s.nodes[i] = node{disk: s.image}
 	s.imaged, s.image, s.amnesiac = nobody, disk{}, uint8(i)
+	s.shown, s.private = false, 0
 	s.rollbacks++
 	for _, j := range s.expelled {
 		if j != nobody && m.flaw != expulsionForgotten {
@@ -235,6 +248,33 @@ func (m *model) rollBack(s *state, i int) {
 	}
 	for _, e := range s.committed.log {
 		s.hadSplit = s.hadSplit || e.split
+	}
+}
+
+// rollBackUnseen is a rollback after which every node has said that it saw nothing which the image lacks, and so hears no more of the ended process.
+// What the replica has committed by itself is undone, with any term of which no log has a trace.
+func (m *model) rollBackUnseen(s *state, i int) {
+	all, kept, shunned := s.committed, max(s.committed.length-s.private, s.image.shares(&s.committed)), s.shunned
+	s.committed = disk{}
+	s.committed.take(&all, kept)
+	traced := uint8(1)<<(s.image.term+1) - 1
+	m.rollBack(s, i)
+	for j := range m.nodes {
+		for _, e := range s.nodes[j].log {
+			traced |= 1 << e.term
+		}
+		if s.committed.last().term <= s.nodes[j].term { // its read has missed nothing after all
+			s.nodes[j].reads = 0
+		}
+	}
+	s.ghost, s.shunned, s.elected = node{}, shunned, s.elected&traced
+}
+
+// witness is called as a follower saves entries, and with them the Seq of the leader's frame.
+// That covers the leader's term and what it has committed, but not what it is still syncing. No other message is sure to leave a mark.
+func (m *model) witness(s *state, from int) {
+	if n := &s.nodes[from]; int(s.imaged) == from && m.expellable != 0 && m.flaw != marksAreNotSaved {
+		s.shown = s.shown || n.term > s.image.term || n.commit > s.image.shares(&n.disk)
 	}
 }
 
@@ -295,7 +335,9 @@ func (m *model) leadership(s *state, i int) {
 		}
 		for upTo := s.nodes[j].shares(&n.disk); upTo <= n.length; upTo++ {
 			m.try(s, step{"appends to", i, j}, func(s *state) {
-				s.nodes[j].follow(n.term)
+				if s.nodes[j].follow(n.term); s.nodes[j].shares(&n.disk) < upTo {
+					m.witness(s, i)
+				}
 				s.nodes[j].take(&n.disk, upTo)
 				if n.at(upTo).term == n.term { // older entries are never committed by counting
 					m.hear(s, i, j, upTo)
@@ -363,7 +405,11 @@ func (m *model) commit(s *state, i int) {
 	for index := n.length; index > n.commit && n.at(index).term == n.term; index-- {
 		if m.reached(s, i, index) {
 			m.require(n.shares(&s.committed) >= min(index, s.committed.length), lostCommit)
-			n.commit = index
+			if n.commit = index; int(s.imaged) != i || m.configOf(n).reached[m.statesAt(s, n, index)] {
+				s.private = min(s.private, s.committed.length-min(index, s.committed.length))
+			} else if index > s.committed.length {
+				s.private += index - s.committed.length
+			}
 			s.committed.take(&n.disk, index)
 			m.note(s, n)
 		}

@@ -76,6 +76,7 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"another replica counts for the survivor":    {othersCountForSurvivor, bounds{path: "ab ac", candidates: all, victims: a, expellable: b, terms: 2, entries: 4, rollbacks: 1}},
 		"an expelled voter goes on":                  {expelledSurvivor, survivor},
 		"a restarted survivor forgets the expulsion": {expulsionForgotten, survivor},
+		"a survivor is cleared by nodes that forget": {marksAreNotSaved, survivor},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := search(planted.bounds, planted.flaw)

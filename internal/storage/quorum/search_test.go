@@ -44,6 +44,7 @@ const (
 	expelledSurvivor
 	othersCountForSurvivor
 	expulsionForgotten
+	marksAreNotSaved
 )
 
 // breach is an invariant that does not hold.

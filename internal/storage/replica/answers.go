@@ -116,7 +116,7 @@ func (g *group) tell(p *peer, index uint64) {
 
 // release tells Raft of the answers that need be held back no longer. An expelled partner is taken to have given them too.
 func (g *group) release() {
-	_, partner := g.pair()
+	partner := g.ignoredPartner()
 	if partner == nil && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.held > p.told }) || g.ballot != ballotOf(g.raft.BasicStatus()) {
 		return
 	}
@@ -220,7 +220,7 @@ func (g *group) heardWithin(limit time.Duration) func(*peer) quorum.State {
 
 // checkQuorum is Raft's check of that name, under the rule. A leader that cannot commit steps down, so that requests fail quickly.
 func (g *group) checkQuorum() {
-	if _, partner := g.pair(); partner != nil && partner.told > 0 && g.ballot == ballotOf(g.raft.BasicStatus()) {
+	if partner := g.ignoredPartner(); partner != nil && partner.told > 0 && g.ballot == ballotOf(g.raft.BasicStatus()) {
 		g.tell(partner, partner.told) // for Raft's own check
 	}
 	if g.countsLikeRaft() || g.isQuorum(g.heardWithin(electionTicks*tick)) {

@@ -86,7 +86,7 @@ func (g *group) step(m raftpb.Message) {
 }
 
 func (g *group) receive(m *message) {
-	if _, partner := g.pair(); g.forked || partner != nil && uint64(partner.id) == m.From {
+	if partner := g.ignoredPartner(); g.forked || partner != nil && uint64(partner.id) == m.From {
 		return
 	}
 	switch m.kind {

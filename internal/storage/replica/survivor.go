@@ -20,6 +20,7 @@ const doubtedDisk base.NodeID = math.MaxUint32
 // rulings is what a host has been told of the replicas that will never count again. It belongs to the stepper.
 type rulings struct {
 	briefed  bool
+	cleared  bool                              // see [Host.Clear]
 	expelled map[base.RangeID][]base.ReplicaID // in the order of the rulings
 	givenUp  []base.NodeID
 }
@@ -58,6 +59,12 @@ func (h *Host) TakeBack(node base.NodeID) {
 	_ = h.inRaft(func() { // fails only when the host stops
 		h.raft.rulings.givenUp = slices.DeleteFunc(h.raft.rulings.givenUp, func(other base.NodeID) bool { return other == node })
 	})
+}
+
+// Clear says that no storage node has seen this one's log go further than it does, or will still hear an earlier run. So no survivor here
+// has had a new partner and forgotten that, and each may count beside its expelled one, which confirms it.
+func (h *Host) Clear() {
+	h.steps.push(func() { h.raft.rulings.cleared = true })
 }
 
 // Holds reports whether this node still has a replica that was expelled.
@@ -111,6 +118,14 @@ func (g *group) pair() (quorum.Pair, *peer) {
 	return quorum.Pair{}, nil
 }
 
+// ignoredPartner returns the partner that a survivor does not hear, and answers for, or nil. It hears one that can confirm it.
+func (g *group) ignoredPartner() *peer {
+	if _, partner := g.pair(); partner != nil && (!g.stepper.rulings.cleared || g.Confirmed()) {
+		return partner
+	}
+	return nil
+}
+
 func (g *group) survives() bool {
 	_, partner := g.pair()
 	return partner != nil
@@ -141,6 +156,9 @@ func (g *group) disowned() (nodes []base.NodeID) {
 	}
 	if !r.briefed && g.rangeID != base.MetaRange {
 		return append(nodes, everyNode)
+	}
+	if r.cleared {
+		return nodes
 	}
 	d := g.Descriptor()
 	for _, id := range r.expelled[g.rangeID] {

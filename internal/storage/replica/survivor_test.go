@@ -165,6 +165,30 @@ func TestAnUnconfirmedSurvivorWaitsToBeVouchedFor(t *testing.T) {
 	})
 }
 
+func TestAClearedSurvivorIsConfirmedByItsExpelledPartner(t *testing.T) {
+	for expelled := base.NodeID(1); expelled <= 2; expelled++ { // the first has the longer log
+		withDemotedVoter(t, func(t *testing.T, r *rig) {
+			survivor := 3 - expelled
+			r.crash(2)
+			submit(r.leader("k", 1), "k 2")
+			time.Sleep(tick)
+			r.crash(1)
+			r.start(survivor)
+			r.start(3)
+			r.expel(expelled, survivor)
+			r.host(survivor).Clear()
+			time.Sleep(5 * time.Second)
+			must.Equal(t, "whether it is confirmed without its partner", r.host(survivor).Holding("k").Confirmed(), false)
+			r.start(expelled)
+			leader := r.leader("k", survivor)
+			r.check(addVoter(leader, 3))
+			r.reads(leader, "k", "12")
+			_, present := leader.Descriptor().On(expelled)
+			must.Equal(t, "whether the expelled replica is a member", present, false)
+		})
+	}
+}
+
 func TestGivingANodeUpLeavesOnlyTheMetaGroupWithALoneVoter(t *testing.T) {
 	withRig(t, 2, 2, func(t *testing.T, r *rig) {
 		d := r.leader("k", 1).Descriptor()
