@@ -103,7 +103,7 @@ func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _
 	if len(target) == 0 {
 		return false, base.Errorf(base.NotFound, "this node knows no node %d, and the meta group is down", id)
 	}
-	if len(control.CallMembers(ctx, n.transport, target, func(base.NodeID) control.Order { return control.Order{} })) > 0 {
+	if n.anyRuns(ctx, target) {
 		return false, control.ErrRunning(target[0])
 	}
 	_, _, _ = n.callMembers(n.life, func(base.NodeID) control.Order { return control.Order{GiveUp: id} }) // it has just listed the members
@@ -117,6 +117,20 @@ func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _
 	return false, nil
 }
 
+func (n *Node) anyRuns(ctx context.Context, members []meta.Node) bool {
+	return len(control.CallMembers(ctx, n.transport, members, func(base.NodeID) control.Order { return control.Order{} })) > 0
+}
+
+// repeatGiveUp passes a word on to the members that this node is connected to, unless the node that was given up is running.
+// The meta group may be waiting for it, and may have been out of reach when it was given.
+func (n *Node) repeatGiveUp(id base.NodeID) {
+	members, _ := n.knownMembers() // without any, there is nobody to tell
+	if !n.anyRuns(n.life, slices.DeleteFunc(slices.Clone(members), func(m meta.Node) bool { return m.ID != id })) {
+		connected := slices.DeleteFunc(members, func(m meta.Node) bool { return m.ID == id || n.transport.Occupant(m.Addr) != m.ID })
+		control.CallMembers(n.life, n.transport, connected, func(base.NodeID) control.Order { return control.Order{GiveUp: id} })
+	}
+}
+
 // recordGiveUp offers the meta group a word that was given while it was down.
 func (n *Node) recordGiveUp(ctx context.Context, id base.NodeID) error {
 	_, err := n.askMetaBriefly(ctx, &control.Request{Command: &meta.Command{GiveUp: id}, Belated: true})
@@ -128,6 +142,7 @@ func (n *Node) recordGiveUp(ctx context.Context, id base.NodeID) error {
 func (n *Node) settleGiveUp(id base.NodeID) {
 	err := n.recordGiveUp(n.life, id)
 	for isUnanswered(err) && wait.For(n.life, recordEvery) == nil {
+		n.repeatGiveUp(id)
 		err = n.recordGiveUp(n.life, id)
 	}
 	if err == nil || n.life.Err() != nil {
