@@ -46,6 +46,20 @@ func TestAFounderThatReplaysItsFirstMomentsDoesNotStayALoneVoter(t *testing.T) {
 	})
 }
 
+func TestAFounderThatIsKilledJustAfterItsReplayDoesNotStayALoneVoter(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		founder := c.replayFounder()
+		for before := c.Logged("started"); c.Logged("started") == before; {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(100 * time.Millisecond)
+		founder.Kill()
+		c.Mend()
+		c.MustServe(2 * outageTime)
+	})
+}
+
 // replayFounder starts the founder, cut off, on an image of its first moments, while another node is down.
 func (c *Cluster) replayFounder() *Machine {
 	founder := c.Storage[slices.IndexFunc(c.Storage, func(m *Machine) bool { return c.ID(m) == 1 })]

@@ -35,7 +35,7 @@ func (n *Node) keepFolder(m *member, wasAlone bool) {
 		}
 		view, err := n.View()
 		if err != nil {
-			// A replica that replays its log may pass through a time when it voted alone. The next start must not go by that, even if the cluster is down until then.
+			// A replica may have voted alone for only a moment. The next start must not go by that, even if the cluster is down until then.
 			if !wasAlone && n.folder.Identity().LoneVoter && !m.host.VotesAlone() {
 				_ = n.folder.Update(func(id *folder.Identity) { id.LoneVoter = m.host.VotesAlone() }) // if this fails, the next round tries again
 			}

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
@@ -16,9 +18,28 @@ func (r *Replica) votesAlone() bool {
 	return len(voters) == 1 && voters[0].ID == r.id
 }
 
-// noteIfAlone is called whenever a replica starts, or its members change.
-func (r *Replica) noteIfAlone() {
-	if r.host.Alone != nil && r.votesAlone() {
+// noteIfAlone is called whenever a replica starts.
+func (r *Replica) noteIfAlone() { r.noteIfAloneAt(r.applied.Index) }
+
+// noteIfAloneAt takes the index that the replica has applied. One that only passes through such a time, as it replays its log, commits nothing alone.
+func (r *Replica) noteIfAloneAt(index uint64) {
+	if r.host.Alone != nil && r.votesAlone() && !r.changesAfter(index) {
 		r.host.Alone()
 	}
+}
+
+// changesAfter reports whether the log is known to have a committed change of members after an index. Raft does not campaign until that is applied.
+func (r *Replica) changesAfter(index uint64) bool {
+	const pageBytes = 1 << 20
+	for commit := r.log.HardState().Commit; index < commit; {
+		entries, err := r.log.Entries(index+1, commit+1, pageBytes)
+		if err != nil {
+			return false
+		}
+		if slices.ContainsFunc(entries, func(e raftpb.Entry) bool { return e.Type != raftpb.EntryNormal }) {
+			return true
+		}
+		index += uint64(len(entries))
+	}
+	return false
 }

@@ -212,9 +212,9 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 		}
 		r.machine.SetMembers(membersAfter(d.Replicas, decoded), d.Observer)
 		r.publish()
-		r.noteIfAlone()
 		change, outcome = decoded, nil
 	}
+	r.noteIfAloneAt(e.Index)
 	done := r.claim(proposal)
 	return change, func() {
 		if done != nil {
