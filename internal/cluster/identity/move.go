@@ -50,8 +50,15 @@ func (r round) beginLineage() *Verdict {
 	return &Verdict{Action: Move, Why: "every storage node has a new address, so the cluster parts from any original", Lineage: lineage, Roster: &roster}
 }
 
+// sleptThroughMove reports whether a peer's cluster moved without this node only because that held nothing, and the node has not heard of the original since.
+func (r round) sleptThroughMove(p heard) bool {
+	isNext := p.Lineage.Ancestors[len(p.Lineage.Ancestors)-1] == r.Lineage.Name // the movers are those of the last move
+	return r.Moving && isNext && slices.Contains(p.Empty, r.Node) && !p.Roster.entry(r.Token).Lost &&
+		!slices.ContainsFunc(p.Lineage.Movers, func(m Mover) bool { return m.Node == r.Node || r.Marks[m.Node] > m.Seq })
+}
+
 // followMove takes a node into a later lineage of its cluster, if that expects it at its new address, or is all that its --join names.
-// A storage node goes only with the very log that the move took along, since the original may have given the same terms to other entries.
+// A storage node goes only with the very log that the move took along, or with one from before the move, since the original may have given the same terms to other entries.
 func (r round) followMove() *Verdict {
 	joins := func(p heard) bool { return slices.Contains(r.Join, p.at) }
 	stays := r.kin.any(func(p heard) bool { return joins(p) && !p.Moving && p.isStorage() })
@@ -67,7 +74,7 @@ func (r round) followMove() *Verdict {
 		return o.Lineage.Name != p.Lineage.Name && !slices.Contains(p.Lineage.Ancestors, o.Lineage.Name)
 	}):
 		return wait("this node's --join names two clones of its cluster, so take one of them out")
-	case !p.Roster.Has(r.Token) || r.isStorage() && !slices.Contains(p.Lineage.Movers, Mover{r.Node, r.Seq}):
+	case !p.Roster.Has(r.Token) || r.isStorage() && !slices.Contains(p.Lineage.Movers, Mover{r.Node, r.Seq}) && !r.sleptThroughMove(p):
 		return wait("the cluster at %s was moved or copied without this folder. To add this node to it, move the folder aside and start the node without", p.Addr)
 	case !r.isStorage() && later.any(func(o heard) bool { return o.isStorage() && o.hasForgotten(r.Marks[o.Node]) }):
 		return &Verdict{Action: Clear, Why: "this node has run with the original since its cluster was copied, so it drops its observers", Roster: &r.Roster}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // This file searches every order in which the processes of three nodes, and of their copies, can start, die and hear each other.
@@ -192,5 +193,27 @@ func TestMistypedAddressesLeaveNoTrace(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestANodeThatAMoveLeftOutFollowsOnlyIfItHeldNothingAndHasNotRunSince(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(self *Self, peer *Report)
+		want   Action
+	}{
+		"it slept through the move":       {func(*Self, *Report) {}, Move},
+		"it has heard the original since": {func(s *Self, _ *Report) { s.Marks[2]++ }, Wait},
+		"it is at its old address":        {func(s *Self, _ *Report) { s.Addr, s.Moving = oldAddr(4), false }, Wait},
+		"it holds something":              {func(_ *Self, p *Report) { p.Empty = nil }, Wait},
+		"it was given up":                 {func(_ *Self, p *Report) { p.Roster.Members[3].Lost = true }, Wait},
+		"another of its logs was moved":   {func(_ *Self, p *Report) { p.Lineage.Movers[2].Node = 4 }, Wait},
+		"the cluster has moved again":     {func(_ *Self, p *Report) { p.Lineage.Ancestors = []uint32{0, 6} }, Wait},
+	} {
+		self, peer := selfOf(starting(4, rosterOf(1, 2, 3, 4))), serving(1, rosterOf(1, 2, 3, 4))
+		peer.Addr, peer.Empty = newAddr(1), []base.NodeID{4}
+		peer.Lineage = Lineage{Name: 7, Ancestors: []uint32{0}, Movers: []Mover{{1, 50}, {2, 60}, {3, 70}}}
+		self.Addr, self.Moving, self.Join, self.Marks = newAddr(4), true, []string{peer.Addr}, map[base.NodeID]uint64{1: 40, 2: 60}
+		c.change(&self, &peer)
+		must.Equal(t, name, Start(self, answersOf(peer)).Action, c.want)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -332,18 +331,9 @@ func TestARestartWaitsForNoNodeThatWasRemoved(t *testing.T) {
 	for _, n := range r.Nodes()[:4] {
 		noError(t, n.Start())
 	}
-	known.Sometimes(t, "move-leaves-empty-node-out", func() error {
-		leftOut := false
-		await(t, "the node that was down to serve, or to say that it was left out", func() bool {
-			a, err := r.try(5*time.Second, stale, http.MethodGet, firstRow, "")
-			leftOut = strings.Contains(a.body, "moved or copied without this folder")
-			return leftOut || err == nil && a.status == http.StatusOK
-		})
-		if leftOut {
-			stale.Kill() // the others must still hold the table
-			return known.Broken("a node that was moved and started with the others is left out")
-		}
-		return nil
+	await(t, "the node that was down to serve", func() bool {
+		a, err := r.try(5*time.Second, stale, http.MethodGet, firstRow, "")
+		return err == nil && a.status == http.StatusOK
 	})
 	r.holdsBalances(1)
 }

@@ -202,6 +202,45 @@ func TestAWholeClusterMovesAndItsExportNodeFollowsItsJoin(t *testing.T) {
 	})
 }
 
+func TestANodeThatHeldNothingFollowsAMoveThatDidNotWaitForIt(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 4, DeadAfter: 10 * time.Second}, func(c *Cluster) {
+		c.Storage[3].PowerOff()
+		time.Sleep(outageTime)
+		for _, m := range c.Storage {
+			m.PowerOff()
+			m.TakeName("new-" + m.Name())
+		}
+		c.Publish()
+		for _, m := range c.Storage[:3] {
+			m.Start()
+		}
+		c.MustServe(HealTime)
+		c.Mend()
+		c.AwaitWhole()
+		if moves := c.Logged("the cluster has moved"); moves != 4 {
+			c.Fatalf("%d nodes have taken a new lineage", moves)
+		}
+	})
+}
+
+// The meta leader has just failed to dial that address, and waits a moment before it tries again.
+func TestAnEmptiedNodeIsNotToldToCheckARightAddress(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+		m := c.Export[0]
+		for _, sponsor := range slices.Repeat(c.Storage, 2) {
+			m.Kill()
+			time.Sleep(2 * time.Second)
+			m.Wipe()
+			m.Tune = func(cfg *node.Config) { cfg.Join = []string{addrOf(sponsor.name)} }
+			m.Start()
+			time.Sleep(3 * time.Second)
+		}
+		c.neverLogged("waiting to be let into the cluster")
+	})
+}
+
 func TestANodeReturnsToAClusterOfWhichItKnowsNobody(t *testing.T) {
 	needLongStories(t)
 	Run(t, Options{Storage: 3, DeadAfter: 3 * time.Second}, func(c *Cluster) {
