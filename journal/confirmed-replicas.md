@@ -107,6 +107,25 @@ the confirmed survivor of a pair has every committed entry.
 The survivor elects itself, and commits changes of members, but takes no command and confirms no read until a new partner has replaced the old. It becomes a lone voter only if there is no other node, or if it is the meta group's, which an operator's `give-up` lets go on.
 Until a restarted node has had its first catalog, and so the expulsions, its unconfirmed replicas count in no pair.
 
+## A survivor that restarts
+
+A survivor's disk cannot show that it never had a new partner. So at first an unconfirmed one never counted beside its expelled partner, and a power cut just after an expulsion needed an operator, though every node returned.
+
+The other nodes can show it. A follower saves the Seq of the leader's frame with the entries, and [keeps that mark](two-old-disks.md#what-a-witness-keeps).
+So **a survivor counts beside its expelled partner once every storage node has admitted its run, and has said that it saw nothing which the log lacks.** The two then commit one entry, which confirms the survivor, and that goes on as before.
+
+| Option | Against |
+|---|---|
+| The witnesses confirm the survivor, without its partner | The partner may have led, and have committed a write of which its saved mark shows nothing. |
+| The meta group takes the ruling back | It cannot tell whether the survivor has used it, and the survivor may have forgotten. |
+| The meta group records the new partner first | The same power cut then comes just after that record. |
+
+The model has this as a second kind of rollback, which is possible unless some other node has saved entries from a frame that shows the image to be old, or has applied a change that the image lacks.
+It undoes what the survivor committed by itself, which is never a new command. The four searches with a survivor then have 1,191,823, 3,235,386, 4,272,808 and 4,064,342 states, and none breaks an invariant. If followers save no marks, a term gets two leaders.
+The first search did report a stale read, but that read had missed only an entry that was undone. The model has no observers, and export nodes are not asked.
+
+**A mistake.** The rule at first changed nothing, because a survivor dropped every message of its partner's, and answered Raft in that one's name. It now does neither while it is cleared and unconfirmed.
+
 ## What else trusts a replica's disk
 
 | Who | Why an old image is harmless |
@@ -143,7 +162,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | After a power cut, a range waits for its last node and not its second | That node is up. |
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
-| The survivor restarts after its partner was expelled, and before it has a new one | An operator vouches, even if the partner returns. The survivor's disk cannot show that it never had a new one. After a power cut from which every node returns, that is the known issue power-cut-after-expulsion. |
+| The survivor restarts after its partner was expelled, and before it has a new one | Every storage node is up, [the partner included](#a-survivor-that-restarts), or an operator vouches. |
 | One of a pair is lost in the middle of a joint change, and the newcomer's log is longer than the survivor's | The lost one returns. |
 | Two voters of a range are [seen to have gone back](two-old-disks.md), even if the third has every write | An operator vouches. |
 | A pair of a table's range has restarted, and the meta group is down | The meta group is back, without which no node serves in any case. |

@@ -65,5 +65,6 @@ The client works harder than before, since it asks three nodes a second for each
 ## A word that reached no voter
 
 In a model-run record, the meta group was a pair that had lost a member, and `nodes give-up` was answered by the demoted node, which was cut off. It told the members that it could reach, which were none, and reported success.
-Afterwards it offered the word only to the meta group, which was waiting for that very word, so the cluster stayed down. A second give-up at the survivor ends the wait.
-The node should pass the word on until it is recorded, or refuse if it reaches nobody. Neither has been built, so this is the known issue give-up-at-cut-off-node.
+Afterwards it offered the word only to the meta group, which was waiting for that very word, so the cluster stayed down.
+Now every node that has the word passes it on until it is recorded. Refusing it at a node that reaches nobody would not do, since the survivor itself may be the only node that runs.
+A node that is cut off cannot see whether the target runs, so it looks again before each round. And it tells only the members that it is connected to, since a clone's list may still have its original's addresses.

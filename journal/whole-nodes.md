@@ -55,7 +55,7 @@ On the code that was being written, it found these:
 | `init` gave a key to a cluster that did not exist | The founder answered before it had saved its identity, and lost power. |
 | A lease of an hour ended after a minute, with one wrong clock of three | With a node down, [the earlier of two clocks](counted-time.md#the-rule) dated it. |
 | A range kept two voters for good, with all nodes up | One of a pair died during a promotion. It was expelled and then demoted, and the planner waited for it to catch up. |
-| A founder on an old image of a cluster of three waited for an operator, as if it were the only voter | It replayed the meta group's first state, noted that it voted alone, and took that back only once the cluster served. It now does so within half a second. A kill before that is the known issue founder-killed-after-replay. | |
+| A founder on an old image of a cluster of three waited for an operator, as if it were the only voter | It replayed the meta group's first state, noted that it voted alone, and took that back only once the cluster served. Taking it back within half a second still left a kill in that time. It now notes nothing while its log has a later committed change of members. |
 
 Bugs were then planted, each for 100 s on one core, with the episodes that should show them.
 
