@@ -86,7 +86,13 @@ func (n *Node) join(ctx context.Context) error {
 
 // occupant returns the token of the store that answers at an address, or "".
 func (n *Node) occupant(ctx context.Context, addr string) string {
-	return n.askPeers(ctx, []string{addr})[addr].Token
+	redialling, cancel := context.WithTimeout(ctx, 3*retryPause)
+	defer cancel()
+	for { // calls fail at once from a failed dial until the next, and that store may have started in between
+		if r, answered := n.askPeers(ctx, []string{addr})[addr]; answered || wait.For(redialling, retryPause/4) != nil {
+			return r.Token
+		}
+	}
 }
 
 // sample shuffles some addresses, and returns up to joinSample of them.
