@@ -120,6 +120,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [damaged-manifest](damaged-manifest.md) | Telling a damaged manifest from a torn one | |
 | [scrubbing](scrubbing.md) | Finding bad blocks before they gather | |
 | [recovering-ranges](recovering-ranges.md) | Putting a new range in a lost one's place, and making a small cluster sound again | |
+| [restoring-the-meta-group](restoring-the-meta-group.md) | Telling which records are right when every copy of the meta group has bad blocks | |
 | [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
 
 ## Clients and tools

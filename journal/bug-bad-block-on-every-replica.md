@@ -1,6 +1,6 @@
 # Bad blocks on every node of a range stopped its exports, or ended it
 
-Narrowed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for most of the rest. [The meta group](#the-meta-group) is left out by choice.
+Narrowed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.md), with [a proof](#what-no-rule-can-save) for most of the rest. The meta group has [a rule of its own](restoring-the-meta-group.md).
 
 ## Exports
 
@@ -161,6 +161,5 @@ Among damaged nodes the founder is now always the same one, so the others are re
 
 ## The meta group
 
-The meta group's replicas mend each other as any range's do, and can fail to [in the same ways](#what-mending-leaves). No command recovers that group, so the cluster then needs a backup.
-Where no copy can read some record, the first proof applies. Where each record can still be read somewhere, a rule could do more, so that part of the limit is a choice and has no proof.
-It is the known issue meta-group-bad-blocks. `replica.TestAGroupGoesOnWhileEachRecordCanBeReadSomewhere` shows such a stall, in a group that stands in for that one.
+The meta group's replicas mend each other as any range's do, and can fail to [in the same ways](#what-mending-leaves). No command recovers that group, so the cluster then needed a backup, even where each record could still be read somewhere.
+It now [restores itself](restoring-the-meta-group.md).

@@ -76,6 +76,21 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 	return result, err
 }
 
+// readMetaWithout objects to giving up a damaged store that may have the last copy of one of the meta group's records.
+// The other members may count as sound only because nothing has read their bad blocks yet.
+func (l *Leader) readMetaWithout(node base.NodeID) *base.Error {
+	var err error
+	if node == l.Host.Node {
+		err = l.replica.TryCopy(node)
+	} else if _, member := l.replica.Descriptor().On(node); member {
+		err = l.replica.Restore()
+	}
+	if err != nil {
+		return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d until it has read the meta group without it: %v", node, err)
+	}
+	return nil
+}
+
 func (l *Leader) isLongSilent(n meta.Node) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -90,7 +105,11 @@ func (l *Leader) giveUp(ctx context.Context, c *meta.Command, members ...meta.No
 	}
 	defer l.losing.Release(1)
 	for _, m := range members {
-		if refusal := l.objectToLoss(m.ID, since); refusal != nil && hopeful[m.ID] {
+		refusal := l.objectToLoss(m.ID, since)
+		if refusal == nil && c.Lose != 0 {
+			refusal = l.readMetaWithout(m.ID)
+		}
+		if refusal != nil && hopeful[m.ID] {
 			return meta.Result{Err: refusal}, nil
 		}
 	}

@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -21,23 +20,50 @@ import (
 
 var metaStateKey = string(binary.BigEndian.AppendUint64([]byte(statemachine.StateSpace), uint64(base.MetaRange)))
 
-// spoilBlocks flips a bit in each block of a machine's store that has a chosen record.
-func spoilBlocks(m *Machine, chosen func(key string, value []byte) bool) {
+type storedRecord struct{ key, value string }
+
+// dataBlock is a block of a file in a machine's store.
+type dataBlock struct {
+	machine *Machine
+	path    string
+	end     int64
+	records []storedRecord
+}
+
+func (b dataBlock) spoil() { b.machine.EditDisk(func(fs vfs.FS) { flipBit(fs, b.path, b.end-10) }) }
+
+func blocksOf(m *Machine) (blocks []dataBlock) {
 	m.EditDisk(func(fs vfs.FS) {
-		dir, spoilt := fs.PathJoin(Dir, "data", "store"), 0
-		for _, name := range must.Get(fs.List(dir)) {
-			if !strings.HasSuffix(name, ".sst") {
-				continue
+		dir := fs.PathJoin(Dir, "data", "store")
+		for _, name := range slices.Sorted(slices.Values(must.Get(fs.List(dir)))) {
+			if strings.HasSuffix(name, ".sst") {
+				blocks = append(blocks, blocksOfFile(m, fs, fs.PathJoin(dir, name))...)
 			}
-			for end := range endsOfBlocks(fs, fs.PathJoin(dir, name), chosen) {
-				flipBit(fs, fs.PathJoin(dir, name), end-10)
-				spoilt++
-			}
-		}
-		if spoilt == 0 {
-			panic(fmt.Sprintf("%v has none of the chosen records", m))
 		}
 	})
+	return blocks
+}
+
+func blocksOfFile(m *Machine, fs vfs.FS, path string) (blocks []dataBlock) {
+	file := must.Get(sstable.NewSimpleReadable(must.Get(fs.Open(path))))
+	table, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{})
+	if err != nil { // the node stopped while it was writing this one
+		must.Do(file.Close())
+		return nil
+	}
+	defer table.Close()
+	records := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles))
+	defer records.Close()
+	for kv := records.First(); kv != nil; kv = records.Next() {
+		value, _, err := kv.Value(nil)
+		must.Do(err)
+		if end := int64(must.Get(table.EstimateDiskUsage(nil, kv.K.UserKey, sstable.NoReadEnv))); blocks == nil || blocks[len(blocks)-1].end != end {
+			blocks = append(blocks, dataBlock{machine: m, path: path, end: end})
+		}
+		last := &blocks[len(blocks)-1]
+		last.records = append(last.records, storedRecord{string(kv.K.UserKey), string(value)})
+	}
+	return blocks
 }
 
 func flipBit(fs vfs.FS, path string, at int64) {
@@ -47,30 +73,12 @@ func flipBit(fs vfs.FS, path string, at int64) {
 	must.Do(file.Sync(), file.Close())
 }
 
-func endsOfBlocks(fs vfs.FS, path string, chosen func(key string, value []byte) bool) map[int64]bool {
-	file := must.Get(sstable.NewSimpleReadable(must.Get(fs.Open(path))))
-	table, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{})
-	if err != nil { // the node stopped while it was writing this one
-		must.Do(file.Close())
-		return nil
-	}
-	defer table.Close()
-	records, ends := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)), map[int64]bool{}
-	defer records.Close()
-	for kv := records.First(); kv != nil; kv = records.Next() {
-		if value, _, err := kv.Value(nil); err == nil && chosen(string(kv.K.UserKey), value) {
-			ends[int64(must.Get(table.EstimateDiskUsage(nil, kv.K.UserKey, sstable.NoReadEnv)))] = true
-		}
-	}
-	return ends
-}
-
 // wideTable creates a table whose definition, and so its range's state, takes blocks of its own. It returns a text that is in that definition alone.
-func (c *Cluster) wideTable(name string) (mark []byte) {
+func (c *Cluster) wideTable(name string) (mark string) {
 	columns := `{"name":"id","type":"int64"},{"name":"n","type":"int64"}`
 	for range 200 {
-		mark = fmt.Appendf(nil, "c%016x%016x%016x", c.Rand.Uint64(), c.Rand.Uint64(), c.Rand.Uint64())
-		columns += fmt.Sprintf(`,{"name":"%s","type":"int64","nullable":true}`, mark)
+		mark = fmt.Sprintf("c%016x%016x%016x", c.Rand.Uint64(), c.Rand.Uint64(), c.Rand.Uint64())
+		columns += fmt.Sprintf(`,{"name":%q,"type":"int64","nullable":true}`, mark)
 	}
 	c.Must(func(m *Machine) error {
 		return m.Change(http.MethodPost, "/v1/tables", fmt.Sprintf(`{"name":%q,"primary_key":["id"],"columns":[%s]}`, name, columns), nil)
@@ -106,16 +114,20 @@ func (c *Cluster) column(table string) (values [3]int) {
 // The node drops each bad block by itself, and so counts as sound by the time of the recovery.
 func TestStatesThatAreLostInTurnAreRecoveredWithTheirLatestRows(t *testing.T) {
 	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
-		only, serving, marks := c.Storage[0], []string{"w0", "w1", "w2", "w3"}, map[string][]byte{}
+		only, serving, marks := c.Storage[0], []string{"w0", "w1", "w2", "w3"}, map[string]string{}
 		for _, table := range serving {
 			marks[table] = c.wideTable(table)
 			c.commit(putOp(table, 0, 1), putOp(table, 1, 1))
 		}
 		loseState := func(table string) { // and maybe those beside it
 			only.Stop()
-			spoilBlocks(only, func(key string, value []byte) bool {
-				return bytes.Contains(value, marks[table]) && !strings.HasPrefix(key, metaStateKey)
-			})
+			for _, b := range blocksOf(only) {
+				if slices.ContainsFunc(b.records, func(r storedRecord) bool {
+					return strings.Contains(r.value, marks[table]) && !strings.HasPrefix(r.key, metaStateKey)
+				}) {
+					b.spoil()
+				}
+			}
 			only.Start()
 			time.Sleep(outageTime)
 			for _, o := range c.Status().Outages {

@@ -51,6 +51,9 @@ func (h *Host) load() error {
 	if salvaged {
 		h.running.Go(h.resupply)
 	}
+	if h.Damaged {
+		h.running.Go(h.keepMetaWhole)
+	}
 	if h.Damaged || salvaged {
 		h.running.Go(h.dropKeepsake)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -123,5 +124,12 @@ func (r *Replica) mendFromAnyMember() error {
 			failures = append(failures, fmt.Errorf("node %d: %w", node, err))
 		}
 	}
-	return errors.Join(failures...)
+	if r.rangeID != base.MetaRange {
+		return errors.Join(failures...)
+	}
+	if err := r.Restore(); err != nil {
+		return errors.Join(append(failures, err)...)
+	}
+	r.rewind(0, 0)
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/recordsum"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -70,7 +71,7 @@ func (r *Replica) keepStill(owner base.NodeID) *still {
 	}
 	life, drop := context.WithCancel(r.host.ctx)
 	s := &still{snapshot: state, drop: drop, expiry: time.AfterFunc(stillLife, drop)}
-	if owner != 0 && r.host.Damaged {
+	if _, restores := r.machine.(recordsum.Machine); owner != 0 && r.host.Damaged && !restores { // which would empty what is frozen
 		s.frozen, s.milestones = r.host.Store.Freeze(), r.milestones
 	}
 	if old, had := r.stills.Swap(owner, s); had {

@@ -53,6 +53,9 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 			return appendMessage(answer, q.rangeID, changes, &m), err
 		case vacancy:
 			return appendMessage(answer, q.rangeID, vacancy, &raftpb.Message{Reject: !h.hasVacancy(&q.Message)}), nil
+		case clues:
+			m, err := h.clues(q.rangeID, &q.Message)
+			return appendMessage(answer, q.rangeID, clues, &m), err
 		case roster:
 			return appendMessage(answer, q.rangeID, roster, new(h.roster(from, &q.Message))), nil
 		default:

@@ -51,6 +51,9 @@ func openNotebook(_ base.RangeID, state []byte, s statemachine.Store) (statemach
 	if key, found := strings.CutPrefix(string(n.kept), "row "); found {
 		s.Get(statemachine.RowSpace + key)
 	}
+	if strings.HasPrefix(string(n.kept), summedMark) {
+		return openRegister(n), err
+	}
 	return n, err
 }
 

@@ -143,7 +143,7 @@ func (s *salvage) keepReadable() error {
 	if err := cmp.Or(err, files.Finish()); err != nil {
 		return err
 	}
-	files.ReplaceStates()
+	files.ReplaceSpace(statemachine.StateSpace[0])
 	for id, rec := range s.records(0, math.MaxUint64) {
 		s.place(s.describe(id, rec))
 	}

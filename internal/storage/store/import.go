@@ -152,11 +152,12 @@ func (im *Import) Finish() error { return im.checkDisk(im.finishBefore("\xff")) 
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.
 func (im *Import) Commit() { im.commit(nil) }
 
-// ReplaceStates is [Import.Commit] for an import that takes the place of every replica's record. Unlike a
+// ReplaceSpace is [Import.Commit] for an import that takes the place of all records of one kind. Unlike a
 // deletion, this takes the old files out of the store, so that no later scan can come to a bad block in them.
-func (im *Import) ReplaceStates() {
+// A [Frozen] that is open no longer finds those records.
+func (im *Import) ReplaceSpace(space byte) {
 	im.store.Flush()
-	all := spaceOf(statemachine.StateSpace[0])
+	all := spaceOf(space)
 	im.commit(&pebble.KeyRange{Start: []byte(all.Start), End: []byte(all.End)})
 }
 

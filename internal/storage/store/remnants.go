@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/quarrytide/tidemark/internal/storage/recordsum"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -123,6 +124,8 @@ type merger struct {
 	newest            map[string]version
 	deleted, doubtful []dated
 	oneKey            bool // the interval has room for no other
+	keepsAll          bool // the versions that it reads, in the next
+	all               []recordsum.Clue
 }
 
 type version struct {
@@ -185,6 +188,9 @@ func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, roo
 		}
 		if kind := stored.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
 			found.value = bytes.Clone(value)
+		}
+		if m.keepsAll {
+			m.all = append(m.all, recordsum.Clue{Key: key, Value: found.value})
 		}
 		if old, has := m.newest[key]; !has || old.seq < found.seq {
 			m.newest[key] = found

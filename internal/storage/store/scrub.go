@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
 
@@ -50,6 +51,18 @@ func (s *Store) ScrubTable(table TableFile, pace func(bytes int) error) error {
 		return stopped
 	}
 	return asDamage(path, err)
+}
+
+// ScrubWithin checks at once the files that have some keys of an interval.
+func (s *Store) ScrubWithin(in statemachine.Interval) error {
+	levels, err := s.db.SSTables()
+	s.check(err)
+	for _, table := range slices.Concat(levels...) {
+		if err == nil && overlap(boundsOf(table), in) {
+			err = s.ScrubTable(TableFile(table.BackingSSTNum), func(int) error { return nil })
+		}
+	}
+	return err
 }
 
 func (s *Store) checkBlocks(file *coldread.File) error {

@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// register is a notebook that stands in for the meta group. The text that it keeps is summedMark, and then its sum.
+type register struct{ *notebook }
+
+const summedMark, registerRows = "summed", 40
+
+func openRegister(n *notebook) register {
+	r := register{n}
+	n.kept, n.store = bytes.Clone(n.kept), metaRecords{recordsum.Store{Store: n.store, Machine: r}}
+	return r
+}
+
+func (r register) RecordSum() recordsum.Sum { return r.kept[len(summedMark):] }
+func (register) Intervals() []statemachine.Interval {
+	return []statemachine.Interval{{Start: statemachine.MetaSpace, End: statemachine.MetaSpace + "\xff"}}
+}
+
+// MayChange hides the notebook's, since the meta group is no [statemachine.Forecaster].
+func (register) MayChange() {}
+
+// metaRecords turns a notebook's rows into the meta group's kind of record.
+type metaRecords struct{ statemachine.Store }
+
+func (s metaRecords) Get(key string) []byte { return s.Store.Get(statemachine.MetaSpace + key[1:]) }
+func (s metaRecords) Delete(key string)     { s.Store.Delete(statemachine.MetaSpace + key[1:]) }
+func (s metaRecords) Set(key string, value []byte) {
+	s.Store.Set(statemachine.MetaSpace+key[1:], value)
+}
+
+// registerRig has a register of wide rows on each of some nodes.
+type registerRig struct {
+	*rig
+	want map[string]string
+}
+
+func withRegister(t *testing.T, nodes base.NodeID, test func(registerRig)) {
+	withLogOf(t, 64<<20, nodes, 1, func(_ *testing.T, plain *rig) {
+		r, d := registerRig{plain, map[string]string{}}, base.Descriptor{ID: base.MetaRange, Generation: base.FirstGeneration}
+		for id := range nodes {
+			d.Replicas = append(d.Replicas, base.Replica{ID: base.NewReplicaID(base.FirstGeneration, id+1)})
+		}
+		for id := nodes; id > 0; id-- {
+			none := recordsum.Of(r.host(id).Store.NewBuffer(), wholeSpace(statemachine.MetaSpace))
+			r.host(id).Bootstrap(d, slices.Concat(statemachine.Encode(nil, &d), []byte(summedMark), none))
+		}
+		for i := range registerRows {
+			key, value := wideRow(i)
+			r.apply(string(key) + " " + value)
+		}
+		r.trusted = true
+		test(r)
+	})
+}
+
+func (r registerRig) apply(commands ...string) {
+	r.t.Helper()
+	for _, command := range commands {
+		var leader *Replica
+		r.await("a leader", func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Keys(r.disks)), func(id base.NodeID) bool {
+				if h := r.host(id); h != nil {
+					leader = h.Replica(base.MetaRange)
+				}
+				return leader != nil && leader.Leads()
+			})
+		})
+		r.check(propose(leader, command))
+		if word, rest, _ := strings.Cut(command, " "); word == "erase" {
+			delete(r.want, statemachine.MetaSpace+rest)
+		} else {
+			r.want[statemachine.MetaSpace+word] += rest
+		}
+	}
+}
+
+// spoil stops a node, and flips a bit in some wide rows. It cannot found the group again.
+func (r registerRig) spoil(id base.NodeID, rows ...int) {
+	time.Sleep(time.Second)
+	founding := r.host(id).Store.NewBuffer()
+	founding.Delete(foundingKey(base.MetaRange))
+	founding.Commit()
+	r.host(id).Checkpoint()
+	r.crash(id)
+	for _, i := range rows {
+		_, value := wideRow(i)
+		flip(r.t, r.disks[id], value[1000:1016])
+	}
+	r.damaged = append(r.damaged, id)
+}
+
+func (r registerRig) startAll() {
+	r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+	for _, id := range r.damaged {
+		r.start(id)
+	}
+	time.Sleep(2 * holePause)
+}
+
+// records returns nil if the node cannot read them all.
+func (r registerRig) records(id base.NodeID) (all map[string]string) {
+	if rep := r.host(id).Replica(base.MetaRange); rep != nil {
+		rep.Inspect(func(m statemachine.Machine) {
+			found, in := map[string]string{}, m.Intervals()[0]
+			if rep.buffer.TryScan(in.Start, in.End, func(key, value []byte) bool { found[string(key)] = string(value); return true }) == nil {
+				all = found
+			}
+		})
+	}
+	return all
+}
+
+func (r registerRig) goesOnWhole() {
+	r.t.Helper()
+	for range 2 {
+		for id := range r.disks {
+			if got := r.records(id); !maps.Equal(got, r.want) || got == nil {
+				r.t.Fatalf("node %d has the records %q, or other values than it should", id, slices.Sorted(maps.Keys(got)))
+			}
+			r.restart(id)
+		}
+		time.Sleep(longestMendPause)
+		r.apply("b010 .", "b020 .")
+		time.Sleep(time.Second)
+	}
+}
+
+// Node 1 misses some commands, and the two others apply them. Then all three get bad blocks.
+func TestTheMetaGroupGoesOnWhileEachRecordCanBeReadSomewhere(t *testing.T) {
+	const fresh = registerRows + 1
+	_, text := wideRow(fresh)
+	for name, c := range map[string]struct {
+		behind, ahead []int
+		commands      []string
+	}{
+		"a record of the later copies' bad block has been deleted": {[]int{10}, []int{20, 22}, []string{"b010 !", "erase b021"}},
+		"the bad blocks hide the same keys":                        {[]int{10}, []int{11}, []string{"b010 !"}},
+		"only the log has a record":                                {[]int{10}, []int{fresh}, []string{"erase b010", "b020+ " + text}},
+		"the earlier copy has to be restored before the later":     {[]int{10}, []int{20}, []string{"b020 !"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRegister(t, 3, func(r registerRig) {
+				r.spoil(1, c.behind...)
+				r.lose(func(_, _ base.NodeID, m *message) bool {
+					return m.kind == hints || m.kind == lendStill || m.kind == clues
+				})
+				r.start(1)
+				time.Sleep(longestMendPause)
+				r.apply(c.commands...)
+				r.spoil(2, c.ahead...)
+				r.spoil(3, c.ahead...)
+				r.crash(1)
+				r.startAll()
+				r.goesOnWhole()
+			})
+		})
+	}
+}
+
+func TestTheMetaGroupTakesRecordsFromACopyThatHasLostItsState(t *testing.T) {
+	withRegister(t, 2, func(r registerRig) {
+		var sum recordsum.Sum
+		r.host(1).Replica(base.MetaRange).Inspect(func(m statemachine.Machine) { sum = bytes.TrimLeft(m.(register).RecordSum(), "\x00") })
+		r.spoil(2, 20)
+		r.spoil(1, 10)
+		flip(t, r.disks[1], string(sum[40:56]))
+		r.startAll()
+		r.goesOnWhole()
+	})
+}
+
+func TestALoneMetaGroupTakesItsRecordsFromALogThatIsWhole(t *testing.T) {
+	withRegister(t, 1, func(r registerRig) {
+		_, text := wideRow(10)
+		r.damaged = []base.NodeID{1}
+		r.restart(1, text)
+		time.Sleep(time.Second)
+		r.goesOnWhole()
+	})
+}
+
+func TestALoneMetaGroupDropsABadBlockOfDeletedRecords(t *testing.T) {
+	withRegister(t, 1, func(r registerRig) {
+		r.host(1).Checkpoint()
+		r.damaged = []base.NodeID{1} // so that nothing is compacted
+		r.restart(1)
+		for i := range registerRows {
+			r.apply(fmt.Sprintf("erase b%03d", i))
+		}
+		r.damaged = nil
+		r.spoil(1, 10)
+		r.startAll()
+		r.goesOnWhole()
+	})
+}
+
+// Node 1 can read an earlier version of the record, and has not logged the later one.
+func TestNoEarlierVersionOfAMetaRecordTakesThePlaceOfOneThatIsGone(t *testing.T) {
+	withRegister(t, 3, func(r registerRig) {
+		r.spoil(1)
+		r.apply("b020 !")
+		r.spoil(2, 20)
+		r.spoil(3, 20)
+		r.lose(func(_, to base.NodeID, m *message) bool { return to == 1 && m.kind == plain })
+		for _, id := range r.damaged {
+			r.start(id)
+		}
+		time.Sleep(2 * holePause)
+		for _, id := range []base.NodeID{2, 3} {
+			must.Equal(t, "records that can be read", len(r.records(id)), 0)
+			must.Equal(t, "the reason", r.host(id).Replica(base.MetaRange).Restore().Error(), errRecordGone.Error())
+		}
+		r.heal()
+		time.Sleep(2 * holePause)
+		r.goesOnWhole()
+	})
+}

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Versions returns about so many bytes of every version that the files have of an interval's records, also the files
+// of the keepsakes, and the key at which to go on. It passes over what it cannot read, even on a store that counts as sound.
+func (s *Store) Versions(in statemachine.Interval, room int) (clues []recordsum.Clue, next string) {
+	add := func(files *Store) {
+		m := files.mergeFilesLike(merger{in: in, keepsAll: true}, room)
+		current, page := m.result()
+		for _, clue := range m.all {
+			if !bytes.Equal(clue.Value, current[clue.Key]) || clue.Value == nil {
+				clue.Source = recordsum.Replaced
+			}
+			clues = append(clues, clue)
+		}
+		in.End = page.Next
+	}
+	add(s)
+	s.keepsake.Lock()
+	defer s.keepsake.Unlock()
+	all, err := s.cfg.keepsakes()
+	s.check(err)
+	for _, k := range all {
+		if err := k.read(s, add); err != nil {
+			s.cfg.Logger.Warn("could not read the store as it was before a salvage", "error", err)
+		}
+	}
+	return slices.DeleteFunc(clues, func(c recordsum.Clue) bool { return c.Key >= in.End }), in.End
+}

@@ -1,0 +1,49 @@
+# Restoring the meta group from several damaged copies
+
+## The problem
+
+A table's range that [mending leaves stalled](bug-bad-block-on-every-replica.md#what-mending-leaves) can be recovered with a named loss. The meta group cannot, since nobody can consent to a catalog in which a repeat applies twice or a verdict is missing.
+So bad blocks on every copy cost the cluster, even when each record could be read somewhere.
+
+The hard part is not to find the records, but to know which are right. The copies stop at different entries. One that is behind has records that have since been deleted, one that is ahead has records that did not exist yet, and one that has lost its state cannot say how far it had come.
+
+## The rule
+
+**A replica gathers every version of its hidden keys that any member can find, and takes those that match the sum in its own state.**
+
+The meta group's state has a sum of all its records: the exclusive or of a 1,024-bit hash of each, in one of 32 lanes (`storage/recordsum`). The sum is linear, so Gaussian elimination finds the one subset of the candidates that gives it, with no search.
+At most 896 candidates in a lane are in question, which leaves 128 bits as the check. The result is summed once more before it replaces the replica's files, in one atomic step.
+
+So no candidate has to be trusted, and they can come from anywhere (`replica/clues.go`): every readable block of every file, replaced versions included; `before-salvage`, on a node that has lost its state;
+a replay of each member's log that takes unreadable records for absent; and the founder's replay from the founding state.
+
+The replica stays at its own entry with its own state, so there is no protocol between copies to get wrong, and no leader is needed. Keys, tables and the oracle's ceiling are in the state, which is never mixed.
+A restored replica applies its log, and the others then find their records on it, or mend themselves from it. A damaged node does this at once, without waiting for a command to need the block.
+
+| Design | Why not |
+|---|---|
+| Forecast which keys each meta command may change, as is done for rows | Expiry and repeats make that depend on the very records that cannot be read. And a command that was added later without its forecast would give a wrong catalog, silently. |
+| Save a list of the keys that each entry has changed | The list can be in a bad block too, grows with the lag, and says nothing of a copy without a state. |
+| A plain hash of all records | It can check one guess, but twenty doubtful records make a million guesses. |
+| Keep all records in the state | They grow to hundreds of megabytes, and the state is saved whole. |
+| Store everything twice on each node | It makes the case rarer, and leaves it open. |
+
+## What the test of whole nodes found
+
+`whole.TestAMetaGroupWithBadBlocksOnEveryCopyComesBackByItself` stops one node early under load, and then spoils blocks on all three until each sound one has the last copy of some record. That is about 17 blocks of 26.
+Without the rule, both seeds that were tried failed. With it, one seed of four still did. The first node to find a bad block was given up at once, since the other two had not read theirs yet and counted as sound, and it took last copies with it.
+So the meta leader now reads all of its records from the disk before it gives up a member at that member's request. Twelve seeds of twelve then passed.
+
+The cases are in `replica/restore_test.go`, and `recordsum.TestAPuzzleGivesTheRecordsOfItsMomentOrNone` checks the solver against random histories.
+
+## Cost
+
+The state is 4 KiB larger. Each write of a meta record first reads the old one, which most commands did already. So a deletion can now stall at a bad block, where it used to pass over it.
+The first command of format 4 reads all records once. A restore holds them all in memory, and the replica applies nothing while it reads, solves and writes them. Peers have one more question.
+
+## What is left
+
+The group comes back if some copy can read its state, and each record that belongs to that state is among the candidates. Otherwise every copy lacks its state or a record that can be read nowhere, and the cluster needs a backup.
+
+If the bad blocks of a copy hide more than about 28,000 versions, as a large file's bad index can, only so many are questioned: first those that a log names, then those that have another version. The rest are taken as found.
+If one of those is wrong, the sum does not match and that copy changes nothing. That takes a record which was created or deleted between two copies' entries, with no trace in any log or file.
