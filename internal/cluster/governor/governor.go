@@ -4,7 +4,7 @@
 // machine's idle time unused. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
 // Sending passes a second I/O limit too, which only sending can raise.
 // Background work asks for permission in slices of under a millisecond, and parties that wait take fair turns.
-// With no live traffic there is no limit. The reasons are in journal/one-pace.md.
+// Repairs have a rate of their own besides. With no live traffic there is no limit. The reasons are in journal/one-pace.md.
 package governor
 
 import (
@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -52,17 +54,18 @@ type Config struct {
 
 // Governor paces one node's background work. It is safe for concurrent use.
 type Governor struct {
-	machine    Machine
-	queue      queue
-	link       queue    // sending passes through this one as well
-	streams    *streams // nil unless the node is dedicated
-	samples    [signals]samples
-	sawTraffic atomic.Bool // in this period
-	refused    atomic.Bool // a write was refused in this period
-	limited    atomic.Bool
-	shared     atomic.Uint32 // a [Sharing]
-	writeBytes atomic.Int64
-	report     atomic.Pointer[Report]
+	machine             Machine
+	queue               queue
+	link                queue // sending passes through this one as well
+	repairOut, repairIn *rate.Limiter
+	streams             *streams // nil unless the node is dedicated
+	samples             [signals]samples
+	sawTraffic          atomic.Bool // in this period
+	refused             atomic.Bool // a write was refused in this period
+	limited             atomic.Bool
+	shared              atomic.Uint32 // a [Sharing]
+	writeBytes          atomic.Int64
+	report              atomic.Pointer[Report]
 }
 
 type samples struct {
@@ -76,6 +79,7 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{})}
 	g.queue.init()
 	g.link.init()
+	g.repairOut, g.repairIn = rate.NewLimiter(repairRate, repairBurst), rate.NewLimiter(repairRate, repairBurst)
 	g.writeBytes.Store(MaxWrite)
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
@@ -164,6 +168,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var meter idleMeter
 	var taken [signals][]time.Duration
 	var lastTraffic time.Time
+	repairs := repairLimit{rate: repairRate}
 	for last, serial := time.Now(), 0; wait.For(ctx, period) == nil; serial++ {
 		now := time.Now()
 		if g.sawTraffic.Swap(false) {
@@ -190,6 +195,9 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		g.queue.setShare(pace, burstAt(pace))
 		sendPace := steering.sendPace(pace)
 		g.link.setShare(sendPace, burstAt(sendPace))
+		limit := repairs.note(o.live && steering.io.slowed(Peer, o))
+		g.repairOut.SetLimit(limit)
+		g.repairIn.SetLimit(limit)
 		g.limited.Store(o.live)
 		if g.writeBytes.Store(MaxWrite); pace != unlimited {
 			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))

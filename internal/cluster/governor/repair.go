@@ -1,0 +1,62 @@
+package governor
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// repairRate is how many bytes a second a node may send for repairs, and as many that it may take in, whatever the pace.
+	// Eight senders then rebuild 234 GB in ten minutes. Only a queue at the link lowers it, to leastRepairRate at most.
+	repairRate, leastRepairRate = 50e6, 5e6
+	repairBurst                 = 512 << 10
+)
+
+// Balancing is the party of the replicas that move though their ranges lack none. It has the share of one partner.
+const Balancing Party = "balancing"
+
+// Repair blocks until some bytes may be sent or taken in for a range that lacks a replica: once either the rate for repairs or the pace allows it.
+func (g *Governor) Repair(ctx context.Context, sending bool, bytes int, cost time.Duration) error {
+	limiter := g.repairIn
+	if sending {
+		limiter = g.repairOut
+	}
+	for ; bytes > repairBurst; bytes -= repairBurst {
+		limiter.ReserveN(time.Now(), repairBurst)
+	}
+	turn := limiter.ReserveN(time.Now(), bytes)
+	if turn.Delay() > 0 {
+		patience, cancel := context.WithTimeout(ctx, turn.Delay())
+		defer cancel()
+		if g.queue.wait(patience, Everyone, cost) == nil {
+			turn.Cancel()
+			return nil
+		}
+	}
+	g.queue.note(cost)
+	return ctx.Err()
+}
+
+// note counts work that has not waited for the pace.
+func (q *queue) note(cost time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.used += cost
+}
+
+// repairLimit steers the rate for repairs.
+type repairLimit struct {
+	rate   float64
+	queued int // periods in a row
+}
+
+func (l *repairLimit) note(linkQueues bool) rate.Limit {
+	if l.queued++; !linkQueues {
+		l.queued, l.rate = 0, min(l.rate*(1+(quickGrowth-1)*period.Seconds()), repairRate)
+	} else if l.queued%drainPeriods == 0 {
+		l.rate = max(backOff*l.rate, leastRepairRate)
+	}
+	return rate.Limit(l.rate)
+}
