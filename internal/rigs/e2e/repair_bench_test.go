@@ -141,7 +141,6 @@ func BenchmarkReboot(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(took, "catch-up-s")
 	b.ReportMetric(float64(missed)/1e6, "missed-rows-MB")
-	b.ReportMetric(between*rebootFor.Seconds()/1e6, "missed-wire-MB")
 	b.ReportMetric((sent()-before-between*took)/1e6, "sent-MB") // with the live writes of that time
 	b.ReportMetric(float64(c.installs(away)-installs), "snapshots")
 }

@@ -117,13 +117,15 @@ func (l *Life) rollingRestart() {
 	}
 }
 
-// longAbsence keeps a node away until the others have cut their logs, and then strikes while it catches up.
+// longAbsence keeps a node away until the others have cut their logs, or even their spills, and then strikes while it catches up.
 func (l *Life) longAbsence() {
 	m := l.Pick(l.Machines())
 	l.Silence(m)
 	l.MustServe(failoverTime)
 	time.Sleep(l.between(0, 20*time.Second))
-	l.CutLogs(failoverTime)
+	for range 1 + 2*(l.Seed%2) {
+		l.CutLogs(failoverTime)
+	}
 	l.Mend()
 	l.Linger(3 * time.Second)
 	l.Storm(l.Rand.IntN(4), l.Machines())

@@ -3,12 +3,10 @@ package whole
 import (
 	"context"
 	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/server/node"
 )
 
@@ -31,11 +29,7 @@ func TestADrainEndsThoughNoNodeCanDialTheOnlyTaker(t *testing.T) {
 		leaver := c.Storage[3]
 		id := c.ID(leaver)
 		c.Remove(id)
-		if !Await(HealTime, func() bool {
-			return !slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return n.ID == id })
-		}) {
-			c.Fatalf("the drain has not ended: %+v", c.Status())
-		}
+		c.awaitDrain(id)
 		walled.Store("")
 		c.Clients.Rest(false)
 		c.Retire(leaver)

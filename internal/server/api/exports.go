@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"net/http"
 	"regexp"
 	"slices"
@@ -237,39 +236,6 @@ func stateOf(e *meta.Export) string {
 }
 
 func checksumText(size base.Size) string { return client.FormatChecksum(size.Checksum) }
-
-// downloadURLs lists the nodes that serve exports, and then one storage node if those are export nodes.
-// It begins with this node if that is one of them, and otherwise with one that the export's id picks.
-// The others follow in a circle, so that the clients of a large cluster do not all fall back on the same few.
-// Nodes that share a public URL appear once.
-func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
-	self, path, live := s.Cluster.Self(), s.signer.DownloadPath(e), s.Cluster.LiveNodes()
-	if me := v.Node(self); me != nil && !slices.Contains(live, *me) {
-		live = append(slices.Clip(live), *me)
-	}
-	add := func(nodes []meta.Node, most int) {
-		first := slices.IndexFunc(nodes, func(n meta.Node) bool { return n.ID == self })
-		if first < 0 {
-			first = int(crc32.ChecksumIEEE([]byte(e.ID)) >> 1)
-		}
-		for i := 0; i < len(nodes) && len(urls) < most; i++ {
-			if url := nodes[(first+i)%len(nodes)].PartnerURL() + path; !slices.Contains(urls, url) {
-				urls = append(urls, url)
-			}
-		}
-	}
-	exporters := meta.Exporters(live)
-	if len(exporters) > 0 && exporters[0].Role == meta.ExportNode {
-		add(exporters, maxURLs-1)
-		add(meta.StorageNode.Among(live), len(urls)+1)
-	} else {
-		add(exporters, maxURLs)
-	}
-	if len(urls) == 0 { // an export node that is draining, and sees no other node
-		urls = []string{partnerURL(v, self) + path}
-	}
-	return urls
-}
 
 // partnerURL returns the URL at which partners reach a node, or "" if the view does not have that node.
 func partnerURL(v *meta.View, id base.NodeID) string {
