@@ -20,7 +20,7 @@ const prefix = "github.com/quarrytide/tidemark/internal/"
 // Each has the names that it must not use, as a pattern.
 var pureImports = map[string]string{
 	"bytes": "", "cmp": "", "crypto/sha256": "", "encoding/base64": "", "encoding/binary": "", "encoding/hex": "", "encoding/json": "", "errors": "", "hash/crc32": "", "io": "", "iter": "",
-	"maps": "", "math": "", "math/bits": "", "net/url": "", "reflect": "", "regexp": "", "slices": "",
+	"crypto/sha3": "", "crypto/subtle": "", "maps": "", "math": "", "math/big": "", "math/bits": "", "net/url": "", "reflect": "", "regexp": "", "slices": "",
 	"sort": "", "strconv": "", "strings": "", "sync": "", "sync/atomic": "", "unicode": "", "unicode/utf8": "",
 	"github.com/go-json-experiment/json/jsontext": "", "github.com/tinylib/msgp/msgp": "", "github.com/HdrHistogram/hdrhistogram-go": "", "github.com/zeebo/xxh3": "",
 	"github.com/klauspost/compress/huff0": "", "github.com/klauspost/compress/zstd": "",
