@@ -85,6 +85,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by callers-declare |
 | [callers-declare](callers-declare.md) | Requiring an etag, a date and the secret, in place of guesses | |
 | [unknown-commands](unknown-commands.md) | Stopping at a command, or a field, of a later release | |
+| [rolling-upgrades](rolling-upgrades.md) | When a folder takes a new format, the gate on new fields, changing the secret, and cordons | |
 | [slow-or-gone](slow-or-gone.md) | Half-closed connections, and uploads that a proxy has queued | |
 | [identity](identity.md) | Which process is a node, and which cluster it belongs to | |
 | [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |

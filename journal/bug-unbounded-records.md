@@ -1,5 +1,5 @@
 # One partner could grow the meta group without bound
-Still open for verdicts and evictions. The records of requests are a limit of [the fault model](../docs/promises.md#the-fault-model).
+Verdicts and evictions are [now bounded](#verdicts-and-evictions). The records of requests are a limit of [the fault model](../docs/promises.md#the-fault-model).
 
 **Found by** a model-run reading of the code.
 
@@ -41,7 +41,7 @@ That is 27 years of a hundred tables a night, or 100 days at the daily limit. Th
 A partner cannot write, so it causes no [verdicts](bug-lost-range-tears-other-tables.md). Those take about 60 bytes for each transaction across tables that a fault interrupts. One could go once every range of its attempt has logged the outcome,
 and no late command of that attempt can arrive. Nothing reports that to the meta group, and a verdict that went too soon could tear a transaction, so they stay.
 
-**Test.** `meta.TestAPartnersKeyLeavesABoundedNumberOfRecords`, `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestVerdictsTakeBoundedRoom`, which is expected to fail.
+**Test.** `meta.TestAPartnersKeyLeavesABoundedNumberOfRecords`, `control.TestAPartnerCannotMakeRecordsOfExportsWithoutLimit`, and `meta.TestVerdictsTakeBoundedRoom`.
 
 **Cost.** Two limits that did not exist. Each new meta leader counts the daily one afresh, and an admin's exports and named snapshots are not counted.
 
@@ -55,3 +55,20 @@ and must be carried out after the second, and the cluster cannot tell which it h
 This covers exports, snapshots and admins' changes. It does not cover verdicts, which a protocol could collect, or evictions of scheduled snapshots.
 
 The proof had an independent, model-run check, and holds for as long as that promise has no horizon. The known issue was narrowed to the two kinds that it does not cover.
+
+## Verdicts and evictions
+
+| Option for verdicts | Verdict |
+|---|---|
+| Forget after a fixed time | A range may be down for longer, and would then tear its transaction. |
+| The coordinator reports when every range has the outcome | Most verdicts are asked for because the coordinator has died. |
+| Leaders report their oldest prepared attempt in heartbeats | It needs no log entry. But an idle range's clock stands still, so it would still accept a prepare that had been held up, after it had reported none. |
+| **A command in every range, and a horizon in the meta group** | Chosen. The command moves the range's clock, so that any attempt from before the horizon is overdue there, and is refused if one is still undecided. |
+
+The meta group refuses to judge an attempt from before its horizon, so it never gives two answers. A coordinator that wakes that late reports an unknown outcome.
+Only a range that `ranges recover` has rebuilt from an old copy can still hold such an attempt. It aborts it, as one of the last writes that a recovery may lose.
+A sweep wakes every range, as a pin does, so there is one only when a verdict is 15 minutes old, and none while a range is down. The verdicts of disk format 3 do not say when their attempts began, and stay.
+
+An eviction's reason takes some bits for each snapshot in any design, so a bound must forget some. The last 4,096 keep theirs. An earlier one answers as a scheduled snapshot that ran out does: 410 with the reason `lease`, or 404 once its schedule is deleted.
+
+The tests are `meta.TestVerdictsTakeBoundedRoom`, `txn.TestASweepFailsWhileARangeMayNeedAVerdict`, `txn.TestAfterASweepNoEarlierAttemptIsPrepared` and `meta.TestEvictionsTakeBoundedRoom`.

@@ -22,7 +22,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	alerts, page := readText(t, "../../../deploy/alerts.yml"), readText(t, "../../../docs/monitoring.md")
 	names := regexp.MustCompile(`\btidemark_\w+`).FindAllString(alerts+page, -1)
 	for _, name := range names {
-		if !strings.Contains(metrics, "# TYPE "+name+" ") && !strings.HasSuffix(name, "_") {
+		if !strings.Contains(metrics, "# TYPE "+strings.TrimSuffix(name, "_bucket")+" ") && !strings.HasSuffix(name, "_") {
 			t.Errorf("no node has the metric %s", name)
 		}
 	}

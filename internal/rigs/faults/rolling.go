@@ -30,11 +30,23 @@ func (n *nemesis) roll(ctx context.Context, nodes []*localcluster.Node, change f
 		if err := errors.Join(err, node.Restart(ctx)); err != nil {
 			return err
 		}
-		if _, err := n.awaitWhole(ctx, &injection{}); err != nil {
+		if err := n.awaitGate(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitGate waits, as the manual does, for one status that shows a whole cluster. The clients keep creating tables, so it seldom looks so for long.
+func (n *nemesis) awaitGate(ctx context.Context) (flaw error) {
+	ctx, cancel := context.WithTimeout(ctx, healLimit)
+	defer cancel()
+	for pause := time.Second; sleep(ctx, pause); pause = 100 * time.Millisecond {
+		if flaw = n.flaw(ctx, &injection{}); flaw == nil {
+			return nil
+		}
+	}
+	return errors.Join(ctx.Err(), flaw)
 }
 
 // rollingUpgrade takes every node to the next release, back, and forward again, and then finishes the upgrade. After the first time, it only restarts them.
