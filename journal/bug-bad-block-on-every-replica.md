@@ -13,7 +13,8 @@ Narrowed by [a scrubber](scrubbing.md) and [`ranges recover`](recovering-ranges.
 **Fix.** A range can now be [copied from several damaged voters](bug-next-block-stalls-rebuild.md), and a node is given up once [a trial](bug-empty-node-kept-out.md) has shown that for each of its ranges.
 So the three are rebuilt in turn, and the download ends about 6 s after they start.
 
-**What was weighed.** Letting damaged nodes serve the scans that they can would not do, since one piece can have a bad block on every node.
+**What was weighed.** Letting damaged nodes serve the scans that they can would not do by itself, since one piece can have a bad block on every node.
+They now do that too, because a node that could not be rebuilt, such as a lone one, exported no table at all. A scan that meets a bad block is unwound and fails (`whole.TestADamagedLoneNodeExportsTheTablesThatItCanRead`).
 
 **Test.** `TestABadBlockOnEachOfThreeNodesStopsNoExport`.
 
@@ -158,6 +159,16 @@ And in two seeds of four, a state was given up although it was sound, even the m
 A model-run test damaged all three nodes, and recovered 16 ranges. Their founders were dealt out over the nodes, so each node had some range's only replica, and none could be spared for a rebuild. Nor could those ranges grow, since a damaged node takes no replica.
 That lasted for the three minutes that were watched, in three runs of three, and no table could be exported. A sound fourth node did not end it.
 Among damaged nodes the founder is now always the same one, so the others are rebuilt first. The same scene was then whole 21 s after the recovery, in one run.
+
+## A node that was given up with a last copy
+
+**How it showed.** Two nodes had a bad block in the same row, which nothing had read yet. The third met a bad block elsewhere, and was given up at once, since the others counted as sound. Its copy of that row was the last, so the range could never be copied again.
+
+**Fix.** A node that has only bad blocks is given up after a trial of every one of its ranges, whatever the heartbeats say (`control/trial.go`). A store that cannot run at all is given up as before.
+
+**Test.** `whole.TestADamagedNodeIsKeptWhileItHasTheLastCopyOfARow` failed in one seed of two before, and passes in six of six.
+
+**Cost.** The node's ranges are read once more before its rebuild, one at a time and at the pace of a repair. Meanwhile it keeps voting, but does not compact. That was not measured on a large store.
 
 ## The meta group
 

@@ -32,7 +32,7 @@ A restored replica applies its log, and the others then find their records on it
 
 `whole.TestAMetaGroupWithBadBlocksOnEveryCopyComesBackByItself` stops one node early under load, and then spoils blocks on all three until each sound one has the last copy of some record. That is about 17 blocks of 26.
 Without the rule, both seeds that were tried failed. With it, one seed of four still did. The first node to find a bad block was given up at once, since the other two had not read theirs yet and counted as sound, and it took last copies with it.
-So the meta leader now reads all of its records from the disk before it gives up a member at that member's request. Twelve seeds of twelve then passed.
+So the meta leader now reads all of its records from the disk before it gives up a member with a bad block. Twelve seeds of twelve then passed.
 
 The cases are in `replica/restore_test.go`, and `recordsum.TestAPuzzleGivesTheRecordsOfItsMomentOrNone` checks the solver against random histories.
 

@@ -2928,23 +2928,41 @@ func (z *Response) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Retirement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Node"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Readable == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "Running"
-	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Running)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendString(o, z.Token)
+		// string "Addr"
+		o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+		o = msgp.AppendString(o, z.Addr)
+		// string "Running"
+		o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Running)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Readable"
+			o = append(o, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
+			o = msgp.AppendBool(o, z.Readable)
+		}
+	}
 	return
 }
 
@@ -2990,6 +3008,12 @@ func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Running")
 				return
 			}
+		case "Readable":
+			z.Readable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Readable")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3004,7 +3028,7 @@ func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Retirement) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -50,7 +50,7 @@ func (l *Leader) join(ctx context.Context, n *meta.Node) (meta.Result, error) {
 	if len(displaced) == 0 {
 		return l.command(ctx, command)
 	}
-	return l.giveUp(ctx, command, displaced...)
+	return l.giveUp(ctx, command, byHeartbeats, displaced...)
 }
 
 // retire marks a member as lost at its own request.
@@ -69,7 +69,7 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 			return meta.Result{Err: base.Errorf(base.InUse, "node %d was at %s lately, and may have another folder there, so it is not given up before --dead-after", m.ID, m.Addr)}, nil
 		}
 		r.Node = m.ID
-		result, err = l.giveUp(ctx, &meta.Command{Lose: m.ID}, m)
+		result, err = l.giveUp(ctx, &meta.Command{Lose: m.ID}, proof(r.Readable), m)
 	}
 	result.Node = r.Node
 	l.inspect(func(m *meta.Machine) { result.Removed = m.WasRemoved(r.Node) })
@@ -98,15 +98,15 @@ func (l *Leader) isLongSilent(n meta.Node) bool {
 }
 
 // giveUp applies a command that marks some members as lost, unless one of them is needed.
-func (l *Leader) giveUp(ctx context.Context, c *meta.Command, members ...meta.Node) (meta.Result, error) {
-	since, hopeful := l.callRollToSpare(ctx, members[0].ID), l.mayAnswer(members)
+func (l *Leader) giveUp(ctx context.Context, c *meta.Command, by proof, members ...meta.Node) (meta.Result, error) {
+	since, hopeful := l.callRollToSpare(ctx, members[0].ID, by), l.mayAnswer(members)
 	if err := l.losing.Acquire(ctx, 1); err != nil {
 		return meta.Result{}, err
 	}
 	defer l.losing.Release(1)
 	for _, m := range members {
-		refusal := l.objectToLoss(m.ID, since)
-		if refusal == nil && c.Lose != 0 {
+		refusal := l.objectToLoss(m.ID, since, by)
+		if refusal == nil && by == byReading {
 			refusal = l.readMetaWithout(m.ID)
 		}
 		if refusal != nil && hopeful[m.ID] {
@@ -137,14 +137,14 @@ func (l *Leader) callRoll(ctx context.Context, enough func(heardSince) bool) hea
 }
 
 // callRollToSpare waits for enough heartbeats to spare a node.
-func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID) heardSince {
-	return l.callRoll(ctx, func(since heardSince) bool { return l.objectToLoss(node, since) == nil })
+func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID, by proof) heardSince {
+	return l.callRoll(ctx, func(since heardSince) bool { return l.objectToLoss(node, since, by) == nil })
 }
 
 // objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a quorum
-// of voters that have been heard from since some time, and among those one whose store is sound, or else a [trial] that has passed.
+// of voters that have been heard from since some time, and a [proof] that those have a whole copy.
 // Node zero may be any that has not been heard from.
-func (l *Leader) objectToLoss(node base.NodeID, since heardSince) *base.Error {
+func (l *Leader) objectToLoss(node base.NodeID, since heardSince, by proof) *base.Error {
 	if l.recoveryNeeds(node) {
 		return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d until a lost range has been rebuilt from it", node)
 	}
@@ -163,7 +163,7 @@ func (l *Leader) objectToLoss(node base.NodeID, since heardSince) *base.Error {
 		}
 		if live.Serves(r.Descriptor) {
 			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, votersOn(r.Descriptor, live.Up)}
-			if votersOn(r.Descriptor, sound) > 0 || l.trials.hasPassed(question) {
+			if by == byHeartbeats && votersOn(r.Descriptor, sound) > 0 || l.trials.hasPassed(question) {
 				continue
 			}
 			untried[question] = r.Descriptor
@@ -190,18 +190,26 @@ func (l *Leader) objectToLoss(node base.NodeID, since heardSince) *base.Error {
 		"Start those nodes, or this one, with their data. If that is gone for good, run 'tidemark nodes give-up %d'", node, needy, wanted, node)
 }
 
-// forgettings returns the commands that take out of the catalog the members which are leaving, and hold nothing.
+// forgettings returns the commands that take out of the catalog the members which are leaving, and hold nothing but lost ranges of deleted or replaced tables.
 // The range map may lag, so a move under way counts too, and a storage node that is up must itself say that it is empty.
 func (l *Leader) forgettings() (commands []meta.Command) {
 	var leavers []meta.Node
+	hopeful, useless := l.mayAnswer(l.members()), map[base.NodeID]int{}
 	l.inspect(func(m *meta.Machine) {
-		leavers = slices.DeleteFunc(slices.Clone(m.Catalog.Nodes), func(n meta.Node) bool { return n.Staying() || m.Holds(n.ID) })
+		leavers = slices.DeleteFunc(slices.Clone(m.Catalog.Nodes), func(n meta.Node) bool {
+			if n.Staying() || m.Holds(n.ID) {
+				return true
+			}
+			left := m.RangesOn(n.ID) // all are deserted
+			useless[n.ID] = len(left)
+			return slices.ContainsFunc(left, func(d base.Descriptor) bool { return mayServeAgain(d, hopeful) })
+		})
 	})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range leavers {
 		r := l.nodes[n.ID]
-		if holds := n.Role == meta.StorageNode && l.up(n) && (r == nil || r.load.Replicas > 0); !holds && !l.isMovingTo(n.ID) {
+		if holds := n.Role == meta.StorageNode && l.up(n) && (r == nil || r.load.Replicas > useless[n.ID]); !holds && !l.isMovingTo(n.ID) {
 			commands = append(commands, meta.Command{Forget: n.ID, KeepOut: true})
 		}
 	}

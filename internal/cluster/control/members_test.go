@@ -137,7 +137,7 @@ func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	t.Parallel()
 	r := newMembersRig(t)
 	retire := func(id base.NodeID) Request {
-		return Request{Retire: &Retirement{id, fmt.Sprint("t", id), fmt.Sprint("a", id), true}}
+		return Request{Retire: &Retirement{Node: id, Token: fmt.Sprint("t", id), Addr: fmt.Sprint("a", id), Running: true}}
 	}
 	r.answers(2, meta.Load{})
 	r.answers(3, meta.Load{Damaged: true})

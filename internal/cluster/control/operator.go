@@ -16,7 +16,7 @@ func (l *Leader) abandon(ctx context.Context, c *meta.Command, belated bool) (me
 		switch {
 		case n.ID != c.GiveUp || n.Lost || l.Occupant(ctx, n.Addr) != n.Token:
 		case belated:
-			return l.giveUp(ctx, c, n)
+			return l.giveUp(ctx, c, byHeartbeats, n)
 		default:
 			return meta.Result{Err: ErrRunning(n)}, nil
 		}

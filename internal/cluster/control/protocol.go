@@ -58,6 +58,8 @@ type Retirement struct {
 	Token   string
 	Addr    string
 	Running bool // the asker goes on acting as that node meanwhile
+	// Readable says that only some blocks of the store are bad, so that it may have the last copy of a record.
+	Readable bool `msg:",omitempty"`
 }
 
 // Response answers a [Request].

@@ -12,6 +12,16 @@ import (
 // Heartbeats say only that a store has a bad block somewhere. So before a node is given up that would leave
 // a range to damaged voters alone, the range's leader proves that it can read a whole copy from those.
 
+// proof is how it is shown that a range's other voters have a whole copy.
+type proof bool
+
+const (
+	// byHeartbeats needs a trial only if they all say that they are damaged. It suits a store that is of no more use anyway.
+	byHeartbeats proof = false
+	// byReading always needs one, since a node counts as sound until something has read its bad block.
+	byReading proof = true
+)
+
 // restAfterTrial follows a failure, and lets the trials for another node have their turn.
 const restAfterTrial = 2 * time.Second
 

@@ -100,11 +100,31 @@ func (m *Machine) isThirdOfPair(id base.NodeID) bool {
 		!slices.ContainsFunc(m.Ranges, func(r Range) bool { return votes(r.Descriptor) })
 }
 
-// Holds reports whether any range is known to have a replica on a node, or a recovery needs a copy there.
+// Holds reports whether any range that is not deserted is known to have a replica on a node, or a recovery needs a copy there.
 func (m *Machine) Holds(id base.NodeID) bool {
 	_, held := m.State.Descriptor.On(id)
 	needs := func(r Recovery) bool { return !r.Done && slices.Contains(r.Needs(), id) }
-	return held || slices.ContainsFunc(m.Catalog.Recoveries, needs) || slices.ContainsFunc(m.Ranges, func(r Range) bool { _, on := r.Descriptor.On(id); return on })
+	return held || slices.ContainsFunc(m.Catalog.Recoveries, needs) || slices.ContainsFunc(m.RangesOn(id), func(d base.Descriptor) bool { return !m.isDeserted(d) })
+}
+
+// RangesOn returns the tables' ranges that are known to have a replica on a node.
+func (m *Machine) RangesOn(id base.NodeID) (found []base.Descriptor) {
+	for _, r := range m.Ranges {
+		if _, on := r.Descriptor.On(id); on {
+			found = append(found, r.Descriptor)
+		}
+	}
+	return found
+}
+
+// isDeserted reports whether a range's table is closing and not pinned, and most of its voters have left or are leaving.
+// If those are gone for good, no replica of it can ever be moved, and nothing will read one.
+func (m *Machine) isDeserted(d base.Descriptor) bool {
+	table := d.Span.Start.Table()
+	stays := func(id base.NodeID) bool {
+		return slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Staying() })
+	}
+	return m.Format >= 4 && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.isPinned(table) && !d.HasQuorum(stays)
 }
 
 func (m *Machine) forget(id base.NodeID, keepOut bool) {

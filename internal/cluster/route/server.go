@@ -148,23 +148,23 @@ func (r *Router) takeReadSlot() bool {
 }
 
 // ReadAt calls f with this node's replica of the range that holds key, as it stood at ts.
-// It reports false if there is none. Any replica will do, since a ready pin never changes.
+// It reports false if there is none, or if a bad block has cut f short. Any replica will do, since a ready pin never changes.
 func (r *Router) ReadAt(ts base.Timestamp, key base.Key, f func(ranges.Instant, statemachine.Scanner)) bool {
 	rep := r.host.Holding(key)
 	if rep == nil {
 		return false
 	}
-	var read func()
+	var read func() bool
 	rep.InspectForScan(func(m statemachine.Machine) {
 		if instant, ok := m.(*ranges.Range).At(ts); ok && instant.Span.Contains(key) {
 			view := r.host.Store.View()
-			read = func() { defer view.Close(); f(instant, view) }
+			read = func() bool {
+				defer view.Close()
+				return view.Within(func(s statemachine.Scanner) { f(instant, s) }) == nil
+			}
 		}
 	})
-	if read != nil {
-		read()
-	}
-	return read != nil
+	return read != nil && read()
 }
 
 func (r *Router) servePieces(req *request) ([]byte, error) {

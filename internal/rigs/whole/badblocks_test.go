@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -211,5 +212,60 @@ func TestALoneVoterTakesItsLostStatesFromALearnerThatComesLate(t *testing.T) {
 		c.Mend()
 		c.MustServe(outageTime)
 		c.awaitLogged("took a lost state from a peer")
+	})
+}
+
+// The two others count as sound, since nothing has read their bad blocks yet.
+func TestADamagedNodeIsKeptWhileItHasTheLastCopyOfARow(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		table := newMemos(c, 60)
+		c.Clients.Rest(true) // since any lookup has a node read all of a small store
+		time.Sleep(outageTime)
+		for i, row := range []int{50, 50, 10} {
+			c.Storage[i].Stop()
+			table.spoil(c.Storage[i], row)
+			if row == 10 { // as if it had met the block
+				c.Storage[i].EditDisk(func(fs vfs.FS) {
+					must.Do(must.Get(fs.Create(fs.PathJoin(Dir, "data", "bad-block"), vfs.WriteCategoryUnspecified)).Close())
+				})
+			}
+			c.Storage[i].Start()
+			time.Sleep(4 * time.Second)
+		}
+		time.Sleep(outageTime)
+		c.Clients.Rest(false)
+		c.AwaitWhole()
+		var got struct{ Row struct{ Memo string } }
+		if c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/memos/row?id=50", "", &got) }); got.Row.Memo != table.may[50][0] {
+			c.Fatalf("the row is %.20q", got.Row.Memo)
+		}
+	})
+}
+
+func TestADamagedLoneNodeExportsTheTablesThatItCanRead(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		only, table := c.Storage[0], newMemos(c, 30)
+		c.wideTable("sound")
+		c.commit(putOp("sound", 0, 7))
+		only.Stop()
+		table.spoil(only, 15)
+		only.Start()
+		c.awaitLogged("the store cannot drop its bad blocks yet")
+		download := func(name string, into any) error {
+			var made client.Export
+			c.Must(func(m *Machine) error {
+				return m.Change(http.MethodPost, "/v1/exports", fmt.Sprintf(`{"table":%q,"format":"ndjson"}`, name), &made)
+			})
+			defer c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+made.ID, "", nil) })
+			return only.Call(http.MethodGet, must.Get(url.Parse(made.URL)).RequestURI(), "", into)
+		}
+		if download("memos", nil) == nil {
+			c.Fatalf("a table was exported without a row")
+		}
+		var row struct{ N int }
+		if err := download("sound", &row); err != nil || row.N != 7 {
+			c.Fatalf("the export has %+v: %v", row, err)
+		}
+		c.recoverAll(func() {})
 	})
 }

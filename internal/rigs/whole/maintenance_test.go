@@ -163,7 +163,9 @@ func TestACordonedNodeLeadsNothingAndKeepsItsReplicasForThatLong(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.awaitNode(id, 0, "still leads nothing", leadsNothing)
 
-		c.Must(func(m *Machine) error { return m.Change(http.MethodPost, fmt.Sprintf("/v1/nodes/%d/uncordon", id), "", nil) })
+		c.Must(func(m *Machine) error {
+			return m.Change(http.MethodPost, fmt.Sprintf("/v1/nodes/%d/uncordon", id), "", nil)
+		})
 		c.awaitNode(id, 15*time.Second, "leads again", func(n client.Node) bool { return n.Leaders > 0 && n.CordonLeftSeconds == 0 })
 
 		c.cordon(id, 2*c.DeadAfter)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // holders returns the machines of the first range of some table.
@@ -156,12 +157,13 @@ func TestARangeWithNoVoterLeftIsRecoveredFromItsObserver(t *testing.T) {
 	})
 }
 
-func TestTheLostRangeOfAReplacedTableLeavesTheClusterWhole(t *testing.T) {
+func TestTheLostRangeOfAReplacedTableLeavesTheClusterWholeAndHoldsUpNoDrain(t *testing.T) {
 	Run(t, Options{Storage: 5}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		newMemos(c, 1)
 		time.Sleep(15 * time.Second)
-		pair := c.holdersOf("memos")[:2]
+		holders := c.holdersOf("memos")
+		pair, survivor := holders[:2], holders[2]
 		var load client.Load
 		c.Must(func(m *Machine) error {
 			return m.Change(http.MethodPost, "/v1/loads", `{"table":"memos","replace":true}`, &load)
@@ -171,5 +173,13 @@ func TestTheLostRangeOfAReplacedTableLeavesTheClusterWhole(t *testing.T) {
 		c.loseForGood(pair)
 		c.recoverTables(func() {})
 		c.Clients.Rest(false)
+		c.AwaitWhole()
+		c.Add(meta.StorageNode).Start()
+		c.AwaitWhole()
+		c.Remove(c.ID(survivor))
+		if !Await(HealTime, func() bool { return !survivor.Running() }) {
+			c.Fatalf("the drain has not ended")
+		}
+		c.Retire(survivor)
 	})
 }

@@ -169,6 +169,6 @@ func (n *Node) retireVia(ctx context.Context, via sponsor) (meta.Result, error) 
 		return meta.Result{}, errUnreached
 	}
 	id := n.folder.Identity()
-	resp, err := n.askVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil}})
+	resp, err := n.askVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil, Readable: n.folder.HasBadBlock()}})
 	return resp.Result, err
 }

@@ -228,6 +228,7 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 	err := render.ErrNotHere
 	scan := func(instant ranges.Instant, view statemachine.Scanner) {
 		span.End = min(span.End, instant.Span.End)
+		err = errBadBlock // unless read returns
 		err = read(instant.Read(view, span))
 	}
 	if m := n.member.Load(); m != nil && !m.router.ReadAt(ts, span.Start, scan) && m.catchUp(span.Start) {

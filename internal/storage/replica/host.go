@@ -72,7 +72,7 @@ type Config struct {
 	LogBytes int64
 	// Memory sizes the write buffers, and bounds the entries that are held in memory.
 	Memory memory.Scale
-	// Damaged says that a part of the store cannot be read. The replicas then vote and log, but give way to any other leader, and serve no scan.
+	// Damaged says that a part of the store cannot be read. The replicas then vote and log, but give way to any other leader.
 	Damaged bool
 	// TrustDisks is [Host.Vouch] from the start.
 	TrustDisks bool

@@ -66,11 +66,8 @@ func (r *Replica) deleteParts(buffer *store.Buffer, from int) {
 }
 
 // InspectForScan is [Replica.Inspect] for a caller that will read the machine's records from a view of the store.
-// It does not call f while some of them are missing, or may be damaged.
+// It does not call f while some of them are missing.
 func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
-	if r.host.Damaged {
-		return
-	}
 	r.Inspect(func(m statemachine.Machine) {
 		if r.saveBeforeScan {
 			// The caller may survive a panic, but the replica must not go on from half of a save.

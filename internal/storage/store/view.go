@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // View is the store as it was at one moment. It is not safe for concurrent use.
@@ -42,6 +44,36 @@ func (v *View) TryScan(start, end string, yield func(key, value []byte) bool) er
 	iter, err := v.iter.Clone(pebble.CloneOptions{})
 	v.store.check(err)
 	return v.store.onlyBadBlock(errors.Join(scanWith(iter, start, end, yield), iter.Close()))
+}
+
+// Within runs work that only reads the view. On a store that is known to be damaged, a scan that meets a bad block
+// does not return to that work, which must therefore release its locks with defer, and the block's error is returned.
+func (v *View) Within(work func(statemachine.Scanner)) (err error) {
+	if !v.store.cfg.Damaged {
+		work(v)
+		return nil
+	}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case cutShort:
+			err = cause.error
+		default:
+			panic(cause)
+		}
+	}()
+	work(unwindingScanner{v})
+	return nil
+}
+
+type cutShort struct{ error }
+
+type unwindingScanner struct{ view *View }
+
+func (s unwindingScanner) Scan(start, end string, yield func(key, value []byte) bool) {
+	if err := s.view.TryScan(start, end, yield); err != nil {
+		panic(cutShort{err})
+	}
 }
 
 // ScanAsFarAsItCan is [View.TryScan], which reads the first block of each file in its way before it yields any record.
