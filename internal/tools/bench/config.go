@@ -67,6 +67,7 @@ type Partners struct {
 	WAN        bool          `json:"wan,omitempty"`           // each has a near, a mid or a far link, and a deadline
 	Slack      time.Duration `json:"slack_ns"`                // in each deadline
 	DropEvery  time.Duration `json:"drop_every_ns,omitempty"` // the mean time between further drops of a link
+	GiveUp     time.Duration `json:"give_up_ns,omitempty"`    // how long after its request a partner fails; 0 is never
 	Start      string        `json:"start"`                   // rush, staggered or mixed
 	Spread     time.Duration `json:"spread_ns"`               // over which staggered partners start; 0 means the time in which a fifth as many writes as rows arrive
 	Format     string        `json:"format"`                  // ndjson, csv or mixed
@@ -161,7 +162,7 @@ func (c Config) Validate() error {
 	require(err == nil || p.Format == mixed, "unknown format %q: use ndjson, csv or mixed", p.Format)
 	require(c.Window >= 100*time.Millisecond && c.Window%time.Millisecond == 0, "a window must last at least 100ms, in whole milliseconds")
 	require(min(c.Baseline, c.SlowestBaseline, load.Timeout) > 0, "the baseline, its limit and the timeout must be positive")
-	require(min(c.Warmup, c.After, c.Duration, c.Control, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold, p.Slack, p.DropEvery, c.UndisturbedWait) >= 0, "a duration cannot be negative")
+	require(min(c.Warmup, c.After, c.Duration, c.Control, load.LargeEvery, load.SurgeAfter, p.Spread, p.Slow, p.Hold, p.Slack, p.GiveUp, p.DropEvery, c.UndisturbedWait) >= 0, "a duration cannot be negative")
 	require(len(c.Faults.At) == 0 || slices.Min(c.Faults.At) >= 0, "a fault cannot come before the night")
 	between("the number of expected node losses", float64(c.Faults.Losses), 0, 1000)
 	between("a control night's drift", c.ControlDrift, 0, 1000)

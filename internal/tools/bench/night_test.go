@@ -193,3 +193,13 @@ func TestEveryShapeIsCheckedInBothFormats(t *testing.T) {
 		})
 	}
 }
+
+func TestPartnerThatGivesUpFailsTheNight(t *testing.T) {
+	t.Parallel()
+	cfg := shortNight()
+	cfg.Partners.Hold, cfg.Partners.GiveUp = time.Hour, 200*time.Millisecond
+	r := runNight(t, cfg, startFake(t, bugs{}))
+	if r.Gate("copies").Passed || r.LongestWait != latency.Infinite || !strings.Contains(r.Copies[0].Problem, "gave up after 200ms") {
+		t.Errorf("the wait was %v, and the gates are %+v", r.LongestWait, r.Gates)
+	}
+}

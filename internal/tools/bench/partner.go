@@ -120,11 +120,20 @@ func (p *partner) pull(ctx context.Context, c *Copy, req client.ExportRequest) (
 		req.IdleSeconds = new((hold + partnerPatience).Seconds())
 	}
 	c.Asked = seconds(cfg.nightStart() + p.start)
-	export, err := p.client.CreateExport(ctx, req)
-	if err != nil {
+	var export client.Export
+	defer func(ctx context.Context) {
+		if export.ID != "" {
+			err = errors.Join(err, p.client.DeleteExport(ctx, export.ID))
+		}
+	}(ctx)
+	if limit := cfg.Partners.GiveUp; limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, cfg.nightStart()+p.start+limit-rec.now(), fmt.Errorf("it gave up after %v", limit))
+		defer cancel()
+	}
+	if export, err = p.client.CreateExport(ctx, req); err != nil {
 		return fmt.Errorf("creating the export: %w", err)
 	}
-	defer func() { err = errors.Join(err, p.client.DeleteExport(ctx, export.ID)) }()
 	c.Created, c.SnapshotTS, c.Rows, c.Bytes = seconds(rec.now()), export.SnapshotTS, export.Rows, export.Bytes
 
 	if err := wait.For(ctx, cfg.Partners.Hold); err != nil {

@@ -115,6 +115,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.BoolVar(&p.OneInstant, "one-instant", p.OneInstant, "all partners take one named snapshot, made as the night begins")
 	f.BoolVar(&p.WAN, "wan", p.WAN, "give each partner a near, mid or far link, and a deadline of its own")
 	f.DurationVar(&p.Slack, "slack", p.Slack, "what a deadline allows beyond 1.3 times the link's own time")
+	f.DurationVar(&p.GiveUp, "give-up-after", p.GiveUp, "a partner fails if it has no copy by then, so that a very slow night still gets a report")
 	f.StringVar(&p.Start, "start", p.Start, "rush (within a second), staggered, or mixed (half each)")
 	f.DurationVar(&p.Spread, "spread", p.Spread, "the time over which staggered partners start (default: the time in which a fifth as many writes as rows arrive)")
 	f.StringVar(&p.Format, "format", p.Format, "ndjson, csv, or mixed (half each)")
