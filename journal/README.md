@@ -22,6 +22,9 @@ The last column below says where an entry describes a mechanism that has since b
 | [main-job](main-job.md) | The nightly pull, and what other systems do with it | |
 | [baseline](baseline.md) | The first whole product, and its figures | It describes only `38ff094`. |
 | [latency-gates](latency-gates.md) | Telling harm to live traffic from noise | |
+| [modelled-cluster](modelled-cluster.md) | Delay and stolen CPU on one machine, beside the real ones | |
+| [table-shapes](table-shapes.md) | Tables to tune on, and tables only to report on | |
+| [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | |
 | [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
 | [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |

@@ -106,7 +106,7 @@ func (p *partner) run(ctx context.Context, at cutOff) {
 				c.Floor = w.rec.newestAcked()
 			}
 			if err := p.pull(ctx, &c, client.ExportRequest{Table: t.name, Format: c.Format, Snapshot: at.name}); err != nil {
-				c.Problem = err.Error()
+				c.Problem, c.Done = err.Error(), seconds(w.rec.now())
 			}
 			w.rec.update(func() { w.rec.Copies = append(w.rec.Copies, c) })
 		})
