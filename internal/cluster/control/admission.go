@@ -85,7 +85,7 @@ type outlook struct {
 // so that such an export neither waits for measurements nor makes others wait.
 func (o *outlook) addUnmeasured(d download) {
 	d.lease = max(d.lease, leastLeaseToWait.Seconds())
-	o.unmeasured = o.unmeasured.with(d)
+	o.unmeasured.downloads = append(o.unmeasured.downloads, d)
 }
 
 // assess returns a refusal that needs no forecast, if there is one. Otherwise it returns the outlook.
@@ -156,7 +156,7 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 		default:
 			d.most = s.meanRate
 		}
-		o.all = o.all.with(d)
+		o.all.downloads = append(o.all.downloads, d)
 		o.all.capacity += s.meanRate
 	}
 	if a.newcomer != nil {
@@ -169,7 +169,7 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 			return d
 		}
 		for _, e := range a.admitted {
-			o.all = o.all.with(expected(e))
+			o.all.downloads = append(o.all.downloads, expected(e))
 			o.addUnmeasured(expected(e))
 		}
 		o.newcomer = expected(*a.newcomer)

@@ -2018,8 +2018,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2049,37 +2049,41 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Retire == nil {
+	if z.UsageOf == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Recover == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Revocations == false {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Member == "" {
+	if z.Revocations == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Spare == nil {
+	if z.Member == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Belated == false {
+	if z.Spare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Without == nil {
+	if z.Belated == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Balance == false {
+	if z.Without == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2169,6 +2173,18 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Usage)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "UsageOf"
+			o = append(o, 0xa7, 0x55, 0x73, 0x61, 0x67, 0x65, 0x4f, 0x66)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UsageOf)))
+			for za0001 := range z.UsageOf {
+				o, err = z.UsageOf[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "UsageOf", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2181,7 +2197,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			if z.Recover == nil {
@@ -2200,17 +2216,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Recover.Plan)
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Member"
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Spare"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
 			if z.Spare == nil {
@@ -2223,24 +2239,24 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Belated"
 			o = append(o, 0xa7, 0x42, 0x65, 0x6c, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Belated)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
-			for za0001 := range z.Without {
-				o, err = z.Without[za0001].MarshalMsg(o)
+			for za0002 := range z.Without {
+				o, err = z.Without[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Without", za0001)
+					err = msgp.WrapError(err, "Without", za0002)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2370,6 +2386,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
+		case "UsageOf":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UsageOf")
+				return
+			}
+			if cap(z.UsageOf) >= int(zb0002) {
+				z.UsageOf = (z.UsageOf)[:zb0002]
+			} else {
+				z.UsageOf = make([]meta.ExportID, zb0002)
+			}
+			for za0001 := range z.UsageOf {
+				bts, err = z.UsageOf[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UsageOf", za0001)
+					return
+				}
+			}
 		case "Retire":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2398,14 +2433,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recover == nil {
 					z.Recover = new(Recover)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recover")
 					return
 				}
-				for zb0002 > 0 {
-					zb0002--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recover")
@@ -2469,21 +2504,21 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Without":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Without")
 				return
 			}
-			if cap(z.Without) >= int(zb0003) {
-				z.Without = (z.Without)[:zb0003]
+			if cap(z.Without) >= int(zb0004) {
+				z.Without = (z.Without)[:zb0004]
 			} else {
-				z.Without = make([]base.NodeID, zb0003)
+				z.Without = make([]base.NodeID, zb0004)
 			}
-			for za0001 := range z.Without {
-				bts, err = z.Without[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Without {
+				bts, err = z.Without[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Without", za0001)
+					err = msgp.WrapError(err, "Without", za0002)
 					return
 				}
 			}
@@ -2537,7 +2572,11 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Deliveries.Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 7
+	s += 6 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.UsageOf {
+		s += z.UsageOf[za0001].Msgsize()
+	}
+	s += 7
 	if z.Retire == nil {
 		s += msgp.NilSize
 	} else {
@@ -2556,8 +2595,8 @@ func (z *Request) Msgsize() (s int) {
 		s += z.Spare.Msgsize()
 	}
 	s += 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Without {
-		s += z.Without[za0001].Msgsize()
+	for za0002 := range z.Without {
+		s += z.Without[za0002].Msgsize()
 	}
 	s += 8 + msgp.BoolSize
 	return

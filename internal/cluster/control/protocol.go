@@ -21,6 +21,7 @@ type Request struct {
 	Sections   *SectionsOf         `msg:",omitempty"`
 	Deliveries *meta.DeliveryQuery `msg:",omitempty"`
 	Usage      bool                `msg:",omitempty"`
+	UsageOf    []meta.ExportID     `msg:",omitempty"`
 	Retire     *Retirement         `msg:",omitempty"`
 	Recover    *Recover            `msg:",omitempty"`
 	// Revocations asks for nothing but [Response.Revoked].

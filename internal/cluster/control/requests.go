@@ -82,6 +82,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Sections = l.sections(req.Sections)
 	case req.Recover != nil:
 		resp.Recovery, resp.Result, err = l.recover(ctx, req.Recover)
+	case req.UsageOf != nil:
+		resp.Usage = l.usageOf(req.UsageOf)
 	case req.Usage:
 		resp.Usage = l.usage()
 	case req.Balance:

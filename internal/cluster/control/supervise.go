@@ -30,6 +30,7 @@ type exportReport struct {
 	excused   time.Time     // when a node that its client may be asking last could not serve it
 	overSince time.Time     // zero while it is within its budget
 	lived     time.Time     // when it was last seen not to have ended
+	held      holding       // as it was then
 	speed     speed
 	prepared  int // percent
 }
@@ -75,7 +76,7 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	})
 	for _, e := range active {
 		r := lookup(l.exports, e.ID)
-		r.lived = now
+		r.lived, r.held = now, held[e.ID]
 		refused := e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls)
 		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
 			r.excused = now

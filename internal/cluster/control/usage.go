@@ -64,12 +64,7 @@ func (l *Leader) usage() *meta.Usage {
 	}
 	held := l.heldBytes()
 	for _, e := range s.exports {
-		report := lookup(l.exports, e.ID)
-		speed := &report.speed
-		u.Exports = append(u.Exports, meta.ExportUsage{
-			ID: e.ID, HeldBytes: held[e.ID].reported, SentBytes: speed.sent, Rate: speed.rate, MinuteRate: speed.minuteRate(), LimitedBy: l.bottleneck(speed, s.storage),
-			Prepared: report.prepared,
-		})
+		u.Exports = append(u.Exports, l.describeUse(e.ID, lookup(l.exports, e.ID), held[e.ID], s.storage))
 	}
 	return u
 }

@@ -228,7 +228,8 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 		return
 	}
 	// Ended exports move to the end of the list, so that they stand in the order in which they ended.
-	var rest, ended []Export
+	var ended []Export
+	rest := m.Catalog.Exports[:0]
 	for _, e := range m.Catalog.Exports {
 		if !ending(e) {
 			rest = append(rest, e)

@@ -36,7 +36,7 @@ func (s *server) createExports(c *call) error {
 	if err != nil {
 		return err
 	}
-	usage := s.usageIfAny(c)
+	usage := s.usageIfAny(c, exports...)
 	var answer client.ExportBatch[client.Export]
 	for i := range exports {
 		answer.Exports = append(answer.Exports, s.describeInFull(c, &exports[i], usage))

@@ -64,6 +64,8 @@ type Exports interface {
 	// ReleaseExport ends an export, and keeps what its client reports of its copy.
 	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string, verified bool) error
 	Deliveries(ctx context.Context, q meta.DeliveryQuery) (meta.DeliveryPage, error)
+	// UsageOf returns only the time, and the figures of one or more exports.
+	UsageOf(ctx context.Context, ids []meta.ExportID) (meta.Usage, error)
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
 	CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
 	DeleteSnapshot(ctx context.Context, o *meta.Origin, name string) error

@@ -139,7 +139,7 @@ func (s *server) listExports(c *call) error {
 	if err != nil {
 		return err
 	}
-	usage := s.usageIfAny(c)
+	usage := s.usageIfAny(c, exports...)
 	var list []client.Export
 	for i := range exports {
 		list = append(list, s.describeExport(c, &exports[i], usage))
@@ -156,14 +156,7 @@ func (s *server) getExport(c *call) error {
 }
 
 func (s *server) replyExport(c *call, status int, e *meta.Export) error {
-	var usage *meta.Usage
-	switch {
-	case e.Preparing():
-		usage = s.polled.get(func() *meta.Usage { return s.usageIfAny(c) })
-	case e.Ended == "":
-		usage = s.usageIfAny(c)
-	}
-	return c.reply(status, s.describeInFull(c, e, usage))
+	return c.reply(status, s.describeInFull(c, e, s.usageIfAny(c, *e)))
 }
 
 // describeInFull adds what lists leave out.
@@ -178,11 +171,20 @@ func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) clie
 	return described
 }
 
-// usageIfAny returns the meta leader's figures, or nil if it cannot give them in time.
-func (s *server) usageIfAny(c *call) *meta.Usage {
+// usageIfAny returns the meta leader's figures for some exports, or nil if all have ended or it cannot give them in time.
+func (s *server) usageIfAny(c *call, exports ...meta.Export) *meta.Usage {
+	var ids []meta.ExportID
+	for i := range exports {
+		if exports[i].Ended == "" {
+			ids = append(ids, exports[i].ID)
+		}
+	}
+	if ids == nil {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(c.ctx(), usageTimeout)
 	defer cancel()
-	usage, err := s.Cluster.Usage(ctx)
+	usage, err := s.Cluster.UsageOf(ctx, ids)
 	if err != nil {
 		return nil
 	}

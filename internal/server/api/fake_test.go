@@ -244,3 +244,7 @@ func (f *fakeCluster) ChangeKey(_ context.Context, _ *meta.Origin, c meta.KeyCha
 func (f *fakeCluster) RotateKey(_ context.Context, _ *meta.Origin, r meta.Rotation) (meta.Key, error) {
 	return meta.Key{Name: r.Name, Role: meta.Partner}, f.failed()
 }
+
+func (f *fakeCluster) UsageOf(ctx context.Context, _ []meta.ExportID) (meta.Usage, error) {
+	return f.Usage(ctx)
+}

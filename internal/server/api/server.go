@@ -75,7 +75,6 @@ type server struct {
 
 	widths  admission.Widths
 	streams streams
-	polled  sharedUsage
 }
 
 // call is one request on its way through the server.

@@ -2,8 +2,6 @@ package api
 
 import (
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -41,31 +39,4 @@ func schemaOf(v *meta.View, e *meta.Export) *schema.Definition {
 		return nil
 	}
 	return new(selection.Table().Definition())
-}
-
-// usageLife is how old the figures may be that describe an export which is preparing.
-const usageLife = 250 * time.Millisecond
-
-// sharedUsage lets hundreds of clients that poll their exports share one question to the meta leader.
-type sharedUsage struct {
-	mu    sync.Mutex
-	usage *meta.Usage
-	asked time.Time
-}
-
-// get returns the last figures, and asks for new ones if those are old and no other caller is doing so.
-func (s *sharedUsage) get(ask func() *meta.Usage) *meta.Usage {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.asked) >= usageLife {
-		s.asked = time.Now()
-		s.mu.Unlock()
-		usage := ask()
-		s.mu.Lock()
-		s.usage = usage
-	}
-	if s.usage == nil || time.Since(s.asked) > usageTimeout {
-		return nil
-	}
-	return s.usage
 }

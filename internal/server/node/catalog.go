@@ -160,7 +160,16 @@ func (n *Node) RemoveNode(ctx context.Context, o *meta.Origin, id base.NodeID) e
 
 // Usage implements [api.Cluster].
 func (n *Node) Usage(ctx context.Context) (meta.Usage, error) {
-	resp, err := n.askMeta(ctx, &control.Request{Usage: true})
+	return n.askUsage(ctx, &control.Request{Usage: true})
+}
+
+// UsageOf implements [api.Cluster].
+func (n *Node) UsageOf(ctx context.Context, ids []meta.ExportID) (meta.Usage, error) {
+	return n.askUsage(ctx, &control.Request{UsageOf: ids})
+}
+
+func (n *Node) askUsage(ctx context.Context, req *control.Request) (meta.Usage, error) {
+	resp, err := n.askMeta(ctx, req)
 	if err != nil {
 		return meta.Usage{}, err
 	}
