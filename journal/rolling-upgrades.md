@@ -37,6 +37,7 @@ The proposer's check is the walk that replicas already make, with the later fiel
 The test builds a next release with a build overlay, so the product has no hook for it. That release has a new command, new state and a longer tuple in every range command, and its leader proposes the command twice a second without asking.
 Five storage nodes and two export nodes went forward, back and forward again under the fault suite's load, on three cores that a second cluster shared.
 None of a Go client's 2,691 writes and reads or 333 exports failed. The slowest write and read took 403 ms together, and the slowest export 1.9 s. During the change of the secret, those were 367 ms and 1.7 s.
+In one run with cores to spare, they were 16 ms and 0.9 s for the upgrade, and 35 ms and 1.0 s for the secret. The client repeats a call whose node stops, and a plain HTTP client must do so too.
 
 ## The secret
 

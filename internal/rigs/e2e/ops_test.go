@@ -15,7 +15,7 @@ import (
 
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := startWatched(t, localcluster.Config{Nodes: 1, ExportNodes: 1})
+	cluster := startWatched(t, localcluster.Config{Nodes: 1, ExportNodes: 1, Zones: 1})
 	c := newCaller(t, cluster)
 	c.get("/v1/nothing").is(404) // a counter with labels appears once it has counted
 	metrics := c.get("/metrics").is(200).body + c.get(cluster.ExportNodes()[0].URL+"/metrics").is(200).body

@@ -193,3 +193,17 @@ func TestStatusPage(t *testing.T) {
 		t.Errorf("the chart has %d points", points)
 	}
 }
+
+func TestStatusPageShowsZonesCordonsAndRepair(t *testing.T) {
+	t.Parallel()
+	needTool(t, "chromium")
+	cluster := startWatched(t, localcluster.Config{Nodes: 3, Zones: 3, NodeFlags: []string{"--dead-after", "3s"}})
+	oracle, other := oracleAndOther(t, cluster)
+	tidemark(t, cluster, "nodes", "cordon", "1", "--for", "1h")
+	b := openBrowser(t, oracle.URL)
+	b.signIn(cluster.AdminKey())
+	b.awaitText("#nodes tr:first-child", "cordoned")
+	tidemark(t, cluster, "nodes", "uncordon", "1")
+	other.Kill()
+	b.awaitText("#upkeep", "zone "+other.Zone+": 0 of 1 up", "zone "+oracle.Zone+": 1 of 1 up", "repair: 1 replicas", "cluster version")
+}

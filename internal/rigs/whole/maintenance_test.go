@@ -152,12 +152,15 @@ func TestACordonedNodeLeadsNothingAndKeepsItsReplicasForThatLong(t *testing.T) {
 		id, leadsNothing := c.ID(m), func(n client.Node) bool { return n.Leaders == 0 && !n.Oracle && n.Yielding == "cordoned" }
 		c.cordon(id, time.Hour)
 		c.awaitNode(id, 3*time.Second, "leads nothing", leadsNothing)
+		c.Clients.Rest(true)
+		time.Sleep(10 * time.Second) // for the splits and moves that were under way
 		replicas := c.describe(id).Replicas
 		m.Stop()
 		time.Sleep(3 * c.DeadAfter)
 		if c.describe(id).Replicas != replicas || c.Status().Repair.Replicas != 0 {
 			c.Fatalf("its %d replicas were not kept", replicas)
 		}
+		c.Clients.Rest(false)
 		m.Start()
 		c.AwaitWhole()
 		time.Sleep(5 * time.Second)
