@@ -34,6 +34,7 @@ func (l *link) request(m Method, body []byte, timeout time.Duration, done func([
 	if timeout != 0 {
 		c.deadline = max(1, l.t.now()+min(timeout, 1<<62))
 	}
+	defer l.flushFor(m)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.calls.pending) >= maxPendingCalls {

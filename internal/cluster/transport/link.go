@@ -16,6 +16,10 @@ import (
 const (
 	maxKeptBuffer  = 512 << 10
 	readBufferSize = 16 << 10 // one TLS record
+	// mostFlushBytes is the most that a goroutine writes in passing. More is left to the link's writer.
+	mostFlushBytes = 32 << 10
+	// mostSealedBytes bounds what is encrypted for one system call, so that a long batch begins to arrive at once.
+	mostSealedBytes = 256 << 10
 )
 
 var (
@@ -29,15 +33,17 @@ var (
 type link struct {
 	t *Transport
 	target
-	conn    atomic.Pointer[conn] // set once, under t.mu
-	wake    chan struct{}        // the writer has work
-	gapOver *time.Timer          // likewise
-	closed  atomic.Bool          // set under mu
+	conn   atomic.Pointer[conn] // set once, under t.mu
+	wake   chan struct{}        // the writer has work
+	closed atomic.Bool          // set under mu
 
 	used      atomic.Bool // real traffic has passed since the monitor last looked
 	receiving atomic.Bool // a large frame is arriving
 
 	delivering sync.Mutex // held by the reader while it hands a frame on
+	plugged    bool       // the reader holds the plug
+	batch      []byte     // belongs to whoever has the turn
+	sealed     int        // how much of that has been encrypted
 
 	// Only the monitor uses these fields.
 	liveness    liveness
@@ -47,17 +53,29 @@ type link struct {
 	cause       error // why it closed
 	queue       sendQueue
 	frames      uint64 // in queue
-	hasMessages bool   // some of those are one-way
-	lastWrite   time.Duration
-	pressing    bool // the last batch had messages, so the next probably will
+	departing   bool   // they are listed in the departures
+	spacing     spacing
+	turn        turn
+	missedTurn  bool // somebody found the turn taken, and left frames behind
 	calls       calls
 	pings       pings
 	told        int // the version of the runs that the peer has been sent
 	toldVersion base.Version
 }
 
+// turn says who may write to a link's connection.
+type turn uint8
+
+const (
+	notRunning turn = iota
+	anyone
+	taken
+	leftToWriter // with a batch that one write did not finish
+)
+
 // send queues a frame, unless its lane is full.
 func (l *link) send(lane Lane, h header, body []byte) error {
+	defer l.flushFor(h.method)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, err := l.sendLocked(lane, h, body)
@@ -76,26 +94,36 @@ func (l *link) sendLocked(lane Lane, h header, body []byte) (place, error) {
 	}
 	if l.queue.size() == 0 {
 		l.used.Store(true)
-		l.callWriterLocked()
 	}
-	l.frames++
-	l.hasMessages = l.hasMessages || h.kind == kindMessage
+	if l.frames++; l.t.paceOf(h.method) == Shared {
+		if at := l.spacing.admit(h.kind, time.Duration(l.t.writeGap.Load())); !l.departing {
+			if l.departing = true; l.addr == l.t.addr { // which costs no packets
+				at = 0
+			}
+			l.t.departures.add(l, at, l.t.now())
+		}
+	}
 	return l.queue.push(lane, h, body), nil
 }
 
-// callWriterLocked has the writer woken once, when the gap since its last write is over.
-func (l *link) callWriterLocked() {
-	gap := time.Duration(l.t.writeGap.Load())
-	if c := l.conn.Load(); c == nil || c.inMemory {
-		gap = 0
-	} else if l.pressing {
-		gap /= messageHaste
+func (l *link) flushFor(m Method) {
+	if l.t.paceOf(m) == AtOnce {
+		l.flush()
 	}
-	if left := l.lastWrite + gap - l.t.now(); left > 0 {
-		l.gapOver.Reset(left)
-	} else {
+}
+
+// flush writes what is queued, or has the writer do so if that could take long. It reports whether there was anything.
+func (l *link) flush() bool {
+	l.mu.Lock()
+	size := l.queue.size()
+	mine := size > 0 && size <= mostFlushBytes && l.takeTurnLocked()
+	l.mu.Unlock()
+	if mine {
+		l.writeBatch()
+	} else if size > mostFlushBytes {
 		wait.Signal(l.wake)
 	}
+	return size > 0
 }
 
 // run serves the link's connection until it closes.
@@ -104,66 +132,103 @@ func (l *link) run() {
 	if l.isSuperseded() { // since its handshake
 		l.close(errSuperseded)
 	}
+	c.socket.cork()
+	l.endTurn(anyone)
 	var writer sync.WaitGroup
 	writer.Go(func() { l.close(l.write(c)) })
-	l.close(l.read(c))
+	err := l.read(c)
+	l.setPlugged(false)
+	l.close(err)
 	writer.Wait()
 }
 
+// write is the link's writer, which does the writes that are large or have to wait.
 func (l *link) write(c *conn) error {
-	var batch []byte
 	for {
-		select {
-		case <-l.wake:
-		case <-l.gapOver.C:
-		}
-		var err error
-		if batch, err = l.takeBatch(batch[:0]); err != nil {
-			return err
-		}
-		if len(batch) == 0 {
-			continue
-		}
-		c.socket.cork()
-		if _, err := c.stream.Write(batch); err != nil {
-			return err
-		}
-		if err := c.socket.uncork(); err != nil {
-			return err
-		}
-		if cap(batch) > maxKeptBuffer {
-			batch = nil
+		<-l.wake
+		l.mu.Lock()
+		cause, left := l.cause, l.turn == leftToWriter
+		mine := l.takeTurnLocked()
+		l.mu.Unlock()
+		switch {
+		case cause != nil:
+			return cause
+		case mine:
+			l.writeBatch()
+		case left:
+			if err := c.socket.finishFlush(); err != nil {
+				return err
+			}
+			l.writeBatch()
 		}
 	}
 }
 
-// takeBatch returns what goes in the next write, with a ping if one is due.
-func (l *link) takeBatch(empty []byte) (batch []byte, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.cause != nil {
-		return nil, l.cause
+// takeTurnLocked fills the batch with what goes in the next write, and a ping if one is due. If it can, [link.writeBatch] must follow.
+func (l *link) takeTurnLocked() bool {
+	if l.turn != anyone || l.cause != nil {
+		l.missedTurn = true
+		return false
 	}
-	news := l.appendNews(l.appendVersion(empty))
-	if batch = l.queue.take(news, l.calls.awaits); len(batch) > len(news) {
-		l.lastWrite, l.pressing = l.t.now(), l.hasMessages
+	news := l.appendNews(l.appendVersion(l.batch))
+	if l.batch = l.queue.take(news, l.calls.awaits); len(l.batch) > len(news) {
+		l.spacing.wrote(l.t.now())
 	}
 	l.t.counters.framesSent.Add(l.frames)
-	l.frames, l.hasMessages = 0, false
-	if l.queue.size() > 0 {
+	l.turn, l.frames, l.departing = taken, 0, false
+	if l.missedTurn = l.queue.size() > 0; l.missedTurn {
 		l.used.Store(true)
-		wait.Signal(l.wake)
 	}
 	if l.pings.due {
-		batch = l.pings.take(l.t.now()).appendFrame(batch)
+		l.batch = l.pings.take(l.t.now()).appendFrame(l.batch)
 	}
-	return batch, nil
+	return true
+}
+
+// writeBatch does not block. Nor does it close the link, since its caller may hold a lock that a call's end would take.
+func (l *link) writeBatch() {
+	c := l.conn.Load()
+	if part := l.batch[l.sealed:min(l.sealed+mostSealedBytes, len(l.batch))]; len(part) > 0 {
+		if _, err := c.stream.Write(part); err != nil {
+			go l.close(err)
+			return
+		}
+		if l.sealed += len(part); !c.socket.tryFlush() || l.sealed < len(l.batch) {
+			l.endTurn(leftToWriter)
+			return
+		}
+	}
+	l.batch, l.sealed = reuse(l.batch), 0
+	l.endTurn(anyone)
+}
+
+func (l *link) endTurn(next turn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.turn = next; l.missedTurn || next == leftToWriter {
+		wait.Signal(l.wake)
+	}
+}
+
+// setPlugged has the reader hold the plug while it hands on the frames that have come together, and never while it may wait.
+func (l *link) setPlugged(plugged bool) {
+	if plugged == l.plugged {
+		return
+	}
+	if l.plugged = plugged; plugged {
+		l.t.plug.Hold()
+	} else {
+		l.t.plug.Release()
+	}
 }
 
 func (l *link) read(c *conn) error {
 	r := bufio.NewReaderSize(c.stream, readBufferSize)
 	var parts assembly
 	for {
+		if r.Buffered() < headerSize {
+			l.setPlugged(false)
+		}
 		h, size, err := readHeader(r)
 		if err != nil {
 			return err
@@ -176,6 +241,7 @@ func (l *link) read(c *conn) error {
 		}
 		partial := size > r.Buffered()
 		if partial {
+			l.setPlugged(false)
 			l.receiving.Store(true)
 		}
 		if _, err := io.ReadFull(r, body); err != nil {
@@ -187,6 +253,7 @@ func (l *link) read(c *conn) error {
 		if l.closed.Load() {
 			return errClosed // a successor may be delivering later frames already
 		}
+		l.setPlugged(h.kind != kindRuns && h.kind != kindVersion)
 		switch {
 		case h.kind == kindRuns:
 			if err := l.onRuns(body); err != nil {

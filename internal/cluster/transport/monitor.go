@@ -12,16 +12,6 @@ const (
 	activeTicks  = 30 // pings go on for this long after the last real traffic
 	silentTicks  = 10 // a peer that is pinged and says nothing for this long is given up
 	redialTicks  = 3  // frames wait this long for a broken connection to be made again
-
-	// Above writesPerCore a second, or leastWrites on a small machine, writes are spaced.
-	writesPerCore = 1000
-	leastWrites   = 4000
-	minWriteGap   = 50 * time.Microsecond
-	firstWriteGap = 250 * time.Microsecond
-	maxWriteGap   = 5 * time.Millisecond
-	// messageHaste divides the gap on links that carry one-way messages. Those are Raft's messages, which go
-	// to few peers but make up most of a commit's hops. So an extra packet saves most time on those links.
-	messageHaste = 3
 )
 
 var (
@@ -35,7 +25,7 @@ func (t *Transport) monitor() {
 	var writes uint64
 	last := t.now()
 	for t.sleep(tickInterval, nil) {
-		now, total := t.now(), t.counters.writes.Load()
+		now, total := t.now(), t.counters.sharedWrites.Load()
 		load := float64(total-writes) / (now - last).Seconds() / t.writeBudget
 		t.writeGap.Store(int64(nextWriteGap(time.Duration(t.writeGap.Load()), load)))
 		last, writes = now, total
@@ -46,19 +36,6 @@ func (t *Transport) monitor() {
 		}
 		clear(links)
 	}
-}
-
-// nextWriteGap adjusts the gap between two writes to one peer so that
-// load tends to 1. load is the node's writes as a share of its budget.
-func nextWriteGap(gap time.Duration, load float64) time.Duration {
-	if gap == 0 && load > 1 {
-		gap = firstWriteGap
-	}
-	gap = min(time.Duration(float64(gap)*load), maxWriteGap)
-	if gap < minWriteGap {
-		return 0
-	}
-	return gap
 }
 
 // liveness decides when to ping a peer and when to give it up.
@@ -134,6 +111,9 @@ func (l *link) tick() {
 			wait.Signal(l.wake)
 		}
 		l.pings.due, l.pings.ask = true, ask
+	}
+	if l.spacing.tick(); l.queue.size() > 0 && !l.departing { // unhurried frames
+		wait.Signal(l.wake)
 	}
 	l.mu.Unlock()
 	if dead {

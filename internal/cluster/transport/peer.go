@@ -87,7 +87,7 @@ func (t *Transport) peerLocked(to target) *peer {
 }
 
 func (t *Transport) newLinkLocked(to target) *link {
-	l := &link{t: t, target: to, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0), calls: calls{pending: make(map[callID]call)}}
+	l := &link{t: t, target: to, wake: make(chan struct{}, 1), calls: calls{pending: make(map[callID]call)}}
 	t.links[l] = struct{}{}
 	return l
 }

@@ -99,7 +99,7 @@ func TestASmallNodeKeepsFewMessagesForASlowPeer(t *testing.T) {
 	plan := must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 0))
 	wire := must.Get(New(Config{Secret: testSecret, Memory: plan.Scale}))
 	defer wire.Close()
-	l := &link{t: wire, wake: make(chan struct{}, 1), gapOver: time.NewTimer(0)} // nothing writes it
+	l := &link{t: wire, wake: make(chan struct{}, 1)} // nothing writes it
 	fill := func(lane Lane, body []byte) (mibs int) {
 		before := l.queue.size()
 		for l.send(lane, header{kind: kindMessage}, body) == nil {

@@ -6,10 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/rawconn"
 )
-
-// maxCorked bounds what a socket gathers for one system call.
-const maxCorked = 256 << 10
 
 // socket lies under TLS. It joins the records of one batch into one write, which crypto/tls would
 // send 16 KiB at a time, and it notes every byte that arrives, even in the middle of a record.
@@ -23,6 +21,9 @@ type socket struct {
 	mu     sync.Mutex // TLS writes from the reader too: alerts and key updates
 	corked bool
 	buf    []byte
+
+	outgoing []byte // taken from buf by whoever has the link's turn to write
+	unsent   []byte // the end of that
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -39,38 +40,49 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.buf = append(s.buf, p...)
-	if !s.corked || len(s.buf) >= maxCorked {
-		if err := s.flushLocked(); err != nil {
-			return 0, err
-		}
+	if !s.corked {
+		s.count(p)
+		return s.Conn.Write(p)
 	}
+	s.buf = append(s.buf, p...)
 	return len(p), nil
 }
 
-// cork holds writes back until uncork.
+// cork holds all later writes back until a flush, so that TLS never blocks.
 func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.corked = true
 }
 
-func (s *socket) uncork() error {
+// tryFlush sends what the kernel takes at once. Unless it reports that this was all, [socket.finishFlush] must follow.
+func (s *socket) tryFlush() bool {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = false
-	return s.flushLocked()
+	s.outgoing, s.buf = s.buf, reuse(s.outgoing)
+	s.mu.Unlock()
+	s.count(s.outgoing)
+	s.unsent = s.outgoing[rawconn.TryWrite(s.Conn, s.outgoing):]
+	return len(s.unsent) == 0
 }
 
-func (s *socket) flushLocked() error {
-	if len(s.buf) == 0 {
+func (s *socket) finishFlush() (err error) {
+	if len(s.unsent) > 0 {
+		_, err = s.Conn.Write(s.unsent)
+	}
+	return err
+}
+
+func (s *socket) count(written []byte) {
+	s.counters.writes.Add(1)
+	s.counters.bytesSent.Add(uint64(len(written)))
+}
+
+// reuse empties a buffer, and lets go of an unusually large one.
+func reuse(buffer []byte) []byte {
+	if cap(buffer) > maxKeptBuffer {
 		return nil
 	}
-	s.counters.writes.Add(1)
-	s.counters.bytesSent.Add(uint64(len(s.buf)))
-	_, err := s.Conn.Write(s.buf)
-	s.buf = s.buf[:0]
-	return err
+	return buffer[:0]
 }
 
 // conn is an authenticated live connection.

@@ -33,6 +33,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/plug"
 )
 
 // Method selects the handler of a message or a call. Zero is the transport's own.
@@ -106,6 +107,8 @@ type Stats struct {
 
 type counters struct {
 	framesSent, framesReceived, bytesSent, bytesReceived, writes atomic.Uint64
+
+	sharedWrites atomic.Uint64 // those that count against the budget
 }
 
 type handler = func(body []byte, reply func([]byte, error))
@@ -136,6 +139,9 @@ type Transport struct {
 	counters    counters
 	writeBudget float64      // writes a second
 	writeGap    atomic.Int64 // the least time.Duration between two writes to one peer
+	paces       [256]atomic.Uint32
+	departures  departures
+	plug        plug.Plug
 
 	bulkMux    *http.ServeMux
 	bulkClient *http.Client
@@ -189,6 +195,7 @@ func New(cfg Config) (*Transport, error) {
 	t.Handle(relayMethod, t.relay)
 	t.Handle(dialBackMethod, t.dialBack)
 	t.startBulk()
+	t.startDepartures()
 	t.workers.Go(t.monitor)
 	return t, nil
 }

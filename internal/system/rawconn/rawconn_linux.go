@@ -42,6 +42,7 @@ type direction struct {
 	trap uintptr
 	poll func(try func(fd uintptr) bool) error
 	try  func(fd uintptr) bool
+	once func(fd uintptr) bool // the same, but never asks to wait
 
 	mu    sync.Mutex // held for the whole of a Read or a Write
 	buf   []byte
@@ -51,6 +52,7 @@ type direction struct {
 
 func (d *direction) init(op string, trap uintptr, poll func(func(uintptr) bool) error) {
 	d.op, d.trap, d.poll = op, trap, poll
+	d.once = func(fd uintptr) bool { d.try(fd); return true }
 	d.try = func(fd uintptr) bool {
 		for {
 			n, _, errno := syscall.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(&d.buf[0])), uintptr(len(d.buf)))
@@ -103,6 +105,24 @@ func (c *wrapped) Write(p []byte) (written int, err error) {
 		written += n
 	}
 	return written, err
+}
+
+// TryWrite writes as much of p as a connection from [Wrap] takes without waiting, which may be nothing. It reports no error, since
+// the ordinary write of the rest will. No other write may be under way.
+func TryWrite(conn net.Conn, p []byte) (written int) {
+	c, ok := conn.(*wrapped)
+	if !ok || len(p) == 0 {
+		return 0
+	}
+	d := &c.out
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.buf = p[:min(len(p), maxRawBytes)]
+	err := d.poll(d.once)
+	if d.buf = nil; err != nil || d.errno != 0 {
+		return 0
+	}
+	return d.moved
 }
 
 // NetConn returns the connection underneath, for setting socket options.

@@ -1,0 +1,83 @@
+// Package plug lets a goroutine that is awake do the work that it causes, where it would otherwise wake another for each step.
+//
+// Waking a goroutine on an idle core costs about as much as sending a packet. So, as in Linux's block layer, a goroutine holds the plug
+// while it queues work, and does all that has gathered when it lets go. Work that is queued while nobody holds the plug wakes a goroutine.
+package plug
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// mostPasses bounds the work of one [Plug.Release], whose caller has its own to get back to.
+const mostPasses = 2
+
+// Plug is shared by the layers of one node. The zero value has no tasks. It is safe for concurrent use.
+type Plug struct {
+	holders atomic.Int32
+	adding  sync.Mutex
+	tasks   atomic.Pointer[[]*Task]
+}
+
+// Task is one layer's queued work.
+type Task struct {
+	plug      *Plug
+	run, wake func()
+	asked     atomic.Bool
+}
+
+// Add adds a task, which goes before the earlier ones, since a layer makes work for those that it is built on.
+// run does what is queued. Every release calls it, perhaps several at once, so it must be quick to find that there is nothing to do.
+// wake has the layer's own goroutine do the same. Neither may block.
+func (p *Plug) Add(run, wake func()) *Task {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	t := &Task{plug: p, run: run, wake: wake}
+	p.tasks.Store(new(append([]*Task{t}, p.list()...)))
+	return t
+}
+
+func (p *Plug) list() []*Task {
+	if tasks := p.tasks.Load(); tasks != nil {
+		return *tasks
+	}
+	return nil
+}
+
+// Ask has the task run after the call began: at the next release if the plug is held, and otherwise on its own goroutine.
+func (t *Task) Ask() {
+	if t.asked.Store(true); t.plug.holders.Load() == 0 {
+		t.wakeIfAsked()
+	}
+}
+
+func (t *Task) isAsked() bool { return t.asked.Load() }
+
+func (t *Task) wakeIfAsked() {
+	if t.isAsked() && t.asked.Swap(false) {
+		t.wake()
+	}
+}
+
+// Hold promises a call of [Plug.Release]. The caller must not block meanwhile, since others' work may be waiting for it.
+func (p *Plug) Hold() { p.holders.Add(1) }
+
+// Release runs the tasks. The caller must hold no lock that they may take.
+func (p *Plug) Release() {
+	for range mostPasses {
+		tasks := p.list()
+		for _, t := range tasks {
+			t.asked.Store(false)
+			t.run()
+		}
+		if !slices.ContainsFunc(tasks, (*Task).isAsked) {
+			break
+		}
+	}
+	if p.holders.Add(-1) == 0 {
+		for _, t := range p.list() {
+			t.wakeIfAsked()
+		}
+	}
+}
