@@ -17,3 +17,19 @@ A partner with a megabyte could wait as long as one with 8 GB, and nothing would
 | Is an orderly restart a fault? | No. No time is exempt, and no request may fail. | An exempt window for each of twelve restarts, which would leave most of the night unjudged. |
 
 A partner asks for both tables at once, so that they are prepared together, and downloads one at a time.
+
+## The first nights
+
+Each is one run, with short baselines. The small ones have 160 MB, 6 + 3 nodes, 4 whole copies and 16 slices. No write was lost, no read was wrong, and every copy that finished was right.
+
+| Night | Every key serves again | Longest preparing | Longest wait | Partners in time |
+|---|--:|--:|--:|--:|
+| Small | | 1.4 s | 14 s | 18 of 20 |
+| Small, a zone killed | 0.7 s | 5.9 s | 18 s | 20 |
+| Small, a zone cut off | 1.2 s | 6.2 s | 17 s | 20 |
+| The same, with export nodes on the storage nodes' cores | 1.5 s | Over 60 s | Over 60 s | 4 |
+| Full size on 32 cores, a zone killed | 2.3 s | Over 110 s | Over 110 s | 0 of 200 |
+
+- Export nodes that shared cores were held to between 0.05 and 0.13 of a core.
+- At full size the wire carried at most 46 MB/s, and 4 before the fault, where the whole copies' links take 750. The storage nodes used 14 of their 18 cores, and the export nodes 3 of their 6. The cause was not established.
+- That night's baseline is worthless: the bench filled its own two cores, and ran seconds behind. The live load needs more of them.
