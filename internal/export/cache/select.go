@@ -8,18 +8,23 @@ import (
 )
 
 // Select puts some frames of a sorted copy into b: those that pick chooses by the copy's index. It reports false if the copy is not cached, or is not sound.
-func (c *Cache) Select(ctx context.Context, req piece.Request, b *piece.Buffer, pick func(index []byte) (patch.Layout, error)) (found bool, err error) {
+// pick may keep the index. It is not read again if it is passed as known.
+func (c *Cache) Select(ctx context.Context, req piece.Request, known []byte, b *piece.Buffer, pick func(index []byte) (patch.Layout, error)) (found bool, err error) {
 	e := c.exact(req)
 	if e == nil {
 		return false, nil
 	}
-	b.Index, err = e.file.read(ctx, b.Index[:0], e.indexLayout, c.disk)
-	if err == nil && piece.IndexSum(0, b.Index) != e.index.Sum {
-		err = piece.ErrDamaged
+	isIndex := func() bool {
+		return int64(len(known)) == e.indexLayout.Len() && piece.IndexSum(0, known) == e.index.Sum
+	}
+	if !isIndex() {
+		if known, err = e.file.read(ctx, nil, e.indexLayout, c.disk); err == nil && !isIndex() {
+			err = piece.ErrDamaged
+		}
 	}
 	if b.Frames = b.Frames[:0]; err == nil {
 		var chosen patch.Layout
-		if chosen, err = pick(b.Index); err != nil || len(chosen) == 0 {
+		if chosen, err = pick(known); err != nil || len(chosen) == 0 {
 			return true, err
 		}
 		// A sorted copy is never edited, so its frames begin its file.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -43,7 +44,9 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		}
 		return nil
 	}
+	expect := func(bytes int) { b.Rows = slices.Grow(b.Rows, bytes) }
 	if req.Measure {
+		expect = func(int) {}
 		take = func(row schema.Row) error {
 			totals := table.Measure(row)
 			res.Measured = layout.AddRow(res.Measured, totals, func() base.Key { return base.RowKey(req.From.Table(), table.AppendKey(nil, row)) })
@@ -56,7 +59,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 			res.End = batch.Span.Start
 			break
 		}
-		if err := s.sift(ctx, req, recipe, batch, &res.Slow, take); err != nil {
+		if err := s.sift(ctx, req, recipe, batch, &res.Slow, expect, take); err != nil {
 			return piece.Result{}, err
 		}
 	}
@@ -82,12 +85,21 @@ const batchBytes, sortBytes = 16 << 20, 64
 // batch is consecutive pieces of a table, which are sorted together.
 type batch struct {
 	base.Extent
-	pieces []base.Extent
+	section    *layout.Tiling
+	first, end int // its pieces in that
+}
+
+func (b batch) pieces(yield func(base.Extent) bool) {
+	for i := b.first; i < b.end; i++ {
+		if p := b.section.Extent(i); p.Totals.Rows > 0 && !yield(p) {
+			return
+		}
+	}
 }
 
 // numbers bounds the places in the batch of the rows in a span.
 func (b batch) numbers(span base.Span) (first, end int64) {
-	for _, p := range b.pieces {
+	for p := range b.pieces {
 		if p.Span.End <= span.Start {
 			first += p.Totals.Rows
 		}
@@ -125,10 +137,10 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 		}
 		has := recipe.mayHave(p)
 		if has {
-			if current.pieces = append(current.pieces, p); len(current.pieces) == 1 {
-				current.Span = p.Span
+			if current.section == nil {
+				current.Span, current.section, current.first = p.Span, pieces, i
 			}
-			current.Span.End = p.Span.End
+			current.Span.End, current.end = p.Span.End, i+1
 			current.Totals.Add(p.Totals)
 		}
 		start := end

@@ -3,6 +3,7 @@ package supply
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -21,9 +22,10 @@ type Recipe struct {
 	// Keys runs from the first key that it may select to the end of the table.
 	Keys base.Span
 
-	keys     []base.Span // outside which it selects nothing
-	order    schema.Order
-	sortKeys []base.Span // the same in that order, if there is one
+	keys      []base.Span // outside which it selects nothing
+	order     schema.Order
+	orderName string
+	sortKeys  []base.Span // the same in that order, if there is one
 }
 
 var errNoRecipe = errors.New("no active export has that slice")
@@ -46,6 +48,7 @@ func (s *Supplier) Recipe(v *meta.View, id base.RecipeID) (*Recipe, error) {
 	if r.order, r.sortKeys = selection.Order(); len(r.keys) > 0 {
 		r.Keys.Start = r.keys[0].Start
 	}
+	r.orderName = fmt.Sprint(r.order)
 	s.recipes.Store(id, r)
 	return r, nil
 }

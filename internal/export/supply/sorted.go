@@ -2,6 +2,7 @@ package supply
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -19,6 +20,16 @@ import (
 
 // lightBytes is the most of a sorted copy that a small slice reads.
 const lightBytes = 256 << 10
+
+// A node remembers so many directories of sorted copies, of up to so many bytes. A small slice's own rows in a copy are often shorter than its directory.
+const keptDirectories, keptDirectoryBytes = 1024, 32 << 10
+
+// copyID names a sorted copy.
+type copyID struct {
+	ts    base.Timestamp
+	span  base.Span
+	order string
+}
 
 // lanes bound the work on sorted copies. Each kind has its own, so that a small slice waits neither for scans nor for large slices.
 type lanes struct{ sorting, heavy, light *semaphore.Weighted }
@@ -53,8 +64,8 @@ var (
 )
 
 // sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
-// It sets slow unless it could do so in the light lane.
-func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slow *bool, yield func(schema.Row) error) error {
+// First it says about how long they will be. It sets slow unless it could do so in the light lane.
+func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slow *bool, expect func(bytes int), yield func(schema.Row) error) error {
 	var slot place
 	defer slot.leave()
 	b := new(piece.Buffer)
@@ -68,15 +79,26 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 	defer spareReaders.Put(reader)
 	sieve, sifting, asked := recipe.NewSieve(), s.pacer.NewMeter(pace.Sifting), req.Rest()
 	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
+	length := 0
 	keep := func(row schema.Row) (bool, error) {
 		kept := sieve.Passes(row)
 		if kept && !all {
 			key = recipe.Source().AppendKey(key[:piece.TableKeyLen], row)
 			kept = string(asked.Start) <= string(key) && string(key) < string(asked.End)
 		}
+		if kept {
+			length += len(row) + binary.MaxVarintLen16
+		}
 		return kept, sifting.Add(ctx, len(row))
 	}
-	if err := reader.Read(b.Frames, keep, func(row schema.Row) error { return yield(sieve.Project(row)) }); err != nil {
+	project := func(row schema.Row) error {
+		if length > 0 {
+			expect(length)
+			length = 0
+		}
+		return yield(sieve.Project(row))
+	}
+	if err := reader.Read(b.Frames, keep, project); err != nil {
 		return err
 	}
 	return sifting.Finish(ctx)
@@ -91,7 +113,12 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		}
 	}
 	first, end := from.numbers(req.Rest())
+	id := copyID{req.TS, from.Span, recipe.orderName}
+	known, _ := s.directories.Get(id)
 	pick := func(directory []byte) (patch.Layout, error) {
+		if known == nil && len(directory) <= keptDirectoryBytes {
+			s.directories.Add(id, directory)
+		}
 		bins := sorted.Find(directory, spans, first, end)
 		if bins.Len() > lightBytes {
 			return bins, slot.enter(ctx, s.lanes.heavy)
@@ -101,7 +128,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 	made := false
 	fill := func(ctx context.Context, whole piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 		err := slot.enter(ctx, s.lanes.sorting)
-		if b.Index = b.Index[:0]; err == nil {
+		if err == nil {
 			err = s.sortBatch(ctx, whole.TS, recipe, from, b)
 		}
 		if made = err == nil; made {
@@ -109,9 +136,9 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		}
 		return nil, err
 	}
-	whole := piece.Request{TS: req.TS, Span: from.Span, SortedBy: fmt.Sprint(recipe.order)}
+	whole := piece.Request{TS: req.TS, Span: from.Span, SortedBy: recipe.orderName}
 	for cached = true; !made; cached = false {
-		if found, err := s.cache.Select(ctx, whole, b, pick); found || err != nil {
+		if found, err := s.cache.Select(ctx, whole, known, b, pick); found || err != nil {
 			return cached, err
 		}
 		slot.leave()
@@ -138,7 +165,7 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		builder.Add(key, row)
 		return sorting.Add(ctx, len(row))
 	}
-	for _, p := range from.pieces {
+	for p := range from.pieces {
 		req := piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[base.CSV]}, Format: base.CSV}
 		for had := builder.Len(); ; req.Round++ {
 			got, err := s.scanStored(ctx, table, req, add)

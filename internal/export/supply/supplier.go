@@ -94,6 +94,7 @@ type Supplier struct {
 	recipes      sync.Map // base.RecipeID to *Recipe
 	gathering    sync.Map // base.NodeID to the *semaphore.Weighted that bounds the calls to it
 	lanes        lanes
+	directories  *lru.Cache[copyID, []byte]
 	measurements *lru.Cache[measurementID, piece.Result]
 }
 
@@ -115,10 +116,14 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
+	directories, err := lru.New[copyID, []byte](cfg.Memory.Count(keptDirectories))
+	if err != nil {
+		return nil, err
+	}
 	s := &Supplier{
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
-		lanes: newLanes(render.Slots(cfg.Memory)), measurements: measurements,
+		lanes: newLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
