@@ -59,9 +59,17 @@ All processes shared three cores of a busy machine, so only the ratios within a 
 | The same with 4 million, and small slices apart | 8.9 | 33.7 (3.8) | 34.5 (3.9) |
 | The same build again | 11.3 | 36.8 (3.3) | 33.3 (3.0) |
 | With two lines for measuring | 9.6 | 32.8 (3.4) | 30.8 (3.2) |
+| The same, on another day | 7.2 | 32.1 (4.5) | 31.3 (4.4) |
+| And again | 6.5 | 27.7 (4.2) | 32.5 (5.0) |
+| The copies' directories kept in memory, and answers sized in advance | 8.3 | 24.3 (2.9) | 27.5 (3.3) |
+| On eight idle cores with 3 million rows: before that change | 7.9 | 28.6 (3.6) | 33.7 (4.3) |
+| And after it | 9.4 | 31.5 (3.4) | 32.9 (3.5) |
 
 In the first build, the comparison sort took a tenth of the time, and S2 a twelfth, on rows that hardly compress. A thousand requests at once overran the pool of idle connections, and spent another twelfth on handshakes.
 These three were changed together, so those shares are from the profile, and not from separate runs.
+
+The last change did not touch whole copies, so their spread shows the noise. What it removed was about a twelfth of the profile, and that is the best figure for its gain.
+Before it, a node spent 29% on rendering, 12% on scanning and sorting, 14% on sifting and measuring, 9% on opening and reading copies, and 24% outside all of these, most of it on requests between nodes.
 
 **A wrong guess.** Slices read 4.2 times the sorted bytes, where twice is the least. I blamed the largest slices, which read all their rows of a copy for each piece. Parting their bins gave only 3.9.
 Most of the rest was the 450 smallest banks, each of which read a bin of a thousandth of the rows to find a ten-thousandth. Now each value has its own bin, unless there are over 2,048.
@@ -75,9 +83,21 @@ With buffers and slots of its own it takes 0.4 to 1.4 s, on cores that the large
 Preparing had the same fault one step earlier: all measurements shared one line for their requests, so a small slice took 10 to 20 s behind 64 large ones, against 0.03 s alone.
 Each answer now says whether it was slow work, and that chooses the line for the next request. The same slice takes 0.1 to 0.3 s.
 
+`BenchmarkSmallSlices` repeats this on real processes, with 2 million rows. A bank of 270 rows came as one piece, in 0.13 s alone, and in 0.3 to 0.8 s behind six large slices.
+
+## Six hundred partners
+
+`BenchmarkSixHundredPartners` has 600 keys hold slices of two tables at once, with the default settings. None was refused, and all 1,200 copies were right, also when the meta leader and an export node were killed meanwhile.
+Its profile showed two costs on the meta leader that grew with the partners. Admission copied its forecast once for each active export, for each new one, which was 18% of that node's time.
+And each creation of an export, and each look at one, surveyed every range to find that export's figures, which was 9% with only a few ranges. Without the two, the 600 requests took 1.1 and 1.8 s on three cores, against 1.3 and 5.0 s.
+
 ## What is left
 
-- The target is narrowly missed: the last four runs gave 2.7 to 3.9 times, on a noisy machine and small tables. The floor of this design is about 2.2 times: the scan with its check, the text for the measurement, and the rendering. Keeping the measurement's text would save a fifth, at the price of small frames.
+- When an export node is lost, its sections' rows come from the voters, at their governors' pace: once for the sorted copies, and again for whole copies. Every slice needs every section, so all of them wait.
+  With a zone of three cut off for 20 s under live load, 188 slices of a table of 160 MB took 33 and 37 s. A second observer, or one fetch for both uses, would shorten that.
+- Each creation and end of an export has the whole catalog encoded and decoded again. With 1,200 exports that is about an eighth of what the nodes spend on them.
+- A slice asks for each section in a request of its own. One request for all of a node's sections would save about a tenth on small tables.
+- The target is missed: the last runs gave 2.9 to 3.5 times, on a noisy machine and small tables, and a cheaper whole copy would raise that. The floor of this design is about 2.2 times: the scan with its check, the text for the measurement, and the rendering. Keeping the measurement's text would save a fifth, at the price of small frames.
 - Partners that test different sets of columns each make their own copies. A grant on `bank` that a partner narrows by `kind` could use the copy for `bank`.
 - A small slice whose copies have been lost must scan its whole span before its first byte, and its client gets 503 meanwhile.
 - Admission forecasts an export by its size, so it counts a slice only once that is measured.
