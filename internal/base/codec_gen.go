@@ -214,8 +214,8 @@ func (z *Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	o = msgp.AppendString(o, string(z.Reason))
-	o = msgp.AppendFloat64(o, z.DueInSeconds)
 	o = msgp.AppendDuration(o, z.RetryAfter)
+	o = msgp.AppendFloat64(o, z.DueInSeconds)
 	return
 }
 
@@ -260,17 +260,17 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DueInSeconds, bts, err = msgp.ReadFloat64Bytes(bts)
+		z.RetryAfter, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DueInSeconds")
+			err = msgp.WrapError(err, "RetryAfter")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RetryAfter, bts, err = msgp.ReadDurationBytes(bts)
+		z.DueInSeconds, bts, err = msgp.ReadFloat64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RetryAfter")
+			err = msgp.WrapError(err, "DueInSeconds")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -290,7 +290,7 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Error) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Float64Size + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.DurationSize + msgp.Float64Size
 	return
 }
 

@@ -49,15 +49,15 @@ const (
 	EndRecovered EndReason = "recovered"
 )
 
-// Error is a failure that a user can act on.
+// Error is a failure that a user can act on. Logs and outcomes store its fields by position, so a new one goes last.
 type Error struct {
 	Code    Code      `json:"code"`
 	Message string    `json:"message"`
 	Reason  EndReason `json:"reason,omitempty"` // only with SnapshotExpired
-	// DueInSeconds, unless it is zero, says that a schedule has yet to take the snapshot that was asked for, and when it will.
-	DueInSeconds float64 `json:"due_in_s,omitempty" msg:",omitempty"`
 	// RetryAfter, unless it is zero, is when a request that got Busy is expected to succeed.
 	RetryAfter time.Duration `json:"-"`
+	// DueInSeconds, unless it is zero, says that a schedule has yet to take the snapshot that was asked for, and when it will.
+	DueInSeconds float64 `json:"due_in_s,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
