@@ -47,7 +47,9 @@ type answer struct {
 // Send delivers commands side by side, as [txn.Cluster] describes.
 func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
 	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
+	r.book.Transport.Plug().Hold()
 	answers := r.start(ctx, now, patience, commands, func(chan answer) { close(complete) })
+	r.book.Transport.Plug().Release()
 	select {
 	case <-complete:
 	case <-ctx.Done():

@@ -22,7 +22,7 @@ func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 		return
 	}
 	_, data := r.withID(command)
-	r.host.steps.push(func() {
+	r.host.steps.pushQuietly(func() {
 		if g := r.group; g != nil && g.leading && !g.sleep.asleep {
 			g.sleep.idle = 0
 			g.gathered.add(data, done)
@@ -32,6 +32,9 @@ func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 			done(nil, ErrNotLeader)
 		}
 	})
+	if !r.Leads() { // so that its sender can try elsewhere
+		r.host.steps.wake()
+	}
 }
 
 func (all *gathered) add(data []byte, done Done) {

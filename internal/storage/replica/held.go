@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Nobody waits for a busy follower to apply, so it gathers committed entries, and wakes a worker less often.
+// They go after holdTime, or after half of that if a worker is being woken anyway.
 const (
 	holdTime  = 20 * time.Millisecond
 	holdBytes = 16 << 10
@@ -16,24 +18,54 @@ const (
 type held struct {
 	committed []raftpb.Message
 	bytes     int
-	since     time.Duration
+	listed    bool // in the stepper's holders
 	streaming bool // the last message that came had entries, so another is likely to follow
 }
 
 func (g *group) hold(m *raftpb.Message) {
 	h := &g.held
-	if len(h.committed) == 0 {
-		h.since = g.stepper.now
-	}
 	h.committed = append(h.committed, *m)
 	for i := range m.Entries {
 		h.bytes += len(m.Entries[i].Data)
 	}
 }
 
+// holders has the groups that hold entries, in the order in which they began to.
+type holders struct {
+	list        []holder
+	workerWoken bool // in this round
+}
+
+type holder struct {
+	group *group
+	since time.Duration
+}
+
 func (g *group) scheduleHeld() {
+	switch h, all := &g.held, &g.stepper.holders; {
+	case len(h.committed) == 0:
+	case !h.streaming || g.leading || h.bytes >= holdBytes:
+		g.releaseHeld()
+		all.workerWoken = true
+	case !h.listed:
+		h.listed, all.list = true, append(all.list, holder{g, g.stepper.now})
+	}
+}
+
+// endRound releases the entries that have been held for long enough.
+func (all *holders) endRound(now time.Duration) {
+	due := all.workerWoken || len(all.list) > 0 && now-all.list[0].since >= holdTime
+	n := 0
+	for ; due && n < len(all.list) && now-all.list[n].since >= holdTime/2; n++ {
+		all.list[n].group.held.listed = false
+		all.list[n].group.releaseHeld()
+	}
+	all.list, all.workerWoken = slices.Delete(all.list, 0, n), false
+}
+
+func (g *group) releaseHeld() {
 	h := &g.held
-	if len(h.committed) == 0 || h.streaming && !g.leading && h.bytes < holdBytes && g.stepper.now-h.since < holdTime {
+	if len(h.committed) == 0 || g.halted() {
 		return
 	}
 	g.schedule(h.committed...)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/system/host"
@@ -23,8 +24,9 @@ const (
 	diskFullPause = 200 * time.Millisecond
 	maxWriteBytes = 16 << 20 // unless one job has more
 	// A sync costs much the same CPU however little it carries, and on a fast disk they would
-	// follow one another without a break. So once busyJobs share one, the next waits for syncEvery.
+	// follow one another without a break. So those that busyJobs share are syncEvery apart, after a burst of freeSyncs.
 	busyJobs  = 3
+	freeSyncs = 4
 	syncEvery = 2 * time.Millisecond
 	// marksEvery is how often an idle log stores what it has witnessed of its peers.
 	marksEvery = time.Second
@@ -102,6 +104,7 @@ func (w *logWriter) run() {
 	marks := time.NewTicker(marksEvery)
 	defer marks.Stop()
 	var jobs []logJob
+	busySyncs := rate.NewLimiter(rate.Every(syncEvery), freeSyncs)
 	for {
 		select {
 		case <-w.host.ctx.Done():
@@ -120,7 +123,7 @@ func (w *logWriter) run() {
 		// Only on a simulated clock does a sync take no time. That clock stands still while a goroutine waits for a mutex,
 		// and a replica holds its own while it waits for the log, so a pause might never end.
 		if took := time.Since(began); len(jobs) >= busyJobs && took > 0 {
-			time.Sleep(syncEvery - took)
+			time.Sleep(busySyncs.Reserve().Delay())
 		}
 	}
 }
@@ -142,11 +145,11 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		bytes += dataBytes(jobs[n].entries)
 	}
 	began := w.host.now()
-	if len(w.writes) == 0 || w.append(w.writes) && (!unwitnessed || w.persist(w.host.Log.Attest)) {
+	durable := len(w.writes) == 0 || w.append(w.writes) && (!unwitnessed || w.persist(w.host.Log.Attest))
+	took := w.host.now() - began
+	if w.unlogged.Add(-bytes); durable {
 		w.respond(jobs[:n])
 	}
-	w.unlogged.Add(-bytes)
-	took := w.host.now() - began
 	if len(w.writes) > 0 && w.host.Synced != nil {
 		w.host.Synced(took)
 	}
@@ -195,6 +198,8 @@ func (w *logWriter) respond(jobs []logJob) {
 		group    *group
 		messages []raftpb.Message
 	}
+	w.host.raft.plug.Hold()
+	defer w.host.raft.plug.Release()
 	local := make([]localResponses, len(jobs))
 	for i, job := range jobs {
 		local[i] = localResponses{job.group, job.responses}

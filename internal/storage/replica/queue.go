@@ -12,12 +12,17 @@ import (
 type queue[T any] struct {
 	ready chan struct{} // has a token if there may be items
 	woken atomic.Bool   // since the last take began
+	call  func()        // has the consumer come
 
 	mu    sync.Mutex
 	items []T
 }
 
-func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
+func newQueue[T any]() *queue[T] {
+	q := &queue[T]{ready: make(chan struct{}, 1)}
+	q.call = func() { wait.Signal(q.ready) }
+	return q
+}
 
 func (q *queue[T]) push(items ...T) {
 	q.pushQuietly(items...)
@@ -34,7 +39,7 @@ func (q *queue[T]) pushQuietly(items ...T) {
 // wake has the consumer come for the items that are there now.
 func (q *queue[T]) wake() {
 	if !q.woken.Swap(true) {
-		wait.Signal(q.ready)
+		q.call()
 	}
 }
 

@@ -1,22 +1,31 @@
 package replica
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/plug"
 )
 
-// stepper is the goroutine that owns every Raft state machine on the node.
-// It never waits for a disk, so heartbeats stay on time when the disk is slow.
+// stepper owns every Raft state machine on the node. It never waits for a disk, so heartbeats stay on time when the disk is slow.
+//
+// It works in rounds. Whoever releases the node's plug runs one if there are steps to take, and is "the Raft goroutine" meanwhile.
+// The stepper's own goroutine runs the rest, and the ticks.
 type stepper struct {
 	host    *Host
+	plug    *plug.Plug
+	baton   chan struct{} // has a token between rounds
+	steps   []func()
 	groups  map[base.RangeID]*group
 	touched []*group // may have work ready
 	out     outbox
 	appends []logJob
+	holders holders
 	now     time.Duration // when this round began
 	ticks   int
 	trust   trust
@@ -30,42 +39,93 @@ type stepper struct {
 func (s *stepper) init(h *Host) {
 	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: newOutbox(h), early: map[base.RangeID]message{}}
 	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.Heritage.Vouched, meta: h.Heritage.Meta, spans: h.Heritage.Spans}
+	s.plug, s.baton = new(plug.Plug), make(chan struct{}, 1)
+	if network, has := h.Network.(interface{ Plug() *plug.Plug }); has {
+		s.plug = network.Plug()
+	}
+	h.steps.call = s.plug.Add(s.runInPassing, h.steps.call).Ask
 }
 
 func (s *stepper) run() {
 	// A timer, not a ticker: ticks that bunched up after a stall would start elections.
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
-	var steps []func()
 	for {
+		s.passBaton()
 		due := false
 		select {
 		case <-s.host.ctx.Done():
-			return
 		case <-s.host.steps.ready:
 		case <-timer.C:
 			due = true
 		}
-		steps = s.host.steps.take(steps)
-		s.now = s.host.now()
-		for _, step := range steps {
-			step()
+		if _, intact := <-s.baton; !intact || s.host.ctx.Err() != nil {
+			return
 		}
-		if due {
-			s.tick()
+		s.plug.Hold()
+		if s.round(due); due {
 			timer.Reset(tick)
 		}
-		for i := 0; i < len(s.touched); i++ { // a group may touch itself again
-			s.touched[i].process()
-		}
-		s.touched = s.touched[:0]
-		if len(s.appends) > 0 {
-			s.host.writer.jobs.push(s.appends...)
-			clear(s.appends)
-			s.appends = s.appends[:0]
-		}
-		s.out.flush()
+		s.plug.Release()
 	}
+}
+
+// passBaton also has somebody come for the steps of those who found the baton taken.
+func (s *stepper) passBaton() {
+	if s.baton <- struct{}{}; s.host.steps.woken.Load() {
+		s.host.steps.call()
+	}
+}
+
+// runInPassing runs a round on the caller's goroutine, unless one is running or none is needed.
+func (s *stepper) runInPassing() {
+	if !s.host.steps.woken.Load() {
+		return
+	}
+	select {
+	case _, intact := <-s.baton:
+		if !intact {
+			return
+		}
+	default:
+		return
+	}
+	finished := false
+	defer func() {
+		if finished {
+			s.passBaton()
+			return
+		}
+		close(s.baton)
+		if cause := recover(); cause != nil { // the caller may survive a panic, but Raft must not go on from half of a round
+			s.host.Fail(fmt.Errorf("panic in Raft: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	s.round(false)
+	finished = true
+}
+
+func (s *stepper) round(withTick bool) {
+	s.steps = s.host.steps.take(s.steps)
+	s.now = s.host.now()
+	for _, step := range s.steps {
+		step()
+	}
+	if withTick {
+		s.tick()
+	}
+	for i := 0; i < len(s.touched); i++ { // a group may touch itself again
+		s.touched[i].process()
+	}
+	s.touched = s.touched[:0]
+	s.holders.endRound(s.now)
+	s.host.toApply.check()
+	if len(s.appends) > 0 {
+		s.host.writer.jobs.push(s.appends...)
+		clear(s.appends)
+		s.appends = s.appends[:0]
+	}
+	s.out.flush()
 }
 
 func (s *stepper) tick() {

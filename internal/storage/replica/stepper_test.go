@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+)
+
+func TestRaftStopsAfterAPanicThatItsCallerSurvives(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		synctest.Wait()
+		h := r.host(1)
+		h.raft.plug.Hold()
+		h.steps.push(func() { panic("half of a round") })
+		err := contain.Call(func() error { h.raft.plug.Release(); return nil })
+		must.Equal(t, "whether the host failed", strings.Contains(fmt.Sprint(err), "panic in Raft: half of a round"), true)
+
+		h.steps.push(func() { t.Error("Raft went on") })
+		time.Sleep(time.Second)
+		h.raft.plug.Hold()
+		h.raft.plug.Release()
+	})
+}
