@@ -46,6 +46,7 @@ func main() {
 	flag.StringVar(&o.local.Binary, "binary", "", "the tidemark `executable`, for the nodes and for a partner that runs pull (default built from this module, with clocks that can be stepped; with --url, no such partner)")
 	flag.IntVar(&o.local.Nodes, "nodes", 5, "storage nodes to start")
 	flag.IntVar(&o.local.ExportNodes, "export-nodes", 2, "export nodes to start; with 0, their kinds of fault are left out")
+	flag.IntVar(&o.local.Zones, "zones", 0, "zones to deal the nodes out to; with 3 or more, the default faults are lost zones and a long reboot")
 	flag.DurationVar(&o.local.WaitLimit, "wait-limit", 2*time.Second, "how long a write or a pin may take while only export nodes fail; 0 on a busy machine")
 	flag.IntVar(&o.local.Port, "port", 0, "the first node's port (default any)")
 	flag.Func("faults", "inject only these, separated by commas: "+strings.Join(faults.Kinds(), ", "), func(list string) error {

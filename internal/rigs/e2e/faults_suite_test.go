@@ -45,6 +45,12 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldThroughLostZonesAndALongReboot(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	runSuite(t, faults.Config{Seed: 8}, faults.Local{Binary: binary(t), ExportNodes: 3, Zones: 3})
+}
+
 // The other runs have pieces so small that each is decoded in one batch. This one also has a partner that runs pull.
 func TestPromisesHoldWithLargePieces(t *testing.T) {
 	needLongTests(t)
@@ -119,8 +125,8 @@ func runSuite(t *testing.T, cfg faults.Config, local faults.Local) history.Verdi
 	noError(t, err)
 	faults.Report(t.Output(), verdict)
 	if len(verdict.Broken) > 0 {
-		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --export-nodes %d --duration 0 --faults=%s --node-flags=%q",
-			cfg.Seed, cfg.Rate, local.ExportNodes, strings.Join(local.Kinds, ","), strings.Join(local.NodeFlags, " "))
+		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --export-nodes %d --zones %d --duration 0 --faults=%s --node-flags=%q",
+			cfg.Seed, cfg.Rate, local.ExportNodes, local.Zones, strings.Join(local.Kinds, ","), strings.Join(local.NodeFlags, " "))
 	}
 	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
 		min(verdict.StreamWrites, verdict.BaseRequests) == 0 || verdict.Changes == 0 {

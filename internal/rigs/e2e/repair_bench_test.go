@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,8 +20,10 @@ import (
 )
 
 var (
-	rebootFor   = flag.Duration("reboot-for", 10*time.Minute, "how long BenchmarkReboot keeps a node away; each minute takes 2 GB of disk")
-	repairFlags = flag.String("repair-flags", "", "further flags for the nodes of the benchmarks of reboots, rebuilds and resizing")
+	rebootFor    = flag.Duration("reboot-for", 10*time.Minute, "how long BenchmarkReboot keeps a node away; each minute takes 2 GB of disk")
+	rebuildRows  = flag.Int("rebuild-rows", 2_000_000, "the rows of 1,667 bytes in BenchmarkRebuild")
+	repairBinary = flag.String("repair-binary", "", "another executable for the nodes of BenchmarkRebuild and BenchmarkResize")
+	repairFlags  = flag.String("repair-flags", "", "further flags for the nodes of BenchmarkReboot and BenchmarkRebuild")
 )
 
 // steady is some reads and puts that come at a fixed rate, however long each takes.
@@ -36,7 +40,10 @@ func (c *churn) keepBusy(reads, txns, rowsPerTxn int) *steady {
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	s := &steady{stop: func() { cancel(); running.Wait() }}
-	pick := func() int { x := rand.Float64(); return int(x*x*x*x*x*float64(len(c.added))) * 1_000_003 % len(c.added) }
+	pick := func() int {
+		x := rand.Float64()
+		return int(x*x*x*x*x*float64(len(c.added))) * 1_000_003 % len(c.added)
+	}
 	pace := func(perSecond int, times *[]time.Duration, call func() error) {
 		for due := time.Now(); ctx.Err() == nil; due = due.Add(time.Second / time.Duration(perSecond)) {
 			time.Sleep(time.Until(due))
@@ -143,4 +150,75 @@ func BenchmarkReboot(b *testing.B) {
 	b.ReportMetric(float64(missed)/1e6, "missed-rows-MB")
 	b.ReportMetric((sent()-before-between*took)/1e6, "sent-MB") // with the live writes of that time
 	b.ReportMetric(float64(c.installs(away)-installs), "snapshots")
+}
+
+// untilStill waits until no replica has been copied for some seconds.
+func (c *churn) untilStill() {
+	for last := -1; last != c.installs(c.cluster.Nodes()...); time.Sleep(5 * time.Second) {
+		last = c.installs(c.cluster.Nodes()...)
+	}
+}
+
+// BenchmarkRebuild kills one node of 24 for good, under live traffic.
+func BenchmarkRebuild(b *testing.B) {
+	const nodes, ranges, width, deadAfter = 24, 240, 1667, 4 * time.Second
+	flags := append(strings.Fields(*repairFlags), "--dead-after", deadAfter.String())
+	c := newChurn(b, startWatched(b, localcluster.Config{Binary: *repairBinary, Nodes: nodes, NodeFlags: flags}), *rebuildRows, width, ranges, 0)
+	c.untilStill()
+	load := c.keepBusy(4000, 500, 2)
+	defer load.stop()
+	time.Sleep(10 * time.Second)
+	load.report(b, "warming")
+	time.Sleep(10 * time.Second)
+	load.report(b, "before")
+
+	victim := slices.DeleteFunc(c.status().Nodes, func(n client.Node) bool { return n.Oracle })[nodes/2]
+	rest := slices.DeleteFunc(c.cluster.Nodes(), func(n *localcluster.Node) bool { return n.URL == victim.URL })
+	work := func() (sent, taken []float64) {
+		for _, n := range rest {
+			bytes, _ := metricOf(b.Context(), c.cluster, n, "tidemark_snapshot_bytes_total") // an earlier release has none
+			sent, taken = append(sent, bytes), append(taken, float64(c.installs(n)))
+		}
+		return sent, taken
+	}
+	sentBefore, takenBefore := work()
+	c.cluster.NodeAt(victim.URL).Kill()
+	time.Sleep(deadAfter)
+	load.report(b, "failover")
+	began := time.Now()
+	c.untilWhole()
+	took := time.Since(began).Seconds()
+	load.report(b, "repair")
+	c.untilStill()
+
+	sent, taken := work()
+	var sources, targets, copies float64
+	for i := range rest {
+		sources, targets, copies = sources+min(sent[i]-sentBefore[i], 1), targets+min(taken[i]-takenBefore[i], 1), copies+taken[i]-takenBefore[i]
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(took, "repair-s")
+	b.ReportMetric(float64(victim.Replicas*(*rebuildRows)*width/ranges)/1e6/took, "row-MB/s")
+	b.ReportMetric(sources, "sources")
+	b.ReportMetric(targets, "targets")
+	b.ReportMetric(copies/float64(victim.Replicas), "copies/replica")
+}
+
+// BenchmarkResize adds a ninth node to a cluster in three zones, and drains it again.
+func BenchmarkResize(b *testing.B) {
+	const ranges = 90
+	cluster := must.Get(localcluster.Start(b.Context(), localcluster.Config{Binary: cmp.Or(*repairBinary, binary(b)), Dir: b.TempDir(), Nodes: 8, Zones: 3}))
+	defer cluster.Kill()
+	c := newChurn(b, cluster, 200_000, 256, ranges, 0)
+	copies := func(change func()) float64 {
+		c.untilStill()
+		before := c.installs(c.cluster.Nodes()...)
+		change()
+		c.untilStill()
+		return float64(c.installs(c.cluster.Nodes()...) - before)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(copies(func() { must.Get(c.cluster.AddNode(b.Context())) })/(ranges/3), "grow-copies/least")
+	added := c.status().Nodes[8]
+	b.ReportMetric(copies(func() { noError(b, c.client.RemoveNode(b.Context(), added.ID)) })/float64(added.Replicas), "shrink-copies/least")
 }

@@ -17,6 +17,7 @@ const (
 	server    role = "serving a download"
 	hotLeader role = "leading the hottest range"
 	oracle    role = "the oracle"
+	padded    role = "leading the range that takes padding"
 )
 
 var roles = []role{server, hotLeader, oracle}
@@ -25,10 +26,16 @@ var roles = []role{server, hotLeader, oracle}
 func (n *nemesis) aim(ctx context.Context, b *injection, k kind, target role) (role, error) {
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
+	led := n.tables[0]
+	if k.name == longReboot {
+		n.calm.Store(true)  // so that the passing table is not replaced meanwhile
+		sleep(ctx, buildUp) // by when a replacement that is under way has ended
+		target, led = padded, n.passing
+	}
 	for b.node == nil {
 		s, ok := n.status(ctx)
 		var table struct{ Ranges []tableRange }
-		if !ok || !n.insist(ctx, request{path: "/v1/tables/" + n.tables[0] + "/ranges", into: &table}).OK() {
+		if !ok || !n.insist(ctx, request{path: "/v1/tables/" + led + "/ranges", into: &table}).OK() {
 			return "", errors.New("no member is " + string(target))
 		}
 		switch b.node = n.member(n.holder(target, s, table.Ranges)); {
@@ -68,6 +75,8 @@ func (n *nemesis) holder(target role, s status, ranges []tableRange) (url string
 		if serving := n.serving.Load(); serving != nil {
 			url = *serving
 		}
+	case padded:
+		url = ranges[0].Leader
 	case hotLeader:
 		// An int64 key is encoded big-endian with its sign flipped.
 		hot := binary.BigEndian.AppendUint64(nil, uint64(account(0, hotSlot).ID)^1<<63)

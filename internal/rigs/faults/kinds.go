@@ -19,6 +19,7 @@ const fullDisk = "full-disk"
 type kind struct {
 	name    string
 	strike  func(*nemesis, context.Context, *injection) error
+	zoned   bool // it needs three zones or more
 	removes bool // the node leaves for good
 	// thorough makes the kind strike each role in every round. Other kinds draw one role at random.
 	thorough bool
@@ -26,7 +27,7 @@ type kind struct {
 	harm harm
 }
 
-var kinds = slices.Concat(storageKinds, exportKinds)
+var kinds = slices.Concat(storageKinds, exportKinds, outageKinds)
 
 var storageKinds = []kind{
 	{name: "kill", strike: (*nemesis).kill},
@@ -73,11 +74,15 @@ func Kinds() (names []string) {
 	return names
 }
 
-func chooseKinds(names []string, exportNodes int) (chosen []kind, _ error) {
-	if len(names) == 0 && exportNodes == 0 {
+func chooseKinds(names []string, exportNodes, zones int) (chosen []kind, _ error) {
+	switch {
+	case len(names) > 0:
+	case zones >= 3:
+		return slices.Clone(outageKinds), nil
+	case exportNodes == 0:
 		return slices.Clone(storageKinds), nil
-	} else if len(names) == 0 {
-		return slices.Clone(kinds), nil
+	default:
+		return slices.Concat(storageKinds, exportKinds), nil
 	}
 	for _, name := range names {
 		i := slices.Index(Kinds(), name)
@@ -86,6 +91,9 @@ func chooseKinds(names []string, exportNodes int) (chosen []kind, _ error) {
 		}
 		if kinds[i].harm != nil && exportNodes == 0 {
 			return nil, fmt.Errorf("the fault %s needs export nodes", name)
+		}
+		if kinds[i].zoned && zones < 3 {
+			return nil, fmt.Errorf("the fault %s needs three zones", name)
 		}
 		chosen = append(chosen, kinds[i])
 	}

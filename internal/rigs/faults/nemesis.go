@@ -27,6 +27,7 @@ type Local struct {
 	NextBinary  string // from [BuildNext]; without it, there is no rolling upgrade
 	Nodes       int    // at least 4, so that a dead node's replicas have somewhere to go
 	ExportNodes int
+	Zones       int      // that the nodes of each role are dealt out to
 	Port        int      // 0 for any
 	Kinds       []string // of [Kinds]; if empty, all that this machine permits
 	NodeFlags   []string // for every node; they override the suite's own
@@ -52,7 +53,7 @@ type nemesis struct {
 
 // Inject starts a cluster, and runs the clients against it while it suffers one fault after another.
 func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, err error) {
-	deck, err := chooseKinds(local.Kinds, local.ExportNodes)
+	deck, err := chooseKinds(local.Kinds, local.ExportNodes, local.Zones)
 	if err != nil {
 		return history.Verdict{}, err
 	}
@@ -82,8 +83,11 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 		}
 	}
 	flags := []string{"--split-bytes", "131072", "--dead-after", deadAfter.String(), "--memory-bytes", strconv.Itoa(64 << 20)}
+	if slices.ContainsFunc(deck, func(k kind) bool { return k.name == longReboot }) {
+		flags = append(flags, "--memory-limit", shortLogMemory)
+	}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Port: local.Port, Advertise: localcluster.RelayHost,
+		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Zones: local.Zones, Port: local.Port, Advertise: localcluster.RelayHost,
 		OnNew: func(node *localcluster.Node) (err error) {
 			node.Command[0] = n.binary
 			node.Sheltered = true // after an interrupt, the clients still need the nodes to settle their transactions

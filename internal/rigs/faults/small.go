@@ -187,15 +187,17 @@ func (s *Small) Burst(seed uint64) {
 
 // Pad writes about so many bytes to the nodes' logs, by rewriting one wide row. It reports whether that was done within a limit.
 func (s *Small) Pad(bytes int, limit time.Duration) bool {
-	return s.within(limit, func() bool {
-		for ; bytes > 0 && s.w.finish.Err() == nil; bytes -= widePassingMemo {
-			t := history.Txn{ID: s.w.serial.Add(1)}
-			t.Ops = []history.Op{{Key: history.Key{Table: history.PassingTable}, Row: &history.Row{Writer: t.ID, Memo: widePassingMemo}}}
-			s.w.record.Add(history.Event{Txn: &t})
-			s.w.send(t, false)
-		}
-		return true
-	})
+	return s.within(limit, func() bool { s.w.pad(bytes); return true })
+}
+
+// pad writes one row of the passing table again and again.
+func (w *workload) pad(bytes int) {
+	for ; bytes > 0 && w.finish.Err() == nil; bytes -= widePassingMemo {
+		t := history.Txn{ID: w.serial.Add(1)}
+		t.Ops = []history.Op{{Key: history.Key{Table: history.PassingTable}, Row: &history.Row{Writer: t.ID, Memo: widePassingMemo}}}
+		w.record.Add(history.Event{Txn: &t})
+		w.send(t, false)
+	}
 }
 
 // within returns what f does, or false if that takes longer than a limit. It leaves f running.

@@ -24,6 +24,7 @@ func (n *Node) registerMetrics(m *member) {
 	began := m.host.Log.Seq() // which jumps at each start
 	counter("log_syncs_total", "Synced appends to the Raft log.", func() uint64 { return m.host.Log.Seq() - began })
 	counter("saved_state_bytes_total", "What replicas have written to the store of their own state, rows and history apart.", m.host.SavedStateBytes)
+	counter("snapshot_bytes_total", "What the node has sent of replicas that are rebuilt or moved.", m.host.SnapshotBytes)
 	gauge("log_bytes", "Size of the Raft log.", m.host.Log.Size)
 	gauge("spill_bytes", "Entries that are kept beyond the log, for nodes that are away.", m.host.SpilledBytes)
 	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })

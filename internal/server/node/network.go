@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
 const (
@@ -39,6 +40,13 @@ func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }
 
 func (n network) Pace(ctx context.Context, bytes int) error {
 	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
+}
+
+func (n *Node) paceCopy(ctx context.Context, c replica.Copy, bytes int) error {
+	if c.Repairs {
+		return n.governor.Repair(ctx, c.Sending, bytes, time.Duration(bytes)*repairCost)
+	}
+	return n.governor.Wait(ctx, governor.Balancing, time.Duration(bytes)*repairCost)
 }
 
 func (n network) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {

@@ -48,6 +48,7 @@ const (
 	needed                     // a heartbeat for a follower without which the unconfirmed members leave no quorum
 	vacancy                    // asks whether a member is still missing, and has no replica in its way; or, in answer, says so
 	clues                      // asks for all versions of some records that a node can find; or, in answer, has them
+	deputise                   // asks a follower to send a snapshot in the leader's place
 )
 
 type message struct {

@@ -90,6 +90,8 @@ type Config struct {
 	Changed func()
 	// Alone, if set, is called once [Host.VotesAlone] has become true, and before that replica commits anything alone. It may block.
 	Alone func()
+	// PaceCopy, if set, takes the place of [Network.Pace] for the snapshots of members.
+	PaceCopy func(ctx context.Context, c Copy, bytes int) error
 	// Synced, if set, is told how long each write to the log took.
 	Synced func(time.Duration)
 	// Restart asks for the node to be started again, when only that can restore a lost state.
@@ -106,27 +108,28 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	steps        *queue[func()] // run by the Raft goroutine
-	raft         stepper        // owned by the Raft goroutine
-	writer       logWriter
-	spill        spiller
-	toApply      *line[*Replica]
-	proposals    atomic.Uint64                      // the last proposal id
-	sendSlots    *slots                             // for snapshots of tables' ranges
-	urgentSlots  *slots                             // for those that a range's writes are waiting for
-	metaSlots    *slots                             // for those of the meta group, which the whole cluster may be waiting for
-	resendTurn   chan struct{}                      // held while reading old entries for a follower
-	resendRooms  map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
-	backlogTurns chan struct{}                      // one is held while applying a follower's backlog
-	hugeTurns    chan struct{}                      // likewise, while applying a huge command
-	mendTurn     chan struct{}                      // held while a patch is in memory
-	receiving    atomic.Int32                       // snapshots
-	stateBytes   atomic.Uint64                      // saved since the start
-	seeding      sync.Mutex                         // held while sending an observer its snapshot
-	leaving      atomic.Bool                        // the node is shutting down or damaged, and wants no leadership
-	full         atomic.Pointer[[]base.NodeID]      // see [Host.SetFull]
-	stateless    atomic.Pointer[[]base.RangeID]     // see [Host.Stateless]
-	briefing     atomic.Pointer[[]base.Expulsion]   // the last that [Host.Brief] was given
+	steps           *queue[func()] // run by the Raft goroutine
+	raft            stepper        // owned by the Raft goroutine
+	writer          logWriter
+	spill           spiller
+	toApply         *line[*Replica]
+	proposals       atomic.Uint64                      // the last proposal id
+	sendSlots       *slots                             // for snapshots of tables' ranges
+	urgentSlots     *slots                             // for those that a range's writes are waiting for
+	metaSlots       *slots                             // for those of the meta group, which the whole cluster may be waiting for
+	resendTurn      chan struct{}                      // held while reading old entries for a follower
+	resendRooms     map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
+	backlogTurns    chan struct{}                      // one is held while applying a follower's backlog
+	hugeTurns       chan struct{}                      // likewise, while applying a huge command
+	mendTurn        chan struct{}                      // held while a patch is in memory
+	repairsUnderWay atomic.Int32                       // snapshots for those, at either end
+	shipments       shipments
+	stateBytes      atomic.Uint64                    // saved since the start
+	seeding         sync.Mutex                       // held while sending an observer its snapshot
+	leaving         atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
+	full            atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
+	stateless       atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
+	briefing        atomic.Pointer[[]base.Expulsion] // the last that [Host.Brief] was given
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	mu        sync.RWMutex

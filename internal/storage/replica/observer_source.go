@@ -51,6 +51,8 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 		case changes:
 			m, err := h.changes(q.rangeID, &q.Message)
 			return appendMessage(answer, q.rangeID, changes, &m), err
+		case deputise:
+			return nil, h.deputise(q.rangeID, &q.Message)
 		case vacancy:
 			return appendMessage(answer, q.rangeID, vacancy, &raftpb.Message{Reject: !h.hasVacancy(&q.Message)}), nil
 		case clues:
@@ -110,6 +112,4 @@ func (h *Host) sendSeed(id base.RangeID, to base.NodeID) error {
 	return err
 }
 
-func (h *Host) repairing() bool {
-	return h.sendSlots.inUse() > 0 || h.urgentSlots.inUse() > 0 || h.receiving.Load() > 0
-}
+func (h *Host) repairing() bool { return h.repairsUnderWay.Load() > 0 }

@@ -208,7 +208,8 @@ func TestSeedsWaitForRepairsAndForRoom(t *testing.T) {
 		r.check(errors.Join(propose(leader, "b 0"), leader.SetObserver(t.Context(), exportNode)))
 		var releases []func()
 		for id := range base.NodeID(3) {
-			releases = append(releases, takeSlots(r.host(id+1)))
+			_, end := r.host(id+1).paceOf(leader.Descriptor(), leader.id, true) // as for a voter that has fallen behind
+			releases = append(releases, end)
 		}
 		feed := r.startFeed()
 		r.wantSnapshots(0)

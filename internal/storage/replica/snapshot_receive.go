@@ -3,6 +3,7 @@ package replica
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,8 +29,7 @@ func (h *Host) ServeSnapshot(w http.ResponseWriter, req *http.Request) {
 		if err := control.SetReadDeadline(time.Now().Add(snapshotStall)); err != nil {
 			return 0, err
 		}
-		n, err := req.Body.Read(p)
-		return n, cmp.Or(err, h.Network.Pace(req.Context(), n))
+		return req.Body.Read(p)
 	}))
 	if err != nil {
 		w.Header().Set("Connection", "close")
@@ -42,8 +42,6 @@ var errHasIt = errors.New("the replica here has come that far")
 
 // receiveSnapshot returns nil if the addressee's log now durably reaches the snapshot's index, whether or not it took the snapshot.
 func (h *Host) receiveSnapshot(body io.Reader) error {
-	h.receiving.Add(1)
-	defer h.receiving.Add(-1)
 	if err := h.importSnapshot(body); !errors.Is(err, errHasIt) {
 		return err
 	}
@@ -51,7 +49,11 @@ func (h *Host) receiveSnapshot(body io.Reader) error {
 }
 
 func (h *Host) importSnapshot(body io.Reader) error {
-	in := fieldReader{Reader: bufio.NewReaderSize(body, snapshotSlice)}
+	pace := func(context.Context, int) error { return nil } // until the header has said what the snapshot is for
+	in := fieldReader{Reader: bufio.NewReaderSize(base.ReaderFunc(func(p []byte) (int, error) {
+		n, err := body.Read(p)
+		return n, cmp.Or(err, pace(h.ctx, n))
+	}), snapshotSlice)}
 	descriptor, encoded := in.next(nil), in.next(nil)
 	if in.err != nil || len(encoded) < recordHeaderLen {
 		return errors.Join(errors.New("the snapshot has no header"), in.err)
@@ -68,6 +70,8 @@ func (h *Host) importSnapshot(body io.Reader) error {
 		return errors.New("the disk is full")
 	}
 
+	pace, end := h.paceOf(d, rec.id, false)
+	defer end()
 	files := h.Store.NewImport()
 	defer files.Discard()
 	var key, value []byte

@@ -35,6 +35,7 @@ const (
 	splitGrace = time.Second
 	// noticeTime is how long a member counts as missing after its node has said so. It outlasts the pause between a candidate's tries.
 	noticeTime    = (2*electionTicks + 1) * tick
+	vacancyTime   = 3 * time.Second
 	snapshotRetry = 300 * time.Millisecond
 )
 
@@ -135,32 +136,46 @@ var (
 	errHeld      = errors.New("a snapshot of this replica has stalled on a damaged store")
 )
 
-// shipInTurn waits for a slot, and then sends a snapshot if the member still needs one.
-// Meanwhile it may have created itself by a split, and a snapshot would replace a working replica.
+// shipInTurn has a follower send a snapshot, or else waits for a slot and sends it.
 func (g *group) shipInTurn(patience context.Context, to base.ReplicaID) (index uint64, err error) {
-	h := g.host
+	if g.rangeID != base.MetaRange && g.host.repairs(g.Descriptor(), to) {
+		if index, err = g.confirmNeed(to); err != nil || g.delegate(to, index) {
+			return index, err
+		}
+		defer g.host.undertake()()
+	}
 	release, err := g.takeSlot(patience, to.Node())
 	if err != nil {
 		return 0, err
 	}
 	defer release()
-	var needed, missing atomic.Bool
-	err = h.inRaft(func() {
+	if _, err := g.confirmNeed(to); err != nil {
+		return 0, err
+	}
+	return g.shipToMember(to)
+}
+
+// confirmNeed checks that a member still needs a snapshot, and returns an index that one taken from now on will include.
+// The member may have created itself by a split, and a snapshot would replace a working replica.
+func (g *group) confirmNeed(to base.ReplicaID) (uint64, error) {
+	var index atomic.Uint64
+	var missing atomic.Bool
+	err := g.host.inRaft(func() {
 		if missing.Store(g.isMissing(to)); !g.halted() && (missing.Load() || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
-			needed.Store(true)
+			index.Store(g.appliedIndex)
 			g.shipmentTo(to).from = g.appliedIndex
 		}
 	})
-	if !needed.Load() || missing.Load() && !g.isVacant(to) {
+	if index.Load() == 0 || missing.Load() && !g.isVacant(to) {
 		return 0, cmp.Or(err, errNotNeeded)
 	}
-	return g.ship(to, h.Network.Pace)
+	return index.Load(), nil
 }
 
 // isVacant asks a missing member's node whether it needs a snapshot. One that is catching up may take minutes to come to the split that makes the member.
 func (r *Replica) isVacant(member base.ReplicaID) bool {
 	question := &raftpb.Message{To: uint64(member), Context: statemachine.Encode(nil, new(r.Descriptor()))}
-	answers, _ := r.host.ask(member.Node(), appendMessage(r.host.newFrame(nil), r.rangeID, vacancy, question), snapshotStall)
+	answers, _ := r.host.ask(member.Node(), appendMessage(r.host.newFrame(nil), r.rangeID, vacancy, question), vacancyTime)
 	return len(answers) == 1 && !answers[0].Reject
 }
 

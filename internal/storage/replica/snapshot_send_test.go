@@ -36,6 +36,8 @@ func (r *rig) awaitWhole(leader *Replica, snapshots int) {
 	must.Equal(r.t, "snapshots installed", r.installed, snapshots)
 }
 
+func (s *slots) inUse() int { return len(s.all) }
+
 // takeSlots keeps a host's snapshots waiting until the result is called.
 func takeSlots(h *Host) (release func()) {
 	for range snapshotSlots {

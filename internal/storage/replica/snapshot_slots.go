@@ -40,8 +40,6 @@ func (s *slots) take(ctx context.Context, to base.NodeID) (release func(), err e
 	}
 }
 
-func (s *slots) inUse() int { return len(s.all) }
-
 // takeSlot waits for a snapshot's turn. Once patience has ended, it waits only for other snapshots that writes wait for.
 func (g *group) takeSlot(patience context.Context, to base.NodeID) (release func(), err error) {
 	h := g.host
@@ -60,7 +58,7 @@ func (g *group) hurrySnapshots() {
 		if s.hurry == nil {
 			continue
 		}
-		if member, _ := g.Descriptor().On(to.Node()); member.ID == to && !member.Learner && g.lacksMajorityWithout(to) {
+		if member, _ := g.Descriptor().On(to.Node()); member.ID == to && (g.survives() || !member.Learner && g.lacksMajorityWithout(to)) {
 			s.hurry()
 			s.hurry = nil
 		}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A snapshot for a repair is sent by whichever of the leader and a current follower is sending fewer, so that all of a dead node's peers share the work.
+const (
+	// deputyWait is how long a follower may take to apply what its leader had applied when it asked.
+	deputyWait = 500 * time.Millisecond
+	// deputyCheck is how often the leader asks whether the follower is still at work.
+	deputyCheck = 2 * time.Second
+	// After latelyTime without a snapshot for a repair, a node forgets how many it has sent.
+	latelyTime = time.Minute
+)
+
+var errNoDeputy = errors.New("the leader is better placed to send it")
+
+// repairs reports whether a member's snapshot makes up for a copy that its range lacks, rather than moving one.
+func (h *Host) repairs(d base.Descriptor, to base.ReplicaID) bool {
+	const enough = 3
+	others := slices.DeleteFunc(slices.Clone(d.Replicas), func(m base.Replica) bool {
+		return m.ID == to || m.Learner || m.ID.Node() != h.Node && !h.Network.Alive(m.ID.Node())
+	})
+	return !isObserver(to) && (len(others) < enough || d.ID == base.MetaRange)
+}
+
+// paceOf returns the pace of one end of a snapshot, and a function to call when that has ended.
+func (h *Host) paceOf(d base.Descriptor, to base.ReplicaID, sending bool) (pace func(context.Context, int) error, end func()) {
+	c := Copy{Repairs: h.repairs(d, to), Sending: sending}
+	if end = func() {}; c.Repairs {
+		h.repairsUnderWay.Add(1)
+		end = func() { h.repairsUnderWay.Add(-1) }
+	}
+	if isObserver(to) || h.PaceCopy == nil {
+		return h.Network.Pace, end
+	}
+	return func(ctx context.Context, bytes int) error { return h.PaceCopy(ctx, c, bytes) }, end
+}
+
+// Copy describes one end of a snapshot for a member.
+type Copy struct {
+	Repairs bool // its range lacks a copy
+	Sending bool
+}
+
+// rank orders the nodes that could send a snapshot: by those that they are sending or about to, and then by those that they have sent lately.
+func (h *Host) rank() uint64 {
+	s := &h.shipments
+	if h.now()-time.Duration(s.lastAt.Load()) > latelyTime {
+		s.lately.Store(0)
+	}
+	return uint64(s.open.Load())<<32 | uint64(s.lately.Load())
+}
+
+// shipments counts the snapshots that a node sends.
+type shipments struct {
+	open, lately atomic.Int32 // of those for repairs
+	lastAt       atomic.Int64 // on the host's clock
+	deputised    sync.Map     // the ranges whose snapshots it is sending for their leaders
+	bytes        atomic.Uint64
+}
+
+// SnapshotBytes returns how much the host has sent in snapshots for members.
+func (h *Host) SnapshotBytes() uint64 { return h.shipments.bytes.Load() }
+
+// undertake counts a snapshot for a repair, until the result is called.
+func (h *Host) undertake() (end func()) {
+	s := &h.shipments
+	s.open.Add(1)
+	s.lately.Add(1)
+	s.lastAt.Store(int64(h.now()))
+	return func() { s.open.Add(-1) }
+}
+
+// shipToMember is [Replica.ship] at the pace that the snapshot's purpose allows.
+func (r *Replica) shipToMember(to base.ReplicaID) (uint64, error) {
+	pace, end := r.host.paceOf(r.Descriptor(), to, true)
+	defer end()
+	return r.ship(to, func(ctx context.Context, bytes int) error {
+		r.host.shipments.bytes.Add(uint64(bytes))
+		return pace(ctx, bytes)
+	})
+}
+
+// delegate asks a follower to send a snapshot that has at least some entry, and reports whether the member has taken it.
+func (r *Replica) delegate(to base.ReplicaID, index uint64) bool {
+	h := r.host
+	deputies := slices.DeleteFunc(r.CaughtUp(), func(id base.ReplicaID) bool { return id == r.id || id == to })
+	if len(deputies) == 0 {
+		return false
+	}
+	deputy := deputies[rand.IntN(len(deputies))]
+	question := &raftpb.Message{From: uint64(deputy), To: uint64(to), Index: index, Commit: h.rank()}
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	h.running.Go(func() {
+		defer cancel()
+		for wait.For(ctx, deputyCheck) == nil && r.isStillSending(deputy) {
+			continue
+		}
+	})
+	_, err := h.Network.Ask(ctx, deputy.Node(), appendMessage(h.newFrame(nil), r.rangeID, deputise, question))
+	return err == nil
+}
+
+// isStillSending asks a follower whether it is at work, since a copy may take minutes, and the request or its answer may have been lost.
+func (r *Replica) isStillSending(deputy base.ReplicaID) bool {
+	_, err := r.host.ask(deputy.Node(), appendMessage(r.host.newFrame(nil), r.rangeID, deputise, &raftpb.Message{From: uint64(deputy)}), deputyCheck)
+	return err == nil
+}
+
+// deputise sends a snapshot in the leader's place. Given no addressee, it only fails unless it is doing so.
+func (h *Host) deputise(id base.RangeID, q *raftpb.Message) error {
+	r, to := h.Replica(id), base.ReplicaID(q.To)
+	if _, sending := h.shipments.deputised.Load(id); sending && to == 0 {
+		return nil
+	}
+	if r == nil || to == 0 || r.id != base.ReplicaID(q.From) || h.leaving.Load() || h.rank() >= q.Commit {
+		return errNoDeputy
+	}
+	defer h.undertake()()
+	h.shipments.deputised.Store(id, nil)
+	defer h.shipments.deputised.Delete(id)
+	ctx, cancel := context.WithTimeout(h.ctx, deputyWait)
+	defer cancel()
+	for r.Progress() < q.Index {
+		if wait.For(ctx, pollEvery) != nil {
+			return errNoDeputy
+		}
+	}
+	release, err := h.sendSlots.take(ctx, to.Node())
+	if err != nil {
+		return errNoDeputy
+	}
+	defer release()
+	_, err = r.shipToMember(to)
+	return err
+}
