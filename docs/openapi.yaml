@@ -417,6 +417,10 @@ paths:
         - {name: resume, in: query, description: A token in place of offset., schema: {type: string}}
         - {name: length, in: query, description: Exactly this many bytes., schema: {$ref: "#/components/schemas/Count"}}
         - {name: page_bytes, in: query, description: Whole rows of up to this many bytes., schema: {type: integer, minimum: 1}}
+        - name: pieces
+          in: query
+          description: The offsets of up to 64 listed pieces, in ascending order. With Tidemark-Accept-Columns, gives a table and the frames of those that the node has cached.
+          schema: {type: string, pattern: "^[0-9]+(,[0-9]+){0,63}$"}
         - {name: Range, in: header, schema: {type: string}}
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}

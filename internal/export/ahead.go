@@ -38,7 +38,7 @@ type prefetched struct {
 func sectionsAhead(live []meta.Node) int {
 	nodes := meta.Exporters(live)
 	switch {
-	case len(nodes) > 1 && nodes[0].Role == meta.ExportNode:
+	case len(nodes) > 0 && nodes[0].Role == meta.ExportNode:
 		// A section has one observer, and neighbouring sections may have the same.
 		// The sections of a lost export node fall to voters, which are slow, so many of those must be at work.
 		return min(sectionsPerExportNode*len(nodes), maxSectionsAhead)

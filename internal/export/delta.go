@@ -13,7 +13,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/patch"
-	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those of one listed piece")
@@ -42,7 +41,12 @@ func (f *File) SendDelta(
 	} else if p.start != start || p.end != end {
 		return errNotAPiece
 	}
-	reply, err := f.awaitReply(ctx, p, as, question)
+	produce := func() (reply, error) { return f.reply(ctx, p, as, question) }
+	var reply reply
+	err = abandonable(ctx, func() (err error) {
+		reply, err = s.replies.get(ctx, replyID{f.id, p.start, xxh3.Hash128(question)}, produce)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -62,22 +66,6 @@ func (f *File) SendDelta(
 		f.renderAhead(ctx, end, as)
 	}
 	return nil
-}
-
-// awaitReply returns once ctx has ended, although a rendering that has begun for the reply goes on.
-func (f *File) awaitReply(ctx context.Context, p filePiece, as form, question []byte) (reply, error) {
-	var made reply
-	done := make(chan error, 1)
-	contain.Go(func() (err error) {
-		made, err = f.service.replies.get(ctx, replyID{f.id, p.start, xxh3.Hash128(question)}, func() (reply, error) { return f.reply(ctx, p, as, question) })
-		return err
-	}, func(err error) { done <- err })
-	select {
-	case err := <-done:
-		return made, err
-	case <-ctx.Done():
-		return reply{}, context.Cause(ctx)
-	}
 }
 
 func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte) (r reply, err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // Client is the receiving end of a download. Delivered and Interrupt are called from another
@@ -152,6 +153,18 @@ func (d *download) sendSlices(ctx context.Context, progress func(offset int64) i
 		d.countSent(progress(r.offset) - progress(from))
 	}
 	return nil
+}
+
+// abandonable returns once ctx has ended, although its work may go on with a rendering, or be stuck on a disk.
+func abandonable(ctx context.Context, work func() error) error {
+	done := make(chan error, 1)
+	contain.Go(work, func(err error) { done <- err })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func sameOffset(offset int64) int64 { return offset }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A listing ends after this many pieces or sections. Each section may cost a round trip.
+	// A listing ends after listedPieces, or after listedSections that may each cost a round trip. A slice's section of one piece costs none.
 	listedPieces, listedSections = 256, 16
 	// piecesPerSlice is how many pieces can be listed for about the cost of inspecting one slice.
 	piecesPerSlice = 16
@@ -116,6 +116,7 @@ func (f *File) Readable(ctx context.Context, offset int64) error {
 func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 	w := f.watch(ctx, waitingClient{})
 	defer w.close()
+	f.expectSections(w.ctx, offset)
 	var list []Piece
 	for sections := 0; offset < f.Size() && len(list) < listedPieces && sections < listedSections; {
 		if len(list)%piecesPerSlice == 0 {
@@ -136,16 +137,29 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 			break // if the error persists, the client gets it when it asks for the rest
 		}
 		list = append(list, f.describe(p))
-		if offset = p.end; offset < f.Size() && f.startsSection(w.ctx, offset) {
+		if offset = p.end; offset < f.Size() && f.startsCostlySection(w.ctx, offset) {
 			sections++
 		}
 	}
 	return list, nil
 }
 
-func (f *File) startsSection(ctx context.Context, offset int64) bool {
-	_, _, start, err := f.sectionAt(ctx, offset)
-	return err == nil && start == offset
+// expectSections asks at once for the pieces of the sections from an offset on, so that a listing does not wait for one replica after another.
+func (f *File) expectSections(ctx context.Context, offset int64) {
+	if offset = max(offset, int64(len(f.header))); offset >= f.Size() {
+		return
+	}
+	sections, first, _, err := f.sectionAt(ctx, offset)
+	for i := first; err == nil && i < min(first+2*listedSections, sections.Len()); i++ {
+		if section := sections.Extent(i); section.Totals.Rows > 0 {
+			f.service.layouts.Expect(ctx, f.id.Instant, section)
+		}
+	}
+}
+
+func (f *File) startsCostlySection(ctx context.Context, offset int64) bool {
+	sections, i, start, err := f.sectionAt(ctx, offset)
+	return err == nil && start == offset && (f.id.Recipe == "" || sections.Extent(i).Totals.In[base.NDJSON].Bytes > piece.MaxBytes)
 }
 
 func (f *File) describe(p filePiece) Piece {

@@ -329,6 +329,10 @@ func (n *liveNode) LookupExport(_ context.Context, id meta.ExportID) (meta.Expor
 
 func (n *liveNode) Usage(context.Context) (meta.Usage, error) { return meta.Usage{}, nil }
 
+func (n *liveNode) UsageOf(context.Context, []meta.ExportID) (meta.Usage, error) {
+	return meta.Usage{}, nil
+}
+
 func (n *liveNode) ReportMeasurement(context.Context, *meta.Measurement) error {
 	return errors.ErrUnsupported
 }

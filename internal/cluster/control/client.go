@@ -33,6 +33,7 @@ type Client struct {
 	revoked    atomic.Uint64 // a version of the catalog, from the last batch
 	logged     atomic.Int64  // a time, likewise
 	patience   patience
+	lookups    lookups
 	told       atomic.Pointer[toldSilences]
 
 	mu       sync.Mutex
@@ -108,7 +109,7 @@ func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Respo
 	if addr == "" {
 		return Response{Elsewhere: true}, nil
 	}
-	if req.Timestamps > 0 || req.Revocations || req.Heartbeat != nil || req.Export != "" {
+	if req.Timestamps > 0 || req.Revocations || req.Heartbeat != nil || req.Exports != nil {
 		resp, err = c.askQuickly(ctx, addr, req)
 	} else {
 		resp, err = decodeResponse(c.transport.Call(ctx, addr, route.MethodMeta, statemachine.Encode(nil, req)))

@@ -19,6 +19,16 @@ import (
 
 // newOracleClient returns the client of an oracle whose answers take some time, and the oracle's counts.
 func newOracleClient(t *testing.T, delay time.Duration) (c *Client, batches, issued *atomic.Int64) {
+	batches, issued = new(atomic.Int64), new(atomic.Int64)
+	return newClientOf(t, delay, func(req Request) Response {
+		batches.Add(1)
+		first := issued.Add(int64(req.Timestamps)) - int64(req.Timestamps) + 1
+		return Response{Result: meta.Result{TS: base.Timestamp(first)}}
+	}), batches, issued
+}
+
+// newClientOf returns the client of a leader whose answers take some time to arrive.
+func newClientOf(t *testing.T, delay time.Duration, answer func(Request) Response) *Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -29,19 +39,15 @@ func newOracleClient(t *testing.T, delay time.Duration) (c *Client, batches, iss
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { wire.Close() })
-	batches, issued = new(atomic.Int64), new(atomic.Int64)
 	wire.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
 		var req Request
 		_, err := req.UnmarshalMsg(body)
-		batches.Add(1)
-		first := issued.Add(int64(req.Timestamps)) - int64(req.Timestamps) + 1
-		time.AfterFunc(delay, func() {
-			reply(statemachine.Encode(nil, &Response{Result: meta.Result{TS: base.Timestamp(first)}}), err)
-		})
+		resp := answer(req)
+		time.AfterFunc(delay, func() { reply(statemachine.Encode(nil, &resp), err) })
 	})
 	wire.Listen(listener)
 	wire.Identify(transport.Identity{Cluster: "test", Node: 1}, nil)
-	return NewClient(wire, func() []string { return []string{addr} }), batches, issued
+	return NewClient(wire, func() []string { return []string{addr} })
 }
 
 func TestANodeGetsTimestampsFromASlowOracle(t *testing.T) {

@@ -548,6 +548,71 @@ func (z *Briefing) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FoundExport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Export"
+	o = append(o, 0x82, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+	o, err = z.Export.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Export")
+		return
+	}
+	// string "Lapsed"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Lapsed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FoundExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Export":
+			bts, err = z.Export.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Export")
+				return
+			}
+		case "Lapsed":
+			z.Lapsed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lapsed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FoundExport) Msgsize() (s int) {
+	s = 1 + 7 + z.Export.Msgsize() + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -2037,6 +2102,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
+	if z.Exports == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
 	if z.Sections == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
@@ -2134,12 +2203,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		// string "Export"
-		o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
-		o, err = z.Export.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Export")
-			return
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Exports"
+			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+			for za0001 := range z.Exports {
+				o, err = z.Exports[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Exports", za0001)
+					return
+				}
+			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Sections"
@@ -2176,10 +2250,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "UsageOf"
 			o = append(o, 0xa7, 0x55, 0x73, 0x61, 0x67, 0x65, 0x4f, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UsageOf)))
-			for za0001 := range z.UsageOf {
-				o, err = z.UsageOf[za0001].MarshalMsg(o)
+			for za0002 := range z.UsageOf {
+				o, err = z.UsageOf[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "UsageOf", za0001)
+					err = msgp.WrapError(err, "UsageOf", za0002)
 					return
 				}
 			}
@@ -2248,10 +2322,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
-			for za0002 := range z.Without {
-				o, err = z.Without[za0002].MarshalMsg(o)
+			for za0003 := range z.Without {
+				o, err = z.Without[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Without", za0002)
+					err = msgp.WrapError(err, "Without", za0003)
 					return
 				}
 			}
@@ -2340,11 +2414,24 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Export":
-			bts, err = z.Export.UnmarshalMsg(bts)
+		case "Exports":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Export")
+				err = msgp.WrapError(err, "Exports")
 				return
+			}
+			if cap(z.Exports) >= int(zb0002) {
+				z.Exports = (z.Exports)[:zb0002]
+			} else {
+				z.Exports = make([]meta.ExportID, zb0002)
+			}
+			for za0001 := range z.Exports {
+				bts, err = z.Exports[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Exports", za0001)
+					return
+				}
 			}
 		case "Sections":
 			if msgp.IsNil(bts) {
@@ -2387,21 +2474,21 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "UsageOf":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UsageOf")
 				return
 			}
-			if cap(z.UsageOf) >= int(zb0002) {
-				z.UsageOf = (z.UsageOf)[:zb0002]
+			if cap(z.UsageOf) >= int(zb0003) {
+				z.UsageOf = (z.UsageOf)[:zb0003]
 			} else {
-				z.UsageOf = make([]meta.ExportID, zb0002)
+				z.UsageOf = make([]meta.ExportID, zb0003)
 			}
-			for za0001 := range z.UsageOf {
-				bts, err = z.UsageOf[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.UsageOf {
+				bts, err = z.UsageOf[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "UsageOf", za0001)
+					err = msgp.WrapError(err, "UsageOf", za0002)
 					return
 				}
 			}
@@ -2433,14 +2520,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recover == nil {
 					z.Recover = new(Recover)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recover")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recover")
@@ -2504,21 +2591,21 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Without":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Without")
 				return
 			}
-			if cap(z.Without) >= int(zb0004) {
-				z.Without = (z.Without)[:zb0004]
+			if cap(z.Without) >= int(zb0005) {
+				z.Without = (z.Without)[:zb0005]
 			} else {
-				z.Without = make([]base.NodeID, zb0004)
+				z.Without = make([]base.NodeID, zb0005)
 			}
-			for za0002 := range z.Without {
-				bts, err = z.Without[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Without {
+				bts, err = z.Without[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Without", za0002)
+					err = msgp.WrapError(err, "Without", za0003)
 					return
 				}
 			}
@@ -2560,7 +2647,11 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Claim.Msgsize()
 	}
-	s += 7 + z.Export.Msgsize() + 9
+	s += 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Exports {
+		s += z.Exports[za0001].Msgsize()
+	}
+	s += 9
 	if z.Sections == nil {
 		s += msgp.NilSize
 	} else {
@@ -2573,8 +2664,8 @@ func (z *Request) Msgsize() (s int) {
 		s += z.Deliveries.Msgsize()
 	}
 	s += 6 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.UsageOf {
-		s += z.UsageOf[za0001].Msgsize()
+	for za0002 := range z.UsageOf {
+		s += z.UsageOf[za0002].Msgsize()
 	}
 	s += 7
 	if z.Retire == nil {
@@ -2595,8 +2686,8 @@ func (z *Request) Msgsize() (s int) {
 		s += z.Spare.Msgsize()
 	}
 	s += 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Without {
-		s += z.Without[za0002].Msgsize()
+	for za0003 := range z.Without {
+		s += z.Without[za0003].Msgsize()
 	}
 	s += 8 + msgp.BoolSize
 	return
@@ -2625,7 +2716,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Lapsed == false {
+	if z.Exports == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
@@ -2692,9 +2783,26 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Lapsed"
-			o = append(o, 0xa6, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Lapsed)
+			// string "Exports"
+			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+			for za0002 := range z.Exports {
+				if z.Exports[za0002] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					// map header, size 2
+					// string "Export"
+					o = append(o, 0x82, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
+					o, err = z.Exports[za0002].Export.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Exports", za0002, "Export")
+						return
+					}
+					// string "Lapsed"
+					o = append(o, 0xa6, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64)
+					o = msgp.AppendBool(o, z.Exports[za0002].Lapsed)
+				}
+			}
 		}
 		// string "Result"
 		o = append(o, 0xa6, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74)
@@ -2833,11 +2941,64 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Lapsed":
-			z.Lapsed, bts, err = msgp.ReadBoolBytes(bts)
+		case "Exports":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lapsed")
+				err = msgp.WrapError(err, "Exports")
 				return
+			}
+			if cap(z.Exports) >= int(zb0003) {
+				z.Exports = (z.Exports)[:zb0003]
+			} else {
+				z.Exports = make([]*FoundExport, zb0003)
+			}
+			for za0002 := range z.Exports {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Exports[za0002] = nil
+				} else {
+					if z.Exports[za0002] == nil {
+						z.Exports[za0002] = new(FoundExport)
+					}
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Exports", za0002)
+						return
+					}
+					for zb0004 > 0 {
+						zb0004--
+						field, bts, err = msgp.ReadMapKeyZC(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Exports", za0002)
+							return
+						}
+						switch msgp.UnsafeString(field) {
+						case "Export":
+							bts, err = z.Exports[za0002].Export.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Exports", za0002, "Export")
+								return
+							}
+						case "Lapsed":
+							z.Exports[za0002].Lapsed, bts, err = msgp.ReadBoolBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Exports", za0002, "Lapsed")
+								return
+							}
+						default:
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Exports", za0002)
+								return
+							}
+						}
+					}
+				}
 			}
 		case "Result":
 			bts, err = z.Result.UnmarshalMsg(bts)
@@ -2937,7 +3098,15 @@ func (z *Response) Msgsize() (s int) {
 	for za0001 := range z.WaitingFor {
 		s += z.WaitingFor[za0001].Msgsize()
 	}
-	s += 7 + msgp.BoolSize + 7 + z.Result.Msgsize() + 9
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Exports {
+		if z.Exports[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += 1 + 7 + z.Exports[za0002].Export.Msgsize() + 7 + msgp.BoolSize
+		}
+	}
+	s += 7 + z.Result.Msgsize() + 9
 	if z.Briefing == nil {
 		s += msgp.NilSize
 	} else {

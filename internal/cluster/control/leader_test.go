@@ -29,7 +29,7 @@ func TestAStoppedReplicaIsNotTakenForAnEmptyCatalog(t *testing.T) {
 	must.Equal(t, "a stranger's answer", ask(&Request{Heartbeat: &Heartbeat{Cluster: "other"}}).Result.Err.Code, base.Forbidden)
 
 	host.Remove(r)
-	for _, req := range []*Request{{Heartbeat: &Heartbeat{Cluster: "c", Node: 1}}, {Export: "e"}, {Sections: &SectionsOf{}}, {Usage: true}} {
+	for _, req := range []*Request{{Heartbeat: &Heartbeat{Cluster: "c", Node: 1}}, {Exports: []meta.ExportID{"e"}}, {Sections: &SectionsOf{}}, {Usage: true}} {
 		must.Equal(t, "the answer", ask(req), Response{Elsewhere: true})
 	}
 }

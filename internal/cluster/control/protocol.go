@@ -17,7 +17,7 @@ type Request struct {
 	Heartbeat  *Heartbeat          `msg:",omitempty"`
 	Command    *meta.Command       `msg:",omitempty"`
 	Claim      *meta.Claim         `msg:",omitempty"`
-	Export     meta.ExportID       `msg:",omitempty"`
+	Exports    []meta.ExportID     `msg:",omitempty"`
 	Sections   *SectionsOf         `msg:",omitempty"`
 	Deliveries *meta.DeliveryQuery `msg:",omitempty"`
 	Usage      bool                `msg:",omitempty"`
@@ -77,8 +77,8 @@ type Response struct {
 	Logged base.Time `msg:",omitempty"`
 	// WaitingFor, unless it is nil, says that the command is pending until these nodes hear of it.
 	WaitingFor []base.NodeID `msg:",omitempty"`
-	// Lapsed says that the lease of the export which was asked for may have run out.
-	Lapsed bool `msg:",omitempty"`
+	// Exports has nil for each export that was asked for and never existed.
+	Exports []*FoundExport `msg:",omitempty"`
 
 	Result     meta.Result
 	Briefing   *Briefing          `msg:",omitempty"`
@@ -240,4 +240,10 @@ type Report struct {
 type TableName struct {
 	ID   base.TableID
 	Name string
+}
+
+// FoundExport is an export as the leader has it.
+type FoundExport struct {
+	Export meta.Export
+	Lapsed bool // its lease may have run out
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/system/contain"
@@ -73,9 +72,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil:
 		resp.Result, err = l.claim(ctx, *req.Claim)
-	case req.Export != "":
-		resp.Result = l.export(req.Export)
-		resp.Lapsed = resp.Result.Export != nil && resp.Result.Export.LapsesBy(l.now(), l.voterClocks())
+	case req.Exports != nil:
+		resp.Exports = l.lookUp(req.Exports)
 	case req.Deliveries != nil:
 		resp.Deliveries = l.deliveries(*req.Deliveries)
 	case req.Sections != nil:
@@ -90,16 +88,6 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		err = l.awaitBalance(ctx)
 	}
 	return resp, err
-}
-
-func (l *Leader) export(id meta.ExportID) meta.Result {
-	result := meta.Result{Err: base.Errorf(base.ExportNotFound, "there is no export %q", id)}
-	l.inspect(func(m *meta.Machine) {
-		if e, ok := m.Export(id); ok {
-			result = meta.Result{Export: &e}
-		}
-	})
-	return result
 }
 
 // command applies a user's change, and tells the nodes.

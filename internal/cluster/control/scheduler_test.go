@@ -34,7 +34,7 @@ func TestASchedulesNameNeverMeansAnEarlierNight(t *testing.T) {
 	must.Equal(t, "once there is room", ask("c", night(2), roomy), "nightly@2030-01-02T00:00:00Z")
 	must.Equal(t, "just before the third", ask("d", night(3).Add(-time.Second/4), roomy), "nightly@2030-01-03T00:00:00Z")
 
-	r.apply(meta.Command{EvictPin: r.export("d").Export.TS})
+	r.apply(meta.Command{EvictPin: r.lookUp([]meta.ExportID{"d"})[0].Export.TS})
 	must.Equal(t, "once that has ended", ask("e", night(3).Add(time.Hour), roomy), string(base.SnapshotExpired))
 	must.Equal(t, "an earlier night by its own name", codeOf(r.ask(exportOf("e", "t", "nightly@2030-01-02T00:00:00Z"))), "")
 }

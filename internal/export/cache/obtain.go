@@ -16,6 +16,19 @@ type Obtained struct {
 // Left reports whether the piece has been left in the cache.
 func (o Obtained) Left() bool { return o.entry != nil }
 
+// Check reads and checks a piece that has been left in the cache, which forgets it if it is damaged. b is room to work in.
+func (o Obtained) Check(ctx context.Context, b *piece.Buffer) { o.cache.read(ctx, o.entry, b) }
+
+// Find returns a piece if it is in the cache, and leaves it there.
+func (c *Cache) Find(req piece.Request) (_ Obtained, ok bool) {
+	e := c.exact(req)
+	if e == nil {
+		return Obtained{}, false
+	}
+	c.hits.Inc()
+	return Obtained{e.holds, e, c}, true
+}
+
 // FillFunc puts a piece into a cache, if there is room. It says what b holds, if it has put the piece there too.
 type FillFunc func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error)
 

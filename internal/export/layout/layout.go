@@ -93,6 +93,13 @@ func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (
 	return l.fetch(ctx, key, section, list, func(t *Tiling) { l.pieces.Add(key, t) })
 }
 
+// Expect begins to list a section's pieces, unless they are known, and does not wait for them.
+func (l *Layouts) Expect(ctx context.Context, at Instant, section base.Extent) {
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	_, _ = l.Pieces(ended, at, section) // whoever needs them gets any error
+}
+
 // fetch lists the parts of whole. Concurrent callers share one request, which continues even if a caller gives up.
 func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list func(context.Context) ([]base.Extent, error), keep func(*Tiling)) (*Tiling, error) {
 	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x", key.TS, key.Table, key.Recipe, key.section), func() (any, error) {

@@ -29,6 +29,14 @@ func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer,
 	return s.cache.Obtain(ctx, s.lasting(s.fill), req, b, leaveCached)
 }
 
+// Cached returns a piece that this node has, and leaves it in its cache. It does no I/O.
+func (s *Supplier) Cached(req piece.Request) (_ cache.Obtained, ok bool) {
+	if got, ok := s.cache.Find(req); ok {
+		return got, true
+	}
+	return s.borrowed.Find(req)
+}
+
 // Prefetch puts a piece into this node's cache, unless it is there. b is room to work in.
 func (s *Supplier) Prefetch(ctx context.Context, req piece.Request, b *piece.Buffer) error {
 	_, err := s.cache.FillInTurn(ctx, s.lasting(s.fill), req, b)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/system/rawconn"
@@ -29,16 +31,18 @@ func untilFirstByte(request context.Context) (ctx context.Context, gotBytes func
 // downloadBody is a response as an [export.Client]. It holds back the status line until
 // there are bytes to send, so that a 2xx always means export bytes.
 type downloadBody struct {
-	w         http.ResponseWriter
-	control   *http.ResponseController
-	socket    syscall.RawConn // nil if it cannot be reached
-	writeHead func()
-	begun     bool
+	w          http.ResponseWriter
+	control    *http.ResponseController
+	socket     syscall.RawConn // nil if it cannot be reached
+	sendsFiles bool            // the kernel can do the copying, since the connection is not encrypted
+	writeHead  func()
+	begun      bool
 }
 
 func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
 	if conn := listener.ConnOf(c.r); conn != nil {
+		_, b.sendsFiles = conn.Conn.(io.ReaderFrom)
 		if b.socket = conn.Socket(); b.socket != nil {
 			rawconn.LimitUnsent(b.socket) // queued bytes would outlive an export's end, and hide a slow reader after the last write
 		}
@@ -69,8 +73,15 @@ func (b *downloadBody) AnnounceDigest(piece digest.Hash) {
 	b.w.Header().Set(digest.Header, piece.String())
 }
 
-// ReadFrom is Write for a stretch of a file, which net/http hands to sendfile if the connection is not encrypted.
+var spareWindows = sync.Pool{New: func() any { return new([governor.MaxWrite]byte) }}
+
+// ReadFrom is Write for a stretch of a file, which net/http hands to sendfile if it can.
 func (b *downloadBody) ReadFrom(r io.Reader) (int64, error) {
+	if !b.sendsFiles {
+		window := spareWindows.Get().(*[governor.MaxWrite]byte)
+		defer spareWindows.Put(window)
+		return io.CopyBuffer(struct{ io.Writer }{b}, r, window[:])
+	}
 	b.begin()
 	n, err := io.Copy(b.w, r)
 	if err != nil {

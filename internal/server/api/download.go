@@ -60,6 +60,9 @@ func (s *server) download(c *call) error {
 	if err := checkValidators(c.r.Header, &e); err != nil {
 		return err
 	}
+	if c.r.URL.Query().Has(piece.BatchParameter) {
+		return s.sendBatch(c, &e, file)
+	}
 	part, err := s.selectPart(c, &e)
 	if base.CodeOf(err) == base.RangeNotSatisfiable {
 		c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))

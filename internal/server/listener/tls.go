@@ -21,12 +21,14 @@ func (l secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &secureConn{Conn: tls.Server(conn, l.cfg), read: io.Reader.Read}, nil
+	under := &gatheringConn{Conn: conn}
+	return &secureConn{Conn: tls.Server(under, l.cfg), under: under, read: io.Reader.Read}, nil
 }
 
 type secureConn struct {
 	*tls.Conn
-	read func(from io.Reader, p []byte) (int, error)
+	under *gatheringConn
+	read  func(from io.Reader, p []byte) (int, error)
 }
 
 func (c *secureConn) Meter(read func(from io.Reader, p []byte) (int, error)) { c.read = read }
@@ -41,11 +43,18 @@ func (c *secureConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (c *secureConn) Write(p []byte) (int, error) {
+	if len(p) > recordBytes && c.Handshake() == nil { // a handshake's records could not wait
+		c.under.awaited.Store(int64(min(len(p), maxGathered)))
+	}
+	return c.Conn.Write(p)
+}
+
 // UnderTLS returns the connection beneath TLS, whose Close never blocks.
 func UnderTLS(conn net.Conn) net.Conn {
 	_, conn = probed(conn)
 	if secure, ok := conn.(*secureConn); ok {
-		return secure.NetConn()
+		return secure.under.Conn
 	}
 	return conn
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -69,12 +68,11 @@ func (n *Node) CreateExports(ctx context.Context, specs []meta.ExportSpec) ([]me
 
 // LookupExport implements [api.Cluster].
 func (n *Node) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error) {
-	resp, err := n.askMeta(ctx, &control.Request{Export: id})
-	if err != nil || resp.Result.Export == nil {
-		return meta.Export{}, cmp.Or[error](err, base.Errorf(base.ExportNotFound, "an export's id cannot be empty"))
+	e, revoked, err := n.meta.LookupExport(ctx, id)
+	if err != nil {
+		return e, err
 	}
-	resp.Result.Export.Lapsed = resp.Lapsed
-	return *resp.Result.Export, n.catchUpTo(ctx, resp.Revoked)
+	return e, n.catchUpTo(ctx, revoked)
 }
 
 // ReleaseExport implements [api.Cluster].

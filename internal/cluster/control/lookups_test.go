@@ -1,0 +1,43 @@
+package control
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestLookupsShareQuestionsButNeverOneThatHasLeft(t *testing.T) {
+	const callers, each = lookupSize + 50, 5
+	var questions atomic.Int64
+	c := newClientOf(t, 20*time.Millisecond, func(req Request) (resp Response) {
+		resp.Revoked, resp.Exports = meta.CatalogVersion(questions.Add(1)), make([]*FoundExport, len(req.Exports))
+		for i, id := range req.Exports {
+			if id != "missing" {
+				resp.Exports[i] = &FoundExport{meta.Export{ID: id}, id == "7"}
+			}
+		}
+		return resp
+	})
+	var group sync.WaitGroup
+	for i := range callers {
+		group.Go(func() {
+			for range each {
+				id, before := meta.ExportID(fmt.Sprint(i)), questions.Load()
+				if e, question, err := c.LookupExport(t.Context(), id); err != nil || e.ID != id || e.Lapsed != (i == 7) || int64(question) <= before {
+					t.Errorf("after %d questions, export %s was answered by question %d with %+v and the error %v", before, id, question, e, err)
+				}
+			}
+		})
+	}
+	_, _, err := c.LookupExport(t.Context(), "missing")
+	if group.Wait(); questions.Load() > callers*each/2 {
+		t.Errorf("%d lookups took %d questions", callers*each, questions.Load())
+	}
+	must.Equal(t, "the code for a missing export", base.CodeOf(err), base.ExportNotFound)
+}
