@@ -255,9 +255,6 @@ func (t *Transport) Call(ctx context.Context, addr string, m Method, body []byte
 }
 
 func (t *Transport) request(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
-	if via := t.gridRelay(addr, m, len(body)); via != "" {
-		return t.requestVia(via, relayed{addr, m, timeout, body}, done)
-	}
 	l, id, err := t.requestDirect(addr, m, body, timeout, done)
 	if err != nil && m&Open == 0 && !errors.Is(err, ErrTooLarge) {
 		if via := t.detourTo(addr); via != "" {
