@@ -102,6 +102,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [probes](probes.md) | Keeping one stuck follower from overloading its leaders | |
 | [transport](transport.md) | A transport of our own, in place of gRPC | |
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
+| [relay-grid](relay-grid.md) | Passing all calls through a third node, to save packets in large clusters | |
 | [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
 | [previews](previews.md) | Answering a commit after two Raft rounds | |
 | [live-floor](live-floor.md) | What packets and syncs cost with no work behind them, and attempts to wake less | |
