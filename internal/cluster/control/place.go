@@ -104,11 +104,15 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 
 // plannerNodes describes some members to the planner. The caller holds l.mu.
 func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
+	exports := false
+	for _, r := range l.nodes {
+		exports = exports || r.load.ExportRate > 0 && l.presence.now().Sub(r.heard) < downAfter
+	}
 	for _, n := range members {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n), Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Yields: l.yield(n) != "", Silent: l.isSilent(n), Lost: n.Lost, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
+			Yields: l.yield(n) != "", Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
 	return nodes

@@ -23,6 +23,7 @@ type Node struct {
 	Leaving bool // removed, or down for too long: its replicas must be rebuilt elsewhere
 	Full    bool // too short of disk to take more, or damaged
 	Damaged bool
+	Exports bool // partners are downloading its rows, from it or from export nodes
 	Choked  bool // so full that it takes no writes
 	Yields  bool // it should lead nothing
 }

@@ -29,6 +29,7 @@ type planner struct {
 	idle       []bool        // for each range, whether it may still be handed over for balance
 	steady     []bool        // for each range, whether it may still move for balance
 	waiting    map[need]bool // spares a look at every node for every range
+	balancing  int           // moves under way
 	uncrowding bool          // some range can still be spread over more zones
 	moves      []Move
 }
@@ -113,6 +114,9 @@ func (p *planner) replicas(node base.NodeID) int { return p.all.held[node] + p.m
 
 // follow counts the remaining steps of a move, and returns the nodes that the range is on after them.
 func (p *planner) follow(r Range, m Move) []base.NodeID {
+	if m.Set != nil {
+		p.balancing++
+	}
 	on := r.nodes()
 	for _, s := range m.Steps() {
 		if member, present := r.Descriptor.On(s.Add); s.Demote != 0 || member.Demoted {

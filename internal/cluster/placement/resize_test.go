@@ -164,3 +164,16 @@ func TestPairsShareTheirLeadershipsWhileAZoneIsAway(t *testing.T) {
 		t.Errorf("the nodes lead %d, %d and %d ranges", c.ledBy(1), c.ledBy(2), c.ledBy(3))
 	}
 }
+
+func TestWhilePartnersDownloadOneRangeMovesForBalanceAndRepairsGoOn(t *testing.T) {
+	c := newCluster(t, 6, 60)
+	c.nodes[0].Exports = true
+	copying := func() []Move { return slices.DeleteFunc(c.plan(), func(m Move) bool { return m.Lead != 0 }) }
+	moves := copying()
+	if c.ranges[moves[0].Range.ID-2].Moving = &moves[0]; len(moves) != 1 || len(copying()) != 0 {
+		t.Errorf("%d moves began, and then %d more", len(moves), len(copying()))
+	}
+	if c.nodes[2] = (Node{ID: 3, Leaving: true}); len(copying()) < 2*arrivalsPerNode {
+		t.Errorf("only %d repairs began", len(copying()))
+	}
+}

@@ -12,6 +12,9 @@ import (
 // A replica moves for balance only if a node has too many or too few, and never so that another comes to. So growing or shrinking copies
 // about the least that it can. A range goes to a set if all the copies that this takes are of use, and otherwise where that makes the fewest new peers.
 
+// While partners are downloading, one range moves for balance at a time for every nodesPerNightMove nodes. With none, exports that overlap would stop it for good.
+const nodesPerNightMove = 16
+
 func (n Node) takesForBalance() bool { return n.takes() && !n.Yields }
 
 // option is a way to even out a node.
@@ -47,7 +50,8 @@ func (p *planner) balance(t *tally) {
 			uneven = append(uneven, n.ID)
 		}
 	}
-	for len(uneven) > 0 {
+	night := slices.ContainsFunc(p.order, func(n Node) bool { return n.Exports })
+	for len(uneven) > 0 && (!night || p.balancing*nodesPerNightMove < len(p.order)) {
 		node := slices.MaxFunc(uneven, func(a, b base.NodeID) int { return cmp.Compare(math.Abs(t.surplus(a)), math.Abs(t.surplus(b))) })
 		options, order := p.optionsFor(t, node), byMerit
 		if slices.ContainsFunc(p.takers, func(n base.NodeID) bool { return t.spare(n) < -1 }) {
