@@ -95,8 +95,10 @@ The last column below says where an entry describes a mechanism that has since b
 | [identity](identity.md) | Which process is a node, and which cluster it belongs to | |
 | [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |
 | [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |
-| [replica-sets](replica-sets.md) | Placing replicas on a ring | |
-| [zones](zones.md) | Spreading replicas over zones, with few peers for each node | |
+| [replica-sets](replica-sets.md) | Placing replicas on a ring | Even sets, and the ring from 20 nodes on, by [least-moves](least-moves.md) |
+| [zones](zones.md) | Spreading replicas over zones, with few peers for each node | Its counts of copies, by least-moves |
+| [least-moves](least-moves.md) | Copying the least when nodes come and go, and rebuilding a node from many | |
+| [spilling-the-log](spilling-the-log.md) | Keeping what a node misses during a reboot | |
 | [catching-up](catching-up.md) | Catching up by snapshot | |
 | [returning-node](returning-node.md) | Bringing a node back without slowing the others | |
 | [probes](probes.md) | Keeping one stuck follower from overloading its leaders | |
