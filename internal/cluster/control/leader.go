@@ -163,7 +163,7 @@ func (l *Leader) leads() bool {
 
 // confirm makes sure that this term was still the latest at some moment during the call.
 func (l *Leader) confirm(ctx context.Context) error {
-	if l.replica.Confirm(ctx) != nil || !l.leads() {
+	if _, err := l.Book.Confirmer.Confirm(ctx, l.replica); err != nil || !l.leads() {
 		return errDeposed
 	}
 	return nil

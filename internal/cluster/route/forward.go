@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // readsPerRange is how many of one node's reads may be on their way to a range.
@@ -29,9 +28,8 @@ type lane struct {
 
 // found is the outcome of a read.
 type found struct {
-	version ranges.Version
-	at      base.NodeID
-	err     error
+	Reading
+	err error
 }
 
 type sharedRead struct {

@@ -20,14 +20,14 @@ func TestReadsOfASlowRangeAreBoundedSharedAndFresh(t *testing.T) {
 		fetch := func(base.Key) found { // each request sees a newer version than the last
 			version := ranges.Version{TS: base.Timestamp(sent.Add(1))}
 			<-answer
-			return found{version: version}
+			return found{Reading: Reading{Version: version}}
 		}
 		read := func(id base.RangeID, count int) {
 			before := base.Timestamp(sent.Load())
 			for range count {
 				go func() {
-					if got := f.read(t.Context(), id, "hot", fetch); got.version.TS <= before {
-						t.Errorf("a read that began after version %d got %d", before, got.version.TS)
+					if got := f.read(t.Context(), id, "hot", fetch); got.TS <= before {
+						t.Errorf("a read that began after version %d got %d", before, got.TS)
 					}
 					answered.Add(1)
 				}()

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -22,11 +23,13 @@ const (
 	MethodObserve  transport.Method = 8  // an export node asks for new entries, or for a snapshot
 	MethodRecovery transport.Method = 9  // a question about the copies of a lost range
 	MethodWitness  transport.Method = 10 // MethodReport between members, so that it can go round a cut link
+	MethodRead     transport.Method = 20 // MethodRange for a point read, which waits for no other frame
 	MethodLeases   transport.Method = 14 // these leases have just been granted: time them
 
-	MethodMeta    = transport.Prompt | 1 // a request to the meta group's leader
-	MethodRunning = transport.Prompt | 2 // which of these attempts is the coordinator still running?
-	MethodReserve = transport.Prompt | 3 // keep room for a large transaction
+	MethodMeta     = transport.Prompt | 1 // a request to the meta group's leader
+	MethodRunning  = transport.Prompt | 2 // which of these attempts is the coordinator still running?
+	MethodReserve  = transport.Prompt | 3 // keep room for a large transaction
+	MethodQuestion = transport.Prompt | 8 // are these replicas still in these terms?
 
 	MethodReport = transport.Open | 1 // who are you, and what do you remember of me?
 	MethodInit   = transport.Open | 2 // create the cluster
@@ -37,8 +40,12 @@ const (
 // Book is a node's address book, with its best guess at who is alive.
 type Book struct {
 	Transport *transport.Transport
-	places    atomic.Pointer[map[base.NodeID]place]
-	down      atomic.Pointer[[]base.NodeID]
+	// Confirmer questions the nodes in the book.
+	Confirmer *replica.Confirmer
+
+	revoked atomic.Uint64 // a [meta.CatalogVersion]
+	places  atomic.Pointer[map[base.NodeID]place]
+	down    atomic.Pointer[[]base.NodeID]
 }
 
 // place is where a member is, as [meta.Node] has it.
@@ -53,6 +60,8 @@ func NewBook(t *transport.Transport) *Book {
 	b := &Book{Transport: t}
 	b.places.Store(&map[base.NodeID]place{})
 	b.SetDown(nil)
+	b.SetRevoked(UnknownRevoked)
+	b.Confirmer = replica.NewConfirmer(b)
 	return b
 }
 
@@ -113,6 +122,21 @@ func (b *Book) Down() []base.NodeID { return *b.down.Load() }
 func (b *Book) Alive(id base.NodeID) bool {
 	addr := b.Addr(id)
 	return addr != "" && !slices.Contains(b.Down(), id) && b.Transport.Reachable(addr)
+}
+
+// SetRevoked records the last version of the catalog that took a right away, as the meta leader has just named it.
+func (b *Book) SetRevoked(version meta.CatalogVersion) { b.revoked.Store(uint64(version)) }
+
+// Revoked implements [replica.Peers]. It is [UnknownRevoked] until it has been set.
+func (b *Book) Revoked() uint64 { return b.revoked.Load() }
+
+// Question implements [replica.Peers].
+func (b *Book) Question(to base.NodeID, question []byte, timeout time.Duration, done func([]byte, error)) {
+	if addr := b.Addr(to); addr != "" {
+		b.Transport.Go(addr, MethodQuestion, question, timeout, done)
+	} else {
+		done(nil, transport.ErrNotSent)
+	}
 }
 
 // watchEvery is how often [Book.WhileAlive] looks.

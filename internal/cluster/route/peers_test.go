@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -107,7 +108,7 @@ func routerTo(t *testing.T, answers ...func(respond func(response))) *Router {
 	entry := meta.Range{Descriptor: base.Descriptor{ID: 7, Span: base.TableSpan(1), Generation: 1}, Leader: 1, Term: 1}
 	for i, answer := range answers {
 		m := startMember(t, base.NodeID(i+1), 0)
-		m.Transport.Handle(MethodRange, func(_ []byte, reply func([]byte, error)) {
+		m.Transport.Handle(MethodRead, func(_ []byte, reply func([]byte, error)) {
 			answer(func(resp response) { reply(statemachine.Encode(nil, &resp), nil) })
 		})
 		self.Learn([]meta.Node{m.Node})
@@ -120,7 +121,7 @@ func routerTo(t *testing.T, answers ...func(respond func(response))) *Router {
 
 var (
 	someKey = base.RowKey(1, []byte("k"))
-	someRow = response{Body: []byte("\x00\x00\x00\x00\x00\x00\x00\x05row")}
+	someRow = response{Body: Reading{Version: ranges.Version{TS: 5, Row: []byte("row")}}.encode()}
 )
 
 func TestAReadTakesAnAnswerThatComesAfterOthersWereAsked(t *testing.T) {
@@ -131,7 +132,7 @@ func TestAReadTakesAnAnswerThatComesAfterOthersWereAsked(t *testing.T) {
 		}
 	})
 	got := r.fetch(someKey)
-	if string(got.version.Row) != "row" || got.at != 1 || got.err != nil {
+	if string(got.Row) != "row" || got.Leader != 1 || got.err != nil {
 		t.Errorf("the read gave %+v", got)
 	}
 }
@@ -139,7 +140,7 @@ func TestAReadTakesAnAnswerThatComesAfterOthersWereAsked(t *testing.T) {
 func TestAReadLooksBeyondALeaderThatHasHung(t *testing.T) {
 	var asked atomic.Int32
 	got := routerTo(t, func(func(response)) { asked.Add(1) }, func(respond func(response)) { respond(someRow) }).fetch(someKey)
-	if string(got.version.Row) != "row" || got.at != 2 || got.err != nil || asked.Load() > 1 {
+	if string(got.Row) != "row" || got.Leader != 2 || got.err != nil || asked.Load() > 1 {
 		t.Errorf("the read gave %+v, after asking the leader %d times", got, asked.Load())
 	}
 }

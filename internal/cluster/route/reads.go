@@ -2,13 +2,11 @@ package route
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -27,29 +25,31 @@ func newReadCall(action action, key base.Key, body []byte) *call {
 // errInDoubt means that a range's new leader has yet to learn what became of a write to the row.
 var errInDoubt = errors.New("the row is in doubt")
 
-// Read returns the newest version of a row, and the node that had it.
-func (r *Router) Read(ctx context.Context, key base.Key) (ranges.Version, base.NodeID, error) {
+// Read returns the newest version of a row.
+func (r *Router) Read(ctx context.Context, key base.Key) (Reading, error) {
 	got := r.readOnce(ctx, key)
 	// It waits here, so that it holds up no read of the range's other rows.
 	for waited, pause := time.Duration(0), minPause; errors.Is(got.err, errInDoubt); pause = min(2*pause, maxPause) {
 		if waited += pause; waited > readPatience || wait.For(ctx, pause) != nil {
-			return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the outcome of a transaction on the row is not known yet")
+			return Reading{}, base.Errorf(base.Unavailable, "the outcome of a transaction on the row is not known yet")
 		}
 		got = r.readOnce(ctx, key)
 	}
 	if _, purged := errors.AsType[*txn.PurgedError](got.err); purged {
-		return ranges.Version{}, 0, base.Errorf(base.TableNotFound, "%v", got.err)
+		return Reading{}, base.Errorf(base.TableNotFound, "%v", got.err)
 	}
 	if got.err != nil {
-		return ranges.Version{}, 0, base.Errorf(base.Unavailable, "the row's range has no working leader")
+		return Reading{}, base.Errorf(base.Unavailable, "the row's range has no working leader")
 	}
-	return got.version, got.at, nil
+	return got.Reading, nil
 }
 
 func (r *Router) readOnce(ctx context.Context, key base.Key) found {
-	if rep := r.host.Holding(key); rep != nil && rep.Leads() && confirmed(rep) {
-		if version, err := read(rep, key); !errors.Is(err, replica.ErrNotLeader) {
-			return found{version, r.host.Node, err}
+	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
+		if c, confirmed := r.confirm(rep); confirmed {
+			if got, err := r.read(rep, key, c, true); !errors.Is(err, replica.ErrNotLeader) {
+				return found{got, err}
+			}
 		}
 	}
 	entry, _ := r.Map.Find(key)
@@ -63,11 +63,8 @@ func (r *Router) fetch(key base.Key) found {
 	if err != nil {
 		return found{err: err}
 	}
-	version := ranges.Version{TS: base.Timestamp(binary.BigEndian.Uint64(body))}
-	if version.TS != 0 {
-		version.Row = body[8:]
-	}
-	return found{version: version, at: c.asked}
+	got, err := decodeReading(body, c.asked)
+	return found{got, err}
 }
 
 // Pieces returns the extents that tile a section of an instant, from however many ranges hold it now.

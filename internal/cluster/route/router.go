@@ -61,6 +61,13 @@ type call struct {
 	guesses int
 }
 
+func (c *call) method() transport.Method {
+	if c.Action == actRead {
+		return MethodRead
+	}
+	return MethodRange
+}
+
 // pick returns the node to ask next: the leader, unless that was just tried, or else each replica in turn.
 func (r *Router) pick(c *call) base.NodeID {
 	entry, ok := r.Map.Find(c.Key)
@@ -97,7 +104,7 @@ func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 	case addr == "":
 		done(response{Status: elsewhere})
 	default:
-		r.book.Transport.Go(addr, MethodRange, statemachine.Encode(nil, &c.request), c.timeout, func(body []byte, err error) {
+		r.book.Transport.Go(addr, c.method(), statemachine.Encode(nil, &c.request), c.timeout, func(body []byte, err error) {
 			var resp response
 			if err == nil {
 				_, err = resp.UnmarshalMsg(body)

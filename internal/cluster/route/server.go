@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -16,14 +15,10 @@ import (
 )
 
 const (
-	// confirmTime is longer than a leader can lack a majority without stepping down.
-	confirmTime = 2 * time.Second
 	// membersTime allows for copying a range over a slow link.
 	membersTime = 10 * time.Minute
 	// writeCost is what a command adds to a range's load, where a read adds one.
 	writeCost = 2
-	// readSlots bounds the rows, of up to 1 MiB each, that are in memory on their way to peers.
-	readSlots = 64
 )
 
 // Serve answers a peer's request. It does not block.
@@ -88,11 +83,7 @@ func (r *Router) serve(req *request, respond func(response)) {
 	case actPreview:
 		rep.Preview(req.Body, done)
 	case actRead:
-		contain.Go(func() error { r.serveRead(rep, req.Key, done); return nil }, func(panicked error) {
-			if panicked != nil {
-				done(nil, panicked)
-			}
-		})
+		r.serveRead(rep, req.Key, func(got Reading, err error) { done(got.encode(), err) })
 	case actPieces:
 		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
 	case actMembers:
@@ -100,51 +91,6 @@ func (r *Router) serve(req *request, respond func(response)) {
 	default:
 		done(nil, errors.New("unknown action"))
 	}
-}
-
-// confirmed reports whether a replica leads, and has applied all that was answered before the call.
-func confirmed(rep *replica.Replica) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
-	defer cancel()
-	return rep.Confirm(ctx) == nil
-}
-
-// read is linearizable if the replica has been confirmed since the read came.
-func read(rep *replica.Replica, key base.Key) (ranges.Version, error) {
-	rep.Requests.Add(1)
-	var unreadable error
-	version, sure := rep.Machine().(*ranges.Range).Latest(func(key string) (value []byte) {
-		value, unreadable = rep.Get(key)
-		return value
-	}, key)
-	if !rep.Descriptor().Span.Contains(key) { // checked last, in case it split meanwhile
-		return ranges.Version{}, replica.ErrNotLeader
-	}
-	if !sure {
-		return ranges.Version{}, errInDoubt
-	}
-	return version, unreadable
-}
-
-func (r *Router) serveRead(rep *replica.Replica, key base.Key, done replica.Done) {
-	// Reads of a range that lacks a majority must not hold the slots that other ranges need.
-	if !confirmed(rep) || !r.takeReadSlot() {
-		done(nil, replica.ErrNotLeader)
-		return
-	}
-	defer r.reading.Release(1)
-	v, err := read(rep, key)
-	done(append(binary.BigEndian.AppendUint64(nil, uint64(v.TS)), v.Row...), err)
-}
-
-// takeReadSlot gives up soon, so that a busy leader's callers wait at their own nodes.
-func (r *Router) takeReadSlot() bool {
-	if r.reading.TryAcquire(1) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), readTime/2)
-	defer cancel()
-	return r.reading.Acquire(ctx, 1) == nil
 }
 
 // ReadAt calls f with this node's replica of the range that holds key, as it stood at ts.

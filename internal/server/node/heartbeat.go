@@ -101,6 +101,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	case resp.Briefing.Stranger:
 		n.leave(resp.Briefing.Removed)
 	}
+	n.book.SetRevoked(resp.Revoked) // before the map and the catalog, which let others count on it
 	if resp.Briefing.Clock != 0 {
 		n.clock.hear(resp.Briefing, n.Clock.Now()-sent)
 	}
@@ -111,6 +112,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	if x.news.answered(hb, resp.Briefing) {
 		n.briefing.request()
 	}
+	x.news.tell(m.host.Replicas())
 	n.absorb(m, x, resp.Briefing)
 	switch {
 	case resp.Briefing.Clock == 0:

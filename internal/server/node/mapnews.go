@@ -4,6 +4,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
 // mapNews works out what the meta leader's range map has yet to learn from this node. It belongs to the loop of heartbeats.
@@ -30,4 +31,14 @@ func (m *mapNews) answered(hb *control.Heartbeat, b *control.Briefing) bool {
 	}
 	m.waiting = m.waiting[len(hb.News):]
 	return len(m.waiting) > 0
+}
+
+// tell keeps [replica.Replica.Mapped] up to date.
+func (m *mapNews) tell(replicas []*replica.Replica) {
+	for _, r := range replicas {
+		if d := r.Descriptor(); r.Mapped.Load() < d.Generation {
+			entry, _ := m.briefed.Find(d.Span.Start)
+			r.Mapped.Store(entry.Descriptor.Generation)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
@@ -34,11 +35,15 @@ func (n *Node) handlePeers() {
 			m.host.Receive(frame)
 		}
 	})
-	t.Handle(route.MethodRange, func(body []byte, reply func([]byte, error)) {
+	t.Handle(route.MethodRange, n.serveRange)
+	t.SetPace(route.MethodRead, transport.AtOnce)
+	t.SetPace(route.MethodQuestion, transport.AtOnce)
+	t.Handle(route.MethodRead, n.serveRange)
+	t.Handle(route.MethodQuestion, func(question []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
-			m.router.Serve(body, reply)
+			reply(n.book.Confirmer.Answer(m.host, question), nil)
 		} else {
-			route.Decline(reply)
+			reply(nil, errStarting)
 		}
 	})
 	t.Handle(route.MethodObserve, func(frame []byte, reply func([]byte, error)) {
@@ -55,6 +60,14 @@ func (n *Node) handlePeers() {
 			reply(nil, errStarting)
 		}
 	})
+}
+
+func (n *Node) serveRange(body []byte, reply func([]byte, error)) {
+	if m := n.member.Load(); m != nil {
+		m.router.Serve(body, reply)
+	} else {
+		route.Decline(reply)
+	}
 }
 
 // metaGuess returns the address of the meta leader, as far as this node knows.

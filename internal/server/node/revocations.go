@@ -6,12 +6,33 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// The deletion of a key or a table is answered once every node knows of it, or has been silent for so long that its view has
-// lapsed. A machine whose clocks were frozen does not notice that lapse, and nor do its peers if they were frozen too. So
-// no read, commit or download is answered without a word from the meta leader, which names the last version that deleted something.
+// A machine whose clocks were frozen cannot tell how old its view is. So no read, commit or download is answered without a word that names
+// the last version of the catalog that took a right away. A read has that from a majority of its range, and the others from the meta leader.
+
+// vet returns once the node's view has every revocation that was complete before a read began. It fails if the row's range has been recovered.
+func (n *Node) vet(ctx context.Context, key base.Key, got route.Reading) (err error) {
+	if got.Revoked == route.UnknownRevoked {
+		err = n.awaitRevocations(ctx, n.meta.AskRevocations())
+	} else {
+		err = n.catchUpTo(ctx, got.Revoked)
+	}
+	if err == nil && n.isReplaced(key, got.Era) {
+		return base.Errorf(base.Unavailable, "the row's range has just been recovered")
+	}
+	return err
+}
+
+func (n *Node) isReplaced(key base.Key, era base.Era) bool {
+	if len(n.briefing.view.Load().Recoveries) == 0 {
+		return false
+	}
+	entry, _ := n.ranges.Find(key)
+	return entry.Descriptor.Era().Replaces(era)
+}
 
 // awaitRevocations returns once the node's view has every deletion that was made before asked was begun.
 // It outlasts an election, for as long as the view does.

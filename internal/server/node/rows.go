@@ -90,12 +90,11 @@ func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timesta
 	if err := cmp.Or(n.awaitTable(ctx, key.Table()), n.outageAt(key)); err != nil {
 		return nil, 0, 0, err
 	}
-	asked := n.meta.AskRevocations()
-	version, servedBy, err := n.member.Load().router.Read(ctx, key)
+	got, err := n.member.Load().router.Read(ctx, key)
 	if err == nil {
-		err = n.awaitRevocations(ctx, asked)
+		err = n.vet(ctx, key, got)
 	}
-	return version.Row, version.TS, servedBy, err
+	return got.Row, got.TS, got.Leader, err
 }
 
 // Commit implements [api.Cluster]. If the client hangs up it finishes the attempt under way,

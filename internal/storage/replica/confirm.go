@@ -2,106 +2,246 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"go.etcd.io/raft/v3"
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// A leader answers a read only after a majority of confirmed voters has acknowledged a heartbeat that left after the read came.
+// A leader answers a read only once a majority of confirmed voters has said, after the read came, that it is still in the leader's term.
 // No clock is involved, so it does not matter how long a machine was frozen, or whether its clocks noticed.
-// All the reads that come in one round of the Raft goroutine share one exchange.
+// Nor is Raft: each replica publishes its term before any vote of that term leaves, and a sleeping group sleeps on.
 
-// confirmations is a leader's record of confirming, with a majority, that it leads.
+// A leader that is not confirmed at the first try asks again after pauses that grow from leastRetry to mostRetry.
+const leastRetry, mostRetry = 500 * time.Microsecond, 50 * time.Millisecond
+
+// confirmations has the entries of a leader's log that its reads depend on.
 type confirmations struct {
 	termStart  uint64 // the index of this term's first entry
 	structural uint64 // the index of the last structural command
-
-	asking []chan error // reads that need a round which has not begun
-	rounds []round      // oldest first
-	serial uint64
-	// regrouped says that the members have changed since the last round began, after which Raft may never answer it.
-	regrouped bool
+	waiting    []applyWaiter
 }
 
-// round is one exchange of heartbeats.
-type round struct {
-	serial  uint64
-	needs   uint64 // the index to apply first; zero until a majority has answered
-	readers []chan error
+// applyWaiter is a read that waits for an entry to be applied.
+type applyWaiter struct {
+	index   uint64
+	applied chan struct{}
 }
 
-// Confirm returns nil once the replica has applied every command that was answered before the call.
-func (r *Replica) Confirm(ctx context.Context) error {
-	confirmed := make(chan error, 1)
-	r.host.steps.push(func() {
-		if g := r.group; g != nil {
-			g.wakeForRequest()
-			if g.leading && !g.survives() {
-				g.confirmations.asking = append(g.confirmations.asking, confirmed)
-				return
-			}
-		}
-		confirmed <- ErrNotLeader
-	})
-	select {
-	case err := <-confirmed:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
+func (c *confirmations) grant(applied uint64) {
+	for len(c.waiting) > 0 && c.waiting[0].index <= applied {
+		c.waiting[0].applied <- struct{}{}
+		c.waiting = c.waiting[1:]
 	}
 }
 
-func (g *group) beginRound() {
-	c := &g.confirmations
-	if len(c.asking) == 0 && (!c.regrouped || len(c.rounds) == 0) {
-		c.regrouped = false
-		return
-	}
-	if g.raft.BasicStatus().RaftState != raft.StateLeader {
-		return // deposed in this round: Raft would pass the serial to a leader that has its own
-	}
-	c.serial, c.regrouped = c.serial+1, false
-	c.rounds, c.asking = append(c.rounds, round{serial: c.serial, readers: c.asking}), nil
-	g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, c.serial))
+// office is what a leader publishes for its reads.
+type office struct {
+	term  uint64
+	needs uint64 // the index to apply first
 }
 
-// acknowledged notes the rounds that a majority has answered. An answer counts for earlier
-// rounds too: Raft forgets those that are open when the leader becomes the only voter.
+// publishOffice must run before the messages of a round leave.
 //
 // A read need not wait for all that is committed, since this leader has answered none of what it
-// has not applied. It must wait for earlier terms, and for a split, whose other half
+// has not applied. It must wait for earlier terms, for a change of voters, and for a split, whose other half
 // could otherwise elect a leader and take writes while this range still answered for it.
-func (c *confirmations) acknowledged(states []raft.ReadState) {
-	for _, s := range states {
-		serial := binary.BigEndian.Uint64(s.RequestCtx)
-		for i := 0; i < len(c.rounds) && c.rounds[i].serial <= serial; i++ {
-			if r := &c.rounds[i]; r.needs == 0 {
-				r.needs = max(c.termStart, min(s.Index, c.structural))
+func (g *group) publishOffice() {
+	now := office{g.hard.Term, max(g.confirmations.termStart, min(g.hard.Commit, g.confirmations.structural))}
+	switch last := g.office.Load(); {
+	case !g.leading || g.survives():
+		if last != nil {
+			g.office.Store(nil)
+		}
+	case last == nil || *last != now:
+		g.office.Store(new(now))
+	}
+}
+
+// Confirmation says that a replica has applied every command that was answered before it was asked.
+type Confirmation struct {
+	Generation uint32 // of the descriptor whose voters agreed
+	Revoked    uint64 // the highest [Peers.Revoked] of the followers among them
+}
+
+// Peers is how a [Confirmer] reaches the other nodes.
+type Peers interface {
+	// Question passes a question to a peer's [Confirmer.Answer]. It calls done once, within the timeout.
+	Question(to base.NodeID, question []byte, timeout time.Duration, done func([]byte, error))
+	// Alive is a guess, used only to choose whom to ask.
+	Alive(base.NodeID) bool
+	// Revoked returns a number that this node adds to its answers.
+	Revoked() uint64
+}
+
+// Confirmer confirms a node's leaders, and answers those of other nodes.
+type Confirmer struct {
+	peers       Peers
+	respondents sync.Map // a *respondent for each base.NodeID
+}
+
+// NewConfirmer returns a confirmer. It runs no goroutine of its own.
+func NewConfirmer(peers Peers) *Confirmer { return &Confirmer{peers: peers} }
+
+// Try is [Confirmer.Confirm] for the usual case, and needs no goroutine. It calls done once and soon, perhaps before
+// it returns, and perhaps on a connection's reader, so done must not block. After false, only Confirm can tell.
+func (cf *Confirmer) Try(r *Replica, done func(Confirmation, bool)) {
+	if o := r.office.Load(); o != nil && r.Progress() >= o.needs {
+		cf.newPoll(r, o.term, done).askQuickest()
+	} else {
+		done(Confirmation{}, false)
+	}
+}
+
+// Confirm returns once a replica has applied every command that was answered before the call, or has stopped leading.
+func (cf *Confirmer) Confirm(ctx context.Context, r *Replica) (Confirmation, error) {
+	first := make(chan Confirmation, 1)
+	cf.Try(r, func(c Confirmation, ok bool) {
+		if ok {
+			first <- c
+		}
+		close(first)
+	})
+	select {
+	case c, ok := <-first:
+		if ok {
+			return c, nil
+		}
+		return cf.insist(ctx, r)
+	case <-ctx.Done():
+		return Confirmation{}, ctx.Err()
+	}
+}
+
+// insist asks every voter again and again. It keeps the group awake, so that a leader with no majority steps down.
+func (cf *Confirmer) insist(ctx context.Context, r *Replica) (Confirmation, error) {
+	var began *office
+	confirmed, applied := make(chan Confirmation, 1), make(chan struct{}, 1)
+	for pause := leastRetry; ; pause = min(2*pause, mostRetry) {
+		leads := false
+		err := r.withGroup(func(g *group) {
+			g.wakeForRequest()
+			g.publishOffice()
+			now := r.office.Load()
+			if began == nil && now != nil {
+				if began = now; r.Progress() < now.needs {
+					g.confirmations.waiting = append(g.confirmations.waiting, applyWaiter{now.needs, applied})
+				}
 			}
+			leads = now != nil && now.term == began.term
+		})
+		if err != nil || !leads {
+			return Confirmation{}, ErrNotLeader
+		}
+		if r.Progress() >= began.needs {
+			p := cf.newPoll(r, began.term, func(c Confirmation, _ bool) {
+				select {
+				case confirmed <- c:
+				default:
+				}
+			})
+			p.patient = true
+			p.askAll()
+		}
+		select {
+		case c := <-confirmed:
+			return c, nil
+		case <-applied:
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return Confirmation{}, ctx.Err()
 		}
 	}
 }
 
-// grant answers the rounds that need nothing more.
-func (c *confirmations) grant(applied uint64) {
-	n := 0
-	for ; n < len(c.rounds) && c.rounds[n].needs != 0 && c.rounds[n].needs <= applied; n++ {
-		answer(c.rounds[n].readers, nil)
-	}
-	c.rounds = slices.Delete(c.rounds, 0, n)
+// poll is one try at a confirmation.
+type poll struct {
+	confirmer  *Confirmer
+	replica    *Replica
+	term       uint64
+	descriptor *base.Descriptor
+	patient    bool // it never fails, and so may never end
+	done       func(Confirmation, bool)
+	over       atomic.Bool
+
+	mu            sync.Mutex
+	asked, agreed memberSet
+	revoked       uint64
 }
 
-func (c *confirmations) refuseAll() {
-	for _, r := range c.rounds {
-		answer(r.readers, ErrNotLeader)
-	}
-	answer(c.asking, ErrNotLeader)
-	c.rounds, c.asking = nil, nil
+// memberSet has a bit for each of a descriptor's replicas.
+type memberSet uint64
+
+func (cf *Confirmer) newPoll(r *Replica, term uint64, done func(Confirmation, bool)) *poll {
+	p := &poll{confirmer: cf, replica: r, term: term, descriptor: r.descriptor.Load(), done: done}
+	p.agreed = p.memberOn(r.host.Node)
+	p.asked = p.agreed
+	return p
 }
 
-func answer(readers []chan error, err error) {
-	for _, reader := range readers {
-		reader <- err
+func (p *poll) memberOn(node base.NodeID) memberSet {
+	if i := slices.IndexFunc(p.descriptor.Replicas, func(m base.Replica) bool { return m.ID.Node() == node }); i >= 0 {
+		return 1 << i
+	}
+	return 0
+}
+
+func (p *poll) isMajority(s memberSet) bool {
+	return p.descriptor.HasQuorum(func(node base.NodeID) bool { return s&p.memberOn(node) != 0 })
+}
+
+// askQuickest asks only as many voters as a majority needs. It is for a new poll.
+func (p *poll) askQuickest() {
+	now, chosen := time.Now(), p.asked
+	for !p.isMajority(chosen) {
+		best, least := -1, time.Duration(0)
+		for i, m := range p.descriptor.Replicas {
+			if m.Learner || chosen>>i&1 != 0 {
+				continue
+			}
+			if delay := p.confirmer.respondent(m.ID.Node()).delay(now); best < 0 || delay < least {
+				best, least = i, delay
+			}
+		}
+		if best < 0 { // the replica is being removed
+			p.fail()
+			return
+		}
+		chosen |= 1 << best
+	}
+	p.ask(chosen)
+}
+
+func (p *poll) askAll() { p.ask(^memberSet(0)) }
+
+// ask asks those of some voters that have not been asked yet.
+func (p *poll) ask(some memberSet) {
+	p.mu.Lock()
+	some &^= p.asked
+	p.asked |= some
+	p.mu.Unlock()
+	p.agree(0, 0) // a lone voter needs nobody
+	for i, m := range p.descriptor.Replicas {
+		if !m.Learner && some>>i&1 != 0 && !p.over.Load() {
+			p.confirmer.respondent(m.ID.Node()).ask(item{p, m.ID})
+		}
+	}
+}
+
+func (p *poll) agree(voter memberSet, revoked uint64) {
+	p.mu.Lock()
+	p.agreed, p.revoked = p.agreed|voter, max(p.revoked, revoked)
+	agreed, revoked := p.agreed, p.revoked
+	p.mu.Unlock()
+	if p.isMajority(agreed) && !p.over.Swap(true) {
+		p.done(Confirmation{p.descriptor.Generation, revoked}, true)
+	}
+}
+
+func (p *poll) fail() {
+	if !p.patient && !p.over.Swap(true) {
+		p.done(Confirmation{}, false)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -46,30 +47,59 @@ func TestALeaderAnswersNoReadOnEarlierHeartbeats(t *testing.T) {
 	})
 }
 
-func TestReadsThatComeTogetherShareOneExchange(t *testing.T) {
+func TestAReadAsksOneFollowerAndWakesNoGroup(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
-		r.reads(leader, "k", "")
-		synctest.Wait()
-		var heartbeats atomic.Int32
-		r.lose(func(_, _ base.NodeID, m *message) bool {
-			if m.Type == raftpb.MsgHeartbeat {
-				heartbeats.Add(1)
-			}
-			return false
-		})
-		resume, reads := make(chan struct{}), make(chan error, 10)
-		r.host(1).steps.push(func() { <-resume })
-		synctest.Wait()
-		for range cap(reads) {
-			go func() { reads <- confirm(leader) }()
+		time.Sleep(2 * idleTicks * tick)
+		var sent []raftpb.MessageType
+		r.lose(func(_, _ base.NodeID, m *message) bool { sent = append(sent, m.Type); return false })
+		must.Equal(t, "the confirmation", must.Get(confirmerOf(leader).Confirm(t.Context(), leader)), Confirmation{Generation: base.FirstGeneration, Revoked: 2})
+		time.Sleep(time.Second)
+		r.heal()
+		must.Equal(t, "messages", sent, []raftpb.MessageType{raftpb.MsgReadIndex, raftpb.MsgReadIndexResp})
+	})
+}
+
+func TestASilentFollowerDelaysReadsOnlyOnceAndBriefly(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		confirmer := confirmerOf(leader)
+		r.isolate(2)
+		for _, want := range []time.Duration{slowEvery, 0, 0} {
+			began := time.Now()
+			must.Get(confirmer.Confirm(t.Context(), leader))
+			must.Equal(t, "a read's time", time.Since(began), want)
 		}
-		synctest.Wait()
-		close(resume)
-		for range cap(reads) {
-			r.check(<-reads)
+	})
+}
+
+func TestAGroupOfFiveNeedsTwoFollowersForARead(t *testing.T) {
+	withRig(t, 5, 5, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.lose(func(_, to base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && to < 4 })
+		must.Equal(t, "the highest number", must.Get(confirmerOf(leader).Confirm(t.Context(), leader)).Revoked, 5)
+		r.lose(func(_, to base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && to < 5 })
+		must.Equal(t, "a read that one follower confirms", confirm(leader), context.DeadlineExceeded)
+	})
+}
+
+func TestAFloodOfReadsAtSilentFollowersEndsAndSendsFewQuestions(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		var questions, failed atomic.Int32
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && questions.Add(1) > 0 })
+		confirmer := confirmerOf(leader)
+		for range 1000 {
+			confirmer.Try(leader, func(_ Confirmation, ok bool) {
+				if !ok {
+					failed.Add(1)
+				}
+			})
 		}
-		must.Equal(t, "heartbeats", heartbeats.Load(), 2)
+		time.Sleep(2 * lostSlack)
+		must.Equal(t, "questions and failures", []int32{questions.Load(), failed.Load()}, []int32{2 * mostQuestions, 1000})
+		r.heal()
+		must.Get(confirmer.Confirm(t.Context(), leader))
 	})
 }
 
@@ -168,35 +198,10 @@ func TestAParentAnswersForNoKeyThatASplitHasTakenElsewhere(t *testing.T) {
 	})
 }
 
-// Raft forwards a follower's ReadIndex, and the next leader could take its serial for one of its own.
-func TestADeposedLeaderForwardsNoRound(t *testing.T) {
-	withRig(t, 3, 3, func(t *testing.T, r *rig) {
-		old := r.leader("k", 1)
-		r.lose(func(_, _ base.NodeID, m *message) bool {
-			if m.Type == raftpb.MsgReadIndex {
-				t.Error("the round was forwarded")
-			}
-			return true
-		})
-		resume, read := make(chan struct{}), make(chan error)
-		r.host(1).steps.push(func() { <-resume })
-		synctest.Wait()
-		go func() { read <- confirm(old) }()
-		synctest.Wait()
-		r.inject(2, 1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 99})
-		close(resume)
-		if err := <-read; !errors.Is(err, ErrNotLeader) {
-			t.Fatalf("the read got %v", err)
-		}
-		synctest.Wait()
-	})
-}
-
-// Raft never answers a round that was waiting for a member when that was removed.
-func TestARoundThatIsNeverAnsweredBlocksNoOther(t *testing.T) {
+func TestAReadOutlastsTheRemovalOfTheVoterThatItWaitsFor(t *testing.T) {
 	withRig(t, 2, 2, func(_ *testing.T, r *rig) {
 		leader := r.leader("k", 1)
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgHeartbeatResp })
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndexResp })
 		read := make(chan error)
 		go func() { read <- confirm(leader) }()
 		synctest.Wait()

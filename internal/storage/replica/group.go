@@ -33,7 +33,6 @@ type group struct {
 
 	structural bool // this round has a proposal that was marked so
 	probing    bool // this round, an empty append may be what finds a follower's place
-	confirming bool // this round has an answer to a heartbeat that was sent only for reads
 
 	readsForProbe bool // Raft is making an append that may be a probe
 	readsToApply  bool // Raft is handing out committed entries
@@ -57,8 +56,7 @@ type group struct {
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready      map[base.ReplicaID]bool
-	probedAt   map[base.ReplicaID]time.Duration // see [group.noteHeartbeatAnswer]
-	heavyUntil map[base.ReplicaID]uint64        // see [group.laneOf]
+	heavyUntil map[base.ReplicaID]uint64 // see [group.laneOf]
 	snapshots  map[base.ReplicaID]*shipment
 }
 
@@ -133,10 +131,8 @@ func (g *group) receive(m *message) {
 		}
 		return
 	case raftpb.MsgHeartbeatResp:
-		g.noteHeartbeatAnswer(m)
-		if g.noteCondition(base.ReplicaID(m.From), m.kind); m.Vote != 0 {
-			m.Context = nil // an unconfirmed member confirms no read
-		}
+		g.probing = true
+		g.noteCondition(base.ReplicaID(m.From), m.kind)
 	case raftpb.MsgAppResp:
 		if m.Reject {
 			g.probing = true
@@ -247,7 +243,6 @@ func (g *group) process() {
 	}
 	if g.release(); g.leading {
 		g.proposeForConfirmation()
-		g.beginRound()
 	}
 	if g.invitation != nil && g.appliedIndex >= g.raft.BasicStatus().Commit {
 		if g.stepper.now-g.invitedAt < electionTicks*tick {
@@ -271,13 +266,13 @@ func (g *group) process() {
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
 		}
+		g.publishOffice()
 		for i := range rd.Messages {
 			g.dispatch(&rd.Messages[i], rd.MustSync)
 		}
-		g.confirmations.acknowledged(rd.ReadStates)
 	}
 	g.scheduleHeld()
-	g.structural, g.probing, g.confirming = false, false, false
+	g.structural, g.probing = false, false
 	g.confirmations.grant(g.appliedIndex)
 	confirming := g.leading && g.confirmMembers()
 	if awaits := confirming || g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.confirmations.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
@@ -304,7 +299,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
-		if (len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural) && !g.probesTooSoon(m) {
+		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural {
 			g.trimProbe(m)
 			g.withholdCommit(m)
 			g.stepper.out.addOn(g.laneOf(m), g.rangeID, plain, g.stamp(m))
@@ -330,13 +325,12 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 func (g *group) noteLeader() {
 	status := g.raft.BasicStatus()
 	if g.leading {
-		g.confirmations.refuseAll()
 		g.deposed = g.stepper.now
 	}
 	if g.leading = status.RaftState == raft.StateLeader; g.leading {
 		// A new leader's first act is to append an empty entry.
 		first := g.lastIndex
-		g.confirmations = confirmations{termStart: first, structural: first, serial: g.confirmations.serial}
+		g.confirmations = confirmations{termStart: first, structural: first}
 		g.openBallot(ballotOf(status))
 		g.deposed, g.ticksWithoutQuorum = 0, 0
 		clear(g.ready)

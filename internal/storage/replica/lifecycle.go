@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -197,7 +196,7 @@ func (r *Replica) start(heir base.NodeID) {
 	g := &group{
 		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
 		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{},
-		probedAt: map[base.ReplicaID]time.Duration{}, heavyUntil: map[base.ReplicaID]uint64{}, snapshots: map[base.ReplicaID]*shipment{},
+		heavyUntil: map[base.ReplicaID]uint64{}, snapshots: map[base.ReplicaID]*shipment{},
 	}
 	if r.stopAt != 0 {
 		h.running.Go(r.mend)
@@ -321,7 +320,7 @@ func (r *Replica) halt() error {
 	r.mu.Unlock()
 	return r.host.inRaft(func() {
 		if g := r.group; g != nil {
-			g.confirmations.refuseAll()
+			r.office.Store(nil)
 			r.group = nil
 			g.unthrottle()
 			g.proposeGathered() // which fails them

@@ -4,8 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // probeBytes bounds the entries in a probe, which is the append by which a leader finds out where a follower's log ends.
@@ -13,20 +11,6 @@ import (
 // Raft repeats a probe at each answer to a heartbeat, until the follower has synced one. A follower whose disk is slow
 // or full answers heartbeats and syncs nothing. Full probes for all of its ranges would flood its leaders' disks, links and memory.
 const probeBytes = 4 << 10
-
-// noteHeartbeatAnswer lets about one of a follower's answers in each tick set off a probe. Reads can cause thousands a second.
-func (g *group) noteHeartbeatAnswer(m *message) {
-	if from := base.ReplicaID(m.From); len(m.Context) == 0 || g.stepper.now-g.probedAt[from] >= tick/2 {
-		g.probing, g.probedAt[from] = true, g.stepper.now
-	} else {
-		g.confirming = true
-	}
-}
-
-// probesTooSoon reports whether an append is a probe that only such answers have set off.
-func (g *group) probesTooSoon(m *raftpb.Message) bool {
-	return g.confirming && !g.probing && g.isProbe(m)
-}
 
 func (g *group) isProbe(m *raftpb.Message) (probe bool) {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

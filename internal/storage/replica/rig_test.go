@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"iter"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
@@ -315,7 +317,12 @@ func value(rep *Replica, key base.Key) string {
 func confirm(rep *Replica) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	return rep.Confirm(ctx)
+	_, err := confirmerOf(rep).Confirm(ctx, rep)
+	return err
+}
+
+func confirmerOf(rep *Replica) *Confirmer {
+	return NewConfirmer(rep.host.Network.(port))
 }
 
 func submit(rep *Replica, command string) <-chan error {
@@ -361,6 +368,23 @@ func (p port) Send(to base.NodeID, lane transport.Lane, frame []byte) bool {
 	}
 	p.hosts[to].Receive(frameOf(p.t, frame, kept))
 	return true
+}
+
+// Revoked tells the nodes apart.
+func (p port) Revoked() uint64 { return uint64(p.from) }
+
+// Question shows a question to loses as a MsgReadIndex, and its answer as a MsgReadIndexResp.
+func (p port) Question(to base.NodeID, question []byte, timeout time.Duration, done func([]byte, error)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	loses := func(from, to base.NodeID, kind raftpb.MessageType) bool {
+		return p.loses(from, to, &message{rangeID: base.RangeID(binary.BigEndian.Uint64(question)), Message: raftpb.Message{Type: kind}})
+	}
+	if h := p.hosts[to]; h == nil || p.hosts[p.from] == nil || loses(p.from, to, raftpb.MsgReadIndex) || loses(to, p.from, raftpb.MsgReadIndexResp) {
+		time.AfterFunc(timeout, func() { done(nil, transport.ErrTimeout) })
+	} else {
+		go func() { done(NewConfirmer(port{p.rig, to}).Answer(h, question), nil) }()
+	}
 }
 
 func (p port) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {

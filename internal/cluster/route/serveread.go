@@ -1,0 +1,131 @@
+package route
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+)
+
+const (
+	// confirmTime is longer than a leader can lack a majority without stepping down.
+	confirmTime = 2 * time.Second
+	// readSlots bounds the rows, of up to 1 MiB each, that are in memory on their way to peers.
+	readSlots = 64
+	// inlineBytes is the longest row that a connection's reader passes on by itself.
+	inlineBytes = 4 << 10
+)
+
+// UnknownRevoked stands for a [Reading.Revoked] that only the meta leader knows.
+const UnknownRevoked meta.CatalogVersion = math.MaxUint64
+
+// Reading is the newest version of a row, as its range's leader gave it.
+type Reading struct {
+	ranges.Version
+	Leader base.NodeID
+	// Revoked is a version of the catalog that has every revocation which was complete before the read began.
+	Revoked meta.CatalogVersion
+	Era     base.Era // of the range
+}
+
+const readingHeadBytes = 18
+
+func (r Reading) encode() []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, readingHeadBytes+len(r.Row)), uint64(r.TS))
+	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(b, uint64(r.Revoked)), uint16(r.Era))
+	return append(b, r.Row...)
+}
+
+func decodeReading(body []byte, leader base.NodeID) (Reading, error) {
+	if len(body) < readingHeadBytes {
+		return Reading{}, errors.New("the answer to a read is too short")
+	}
+	r := Reading{Leader: leader, Revoked: meta.CatalogVersion(binary.BigEndian.Uint64(body[8:])), Era: base.Era(binary.BigEndian.Uint16(body[16:]))}
+	if r.TS = base.Timestamp(binary.BigEndian.Uint64(body)); r.TS != 0 {
+		r.Row = body[readingHeadBytes:]
+	}
+	return r, nil
+}
+
+// errNotCached means that a row cannot be had without the disk.
+var errNotCached = errors.New("the row is not in memory")
+
+// read takes a row from a replica that has been confirmed since the read came.
+func (r *Router) read(rep *replica.Replica, key base.Key, c replica.Confirmation, mayBlock bool) (Reading, error) {
+	got := Reading{Leader: r.host.Node, Revoked: UnknownRevoked, Era: base.Descriptor{Generation: c.Generation}.Era()}
+	// Revocations are checked against the voters in the map. The briefing that showed these there brought all earlier ones.
+	if rep.Mapped.Load() >= c.Generation {
+		got.Revoked = meta.CatalogVersion(max(c.Revoked, r.book.Revoked()))
+	}
+	var unreadable error
+	var sure bool
+	got.Version, sure = rep.Machine().(*ranges.Range).Latest(func(key string) (value []byte) {
+		if mayBlock {
+			value, unreadable = rep.Get(key)
+			return value
+		}
+		value, known := rep.Cached(key)
+		if !known {
+			unreadable = errNotCached
+		}
+		return value
+	}, key)
+	switch {
+	case !rep.Descriptor().Span.Contains(key): // checked last, in case it split meanwhile
+		return Reading{}, replica.ErrNotLeader
+	case !sure:
+		return Reading{}, errInDoubt
+	case unreadable == nil:
+		rep.Requests.Add(1)
+	}
+	return got, unreadable
+}
+
+func (r *Router) confirm(rep *replica.Replica) (replica.Confirmation, bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
+	defer cancel()
+	c, err := r.book.Confirmer.Confirm(ctx, rep)
+	return c, err == nil
+}
+
+// serveRead does not block, and done must not. It needs a goroutine only if the row is long or on the disk, or the range is in trouble.
+func (r *Router) serveRead(rep *replica.Replica, key base.Key, done func(Reading, error)) {
+	r.book.Confirmer.Try(rep, func(c replica.Confirmation, confirmed bool) {
+		if confirmed {
+			got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, c, false) })
+			if !errors.Is(err, errNotCached) && len(got.Row) <= inlineBytes {
+				done(got, err)
+				return
+			}
+		}
+		go func() {
+			if !confirmed {
+				c, confirmed = r.confirm(rep)
+			}
+			// Reads of a range that lacks a majority must not hold the slots that other ranges need.
+			if !confirmed || !r.takeReadSlot() {
+				done(Reading{}, replica.ErrNotLeader)
+				return
+			}
+			defer r.reading.Release(1)
+			done(contain.Value(func() (Reading, error) { return r.read(rep, key, c, true) }))
+		}()
+	})
+}
+
+// takeReadSlot gives up soon, so that a busy leader's callers wait at their own nodes.
+func (r *Router) takeReadSlot() bool {
+	if r.reading.TryAcquire(1) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readTime/2)
+	defer cancel()
+	return r.reading.Acquire(ctx, 1) == nil
+}
