@@ -101,6 +101,9 @@ func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
 // refresh gives the call a view that shows every change made before now. If it fails, the call keeps the view that it had.
 // It fails if that view has lost the caller's key, which a node that was frozen with its clocks may only now find out.
 func (s *server) refresh(c *call) error {
+	if c.ahead.forbidsWaiting() {
+		return errWouldWait
+	}
 	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
 	return c.adopt(s.Cluster.Refresh(ctx))

@@ -48,6 +48,9 @@ type Rows interface {
 	// Read is a linearizable point read. An absent row is nil. servedBy is the range's leader.
 	// Once it returns, and when Commit calls req.Check, the view has the deletions that were answered before the call.
 	Read(ctx context.Context, key base.Key) (row schema.Row, version base.Timestamp, servedBy base.NodeID, err error)
+	// TryRead does not block. If it reports true it calls done once, perhaps on a connection's reader.
+	// With ok, done has what Read would have returned, served by this node.
+	TryRead(key base.Key, done func(row schema.Row, version base.Timestamp, ok bool)) bool
 	// Stranded reports whether a key's range seems to have lost the majority of its replicas, or to be stuck. It does no I/O.
 	Stranded(key base.Key) bool
 	// Commit runs a transaction. req.Wanted says whether the caller's key still exists.

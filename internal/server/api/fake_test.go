@@ -23,8 +23,9 @@ type fakeCluster struct {
 	failure error      // if set, Commit, DeleteTable and Usage give it
 	last    any        // an argument of the last Commit, CreateTable, CreateExport, SplitTable or RemoveNode
 
-	hold func(context.Context) // if set, Commit, Read and Refresh call it
-	down base.TableID          // its ranges are stranded
+	hold  func(context.Context) // if set, Commit, Read and Refresh call it
+	tried chan func()           // if set, TryRead leaves its ending there
+	down  base.TableID          // its ranges are stranded
 }
 
 func (f *fakeCluster) set(change func()) {

@@ -71,7 +71,7 @@ func startNode(t testing.TB, o exporttest.Options) *node {
 	}).(*server)
 	n.web = httptest.NewUnstartedServer(nil)
 	n.web.Config = listener.NewServer(n.server, logger, listener.ConnectionLimit(), memory.Scale{})
-	n.web.Listener = listener.WithHalfClose(n.web.Listener)
+	n.web.Listener = listener.WithHalfClose(rawListener{n.web.Listener})
 	n.web.Start()
 	t.Cleanup(n.web.Close)
 	n.data.Change(func(c *meta.Catalog) { c.Nodes[0].URL = n.web.URL })

@@ -105,6 +105,11 @@ func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
 // fetchRow reads a row. It limits how many wide rows are read at once, so that
 // they do not fill the links to other nodes, which also carry the heartbeats.
 func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.Timestamp, leader base.NodeID, _ error) {
+	if a := c.ahead; a != nil && a.key == key {
+		return a.row, a.version, s.Cluster.Self(), nil
+	} else if a.forbidsWaiting() {
+		return nil, 0, 0, errWouldWait
+	}
 	leave, err := s.admitRead(c.ctx(), key)
 	if err != nil {
 		return nil, 0, 0, err

@@ -11,6 +11,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"path"
@@ -79,8 +80,9 @@ type server struct {
 
 // call is one request on its way through the server.
 type call struct {
-	w http.ResponseWriter
-	r *http.Request
+	w     http.ResponseWriter
+	r     *http.Request
+	ahead *readAhead // only for some reads on streams
 	// The rest is set once the caller is known, and not on public routes.
 	view   *meta.View
 	key    *meta.Key
@@ -153,10 +155,16 @@ func (s *server) handler(route route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
 		c := &call{w: w, r: r}
+		if worker, ok := w.(*streamWorker); ok && worker.ahead != nil {
+			c.ahead, start = worker.ahead, worker.ahead.began
+		}
 		if !route.hot {
 			s.tellTime(c)
 		}
-		if err := s.serve(c, &route); err != nil {
+		if err := s.serve(c, &route); errors.Is(err, errWouldWait) {
+			c.ahead.inline = false
+			return
+		} else if err != nil {
 			s.tellTime(c)
 			s.fail(c, c.allowForRepeat(err))
 		}

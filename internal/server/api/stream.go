@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/system/rawconn"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	revokedGrace = 2 * time.Second
 	// idleWorkers is how many idle workers each stream keeps, with their stacks and buffers.
 	idleWorkers = 16
+	// A stream is not read while more than mostBacklog bytes wait for its client.
+	mostBacklog = 4 << 20
 )
 
 var errStopping = base.Errorf(base.Unavailable, "this node is stopping")
@@ -89,7 +92,7 @@ func (s *server) openStream(c *call) error {
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // these bytes are there already
 	sc := &streamConn{
 		server: s, conn: conn, ctx: ctx, end: end, key: c.key, authorization: c.r.Header["Authorization"],
-		out: stream.NewWriter(conn), slots: make(chan struct{}, stream.MaxCalls), commits: map[uint32]context.CancelFunc{},
+		out: stream.NewWriter(conn), backlog: rawconn.WriteBehind(conn), slots: make(chan struct{}, stream.MaxCalls), commits: map[uint32]context.CancelFunc{},
 	}
 	sc.in = stream.NewReader(io.MultiReader(bytes.NewReader(early), conn), stream.MaxCallBytes)
 	sc.setDeadline(streamSilence)
@@ -99,6 +102,7 @@ func (s *server) openStream(c *call) error {
 			continue
 		}
 		sc.finish(listener.ConnOf(c.r))
+		sc.awaitClient()
 	}
 	return nil
 }
@@ -126,7 +130,8 @@ type streamConn struct {
 	key           *meta.Key // that opened it
 	authorization []string  // checked again for every call
 	out           *stream.Writer
-	slots         chan struct{} // has a token for each call that is running
+	backlog       *rawconn.Backlog // unless it is nil, writing to out never waits for the client
+	slots         chan struct{}    // has a token for each call that is running
 
 	// These belong to the reader.
 	in       *stream.Reader
@@ -140,6 +145,9 @@ type streamConn struct {
 
 // takeFrame acts on the next frame. It reports false if the connection has ended, or the client has broken the protocol.
 func (sc *streamConn) takeFrame(f *stream.Frame) bool {
+	if sc.backlog.Len() > mostBacklog {
+		sc.awaitClient()
+	}
 	if sc.in.Next(f) != nil || !sc.extendDeadline() {
 		return false
 	}
@@ -153,7 +161,9 @@ func (sc *streamConn) takeFrame(f *stream.Frame) bool {
 			ctx = sc.beginCommit(f.ID)
 		}
 		*f, w.call = w.call, *f // which also gives the reader a buffer
-		w.tasks <- ctx
+		if w.call.Kind != stream.Read || !w.readAhead() {
+			w.start(ctx)
+		}
 	case stream.Cancel:
 		sc.cancel(f.ID)
 	case stream.Ping:
@@ -165,6 +175,18 @@ func (sc *streamConn) takeFrame(f *stream.Frame) bool {
 }
 
 func (sc *streamConn) send(f stream.Frame) {
+	sc.post(f)
+	sc.awaitClient()
+}
+
+// awaitClient returns once the socket has taken all that has been posted.
+func (sc *streamConn) awaitClient() {
+	if sc.backlog.Await() != nil {
+		sc.end()
+	}
+}
+
+func (sc *streamConn) post(f stream.Frame) {
 	if sc.out.Send(f) != nil {
 		sc.end()
 	}
@@ -201,7 +223,6 @@ func (sc *streamConn) takeWorker() (w *streamWorker) {
 		w, sc.idle = sc.idle[last], sc.idle[:last]
 	} else {
 		w = newStreamWorker(sc)
-		go w.run()
 	}
 	return w
 }
@@ -216,15 +237,17 @@ func (sc *streamConn) takeSlot() bool {
 	}
 }
 
-// rest frees the slot of a worker's call, and reports whether the worker is kept for another.
-func (sc *streamConn) rest(w *streamWorker) (kept bool) {
+// rest frees the slot of a worker's call, and keeps the worker for another, or ends it.
+func (sc *streamConn) rest(w *streamWorker) {
+	w.ahead = nil
 	<-sc.slots
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
-	if kept = len(sc.idle) < idleWorkers; kept {
+	if len(sc.idle) < idleWorkers {
 		sc.idle = append(sc.idle, w)
+	} else if w.tasks != nil {
+		close(w.tasks)
 	}
-	return kept
 }
 
 // beginCommit returns the context of a transaction, which lasts until [streamConn.cancel].

@@ -19,7 +19,8 @@ import (
 type streamWorker struct {
 	conn  *streamConn
 	call  stream.Frame
-	tasks chan context.Context // in which to run its call
+	ahead *readAhead           // nil unless the call has one
+	tasks chan context.Context // in which to run its call; nil until it needs a goroutine
 
 	read, commit *http.Request
 	requestBody  bytes.Reader
@@ -31,7 +32,7 @@ type streamWorker struct {
 }
 
 func newStreamWorker(sc *streamConn) *streamWorker {
-	w := &streamWorker{conn: sc, tasks: make(chan context.Context, 1), header: http.Header{}}
+	w := &streamWorker{conn: sc, header: http.Header{}}
 	request := func(method string) *http.Request {
 		r := http.Request{Method: method, URL: &url.URL{}, Header: http.Header{"Authorization": sc.authorization}, Body: io.NopCloser(&w.requestBody)}
 		return r.WithContext(sc.ctx)
@@ -40,26 +41,42 @@ func newStreamWorker(sc *streamConn) *streamWorker {
 	return w
 }
 
+// start has the worker's goroutine run its call.
+func (w *streamWorker) start(ctx context.Context) {
+	if w.tasks == nil {
+		w.tasks = make(chan context.Context, 1)
+		go w.run()
+	}
+	w.tasks <- ctx
+}
+
 func (w *streamWorker) run() {
-	defer func() { // as net/http does
-		if cause := recover(); cause != nil {
-			w.conn.server.Logger.Error("a call on a stream panicked", "cause", cause, "stack", string(debug.Stack()))
-			w.conn.end()
-		}
-	}()
-	for kept := true; kept; kept = w.conn.rest(w) {
+	defer w.contain()
+	for {
 		select {
-		case ctx := <-w.tasks:
+		case ctx, kept := <-w.tasks:
+			if !kept {
+				return
+			}
 			w.serve(ctx)
+			w.conn.rest(w)
 		case <-w.conn.ctx.Done():
 			return
 		}
 	}
 }
 
+// contain is deferred, and ends the stream after a panic, as net/http does.
+func (w *streamWorker) contain() {
+	if cause := recover(); cause != nil {
+		w.conn.server.Logger.Error("a call on a stream panicked", "cause", cause, "stack", string(debug.Stack()))
+		w.conn.end()
+	}
+}
+
 func (w *streamWorker) serve(ctx context.Context) {
 	clear(w.header)
-	w.body, w.answered = w.body[:0], false
+	w.status, w.body, w.answered = 0, w.body[:0], false
 	s := w.conn.server
 	admitted := s.streams.begin()
 	if admitted {
@@ -83,7 +100,7 @@ func (w *streamWorker) serve(ctx context.Context) {
 	if w.call.Kind == stream.Commit {
 		w.conn.cancel(w.call.ID)
 	}
-	if !w.answered {
+	if !w.answered && w.status != 0 { // or else the handler would have had to wait
 		w.answer(w.body)
 	}
 }
@@ -111,5 +128,8 @@ func (w *streamWorker) Write(body []byte) (int, error) {
 
 func (w *streamWorker) answer(body []byte) {
 	w.head, w.answered = stream.AppendHead(w.head[:0], w.status, w.header), true
-	w.conn.send(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
+	w.conn.post(stream.Frame{Kind: stream.Answer, ID: w.call.ID, Head: w.head, Body: body})
+	if !w.ahead.forbidsWaiting() {
+		w.conn.awaitClient()
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -34,6 +35,7 @@ func Wrap(conn net.Conn) net.Conn {
 type wrapped struct {
 	*net.TCPConn
 	in, out direction
+	backlog atomic.Pointer[Backlog]
 }
 
 // direction holds the arguments and results of the call in progress, so that a call allocates nothing.
@@ -93,7 +95,27 @@ func (c *wrapped) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *wrapped) Write(p []byte) (written int, err error) {
+// WriteBehind makes all further writes to a connection return at once, and returns where they wait for the socket.
+// It looks through wrappers such as TLS. It returns nil, and changes nothing, if it finds no connection from [Wrap].
+func WriteBehind(conn net.Conn) *Backlog {
+	switch c := conn.(type) {
+	case *wrapped:
+		c.backlog.Store(newBacklog(func(p []byte) int { return TryWrite(c, p) }, c.write))
+		return c.backlog.Load()
+	case interface{ NetConn() net.Conn }:
+		return WriteBehind(c.NetConn())
+	}
+	return nil
+}
+
+func (c *wrapped) Write(p []byte) (int, error) {
+	if b := c.backlog.Load(); b != nil {
+		return b.Write(p)
+	}
+	return c.write(p)
+}
+
+func (c *wrapped) write(p []byte) (written int, err error) {
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
 	if len(p) == 0 || len(p) > maxRawBytes {

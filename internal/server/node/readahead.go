@@ -1,0 +1,17 @@
+package node
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// TryRead implements [api.Cluster].
+func (n *Node) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
+	if t := n.briefing.view.Load().TableByID(key.Table()); t == nil || t.Withheld || n.outageAt(key) != nil {
+		return false
+	}
+	return n.member.Load().router.ReadHere(key, func(got route.Reading, err error) {
+		done(got.Row, got.TS, err == nil && n.briefing.view.Load().Version >= got.Revoked && !n.isReplaced(key, got.Era))
+	})
+}
