@@ -15,23 +15,22 @@ import (
 const (
 	// columnBlockBytes is how much text makes one block of columns. Nearly every piece is shorter, and so is one block.
 	columnBlockBytes = 6 << 20
-	// A block's worth of text is compressed every sampleStride bytes, to see whether columns are clearly shorter.
-	sampleStride = 1 << 20
+	// BlockBytes of a block's text are compressed, in samples of this length, to see whether columns are clearly shorter.
+	sampleBytes = BlockBytes / 2
 )
 
 var spareEncoders = sync.Pool{New: func() any { return new(columns.Encoder) }}
 
-// renderColumns is [job.render] for a piece that is wanted as columns. The text is still made, for the totals and the index.
+// renderColumns is [job.render] for a piece that is wanted as columns. Each row's text is still made, for the totals and the index.
+// Only samples of it are kept, since megabytes of text would push the columns out of the processor's cache.
 func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 	encoder := spareEncoders.Get().(*columns.Encoder)
 	defer spareEncoders.Put(encoder)
 	encoder.Reset(r.table)
-	text, paced := piece.SpareFrames.Grow(nil, min(r.req.Want.Size.Bytes, columnBlockBytes)), 0
-	defer func() { piece.SpareFrames.Put(text) }()
-
+	textBytes, paced, middle := 0, 0, int(min(r.req.Want.Size.Bytes, columnBlockBytes)/2)
 	count := func() error {
-		bytes := len(text) - paced
-		if paced = len(text); r.done.Size.Bytes > r.req.Want.Size.Bytes {
+		bytes := textBytes - paced
+		if paced = textBytes; r.done.Size.Bytes > r.req.Want.Size.Bytes {
 			return errSurplus
 		}
 		return r.pacer.Wait(ctx, pace.Formatting, bytes)
@@ -40,24 +39,26 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 		if err := count(); err != nil {
 			return err
 		}
-		err := r.endColumns(ctx, text, encoder.AppendBlock)
+		err := r.endColumns(ctx, textBytes, r.text, encoder.AppendBlock)
 		encoder.Reset(r.table)
-		text, paced = text[:0], 0
+		r.text, textBytes, paced = r.text[:0], 0, 0
 		return err
 	}
 	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
-		start := len(text)
-		text = r.table.AppendLine(text, r.req.Format, row)
-		r.noteRow(r.keyOf(row), text[start:])
+		sampled := len(r.text)
+		r.addRow(row)
+		if textBytes += len(r.text) - sampled; sampled >= BlockBytes || sampled >= sampleBytes && textBytes < middle {
+			r.text = r.text[:sampled]
+		}
 		switch encoder.Add(row); {
-		case len(text) >= columnBlockBytes:
+		case textBytes >= columnBlockBytes:
 			return endBlock()
-		case len(text)-paced >= piece.SliceBytes:
+		case textBytes-paced >= piece.SliceBytes:
 			return count()
 		}
 		return nil
 	})
-	if err != nil || len(text) == 0 {
+	if err != nil || textBytes == 0 {
 		return err
 	}
 	return endBlock()
@@ -66,11 +67,11 @@ func (r *job) renderColumns(ctx context.Context, span base.Span) error {
 // appendBlock appends one block of columns, as [columns.Encoder.AppendBlock] does.
 type appendBlock func(dst []byte, worked func(bytes int)) []byte
 
-// endColumns adds the block of the rows that were noted last, whose text is given.
-func (r *job) endColumns(ctx context.Context, text []byte, block appendBlock) error {
+// endColumns adds the block of the rows that were noted last.
+func (r *job) endColumns(ctx context.Context, textBytes int, sample []byte, block appendBlock) error {
 	start := len(r.out.Frames)
-	err := r.packBlock(ctx, text, block)
-	r.out.Index, r.compressed = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.compressed+int64(len(text))
+	err := r.packBlock(ctx, textBytes, sample, block)
+	r.out.Index, r.compressed = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.compressed+int64(textBytes)
 	return err
 }
 
@@ -79,7 +80,7 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 	encoder := spareEncoders.Get().(*columns.Encoder)
 	defer spareEncoders.Put(encoder)
 	encoder.Reset(table)
-	r, text, paced := job{codec: n.codec, pacer: n.pacer, out: new(piece.Buffer)}, piece.SpareFrames.Grow(nil, 0), 0
+	r, text, paced := job{codec: n.codec, pacer: n.pacer, table: table, req: piece.Request{Format: format}, out: new(piece.Buffer)}, piece.SpareFrames.Grow(nil, 0), 0
 	defer func() { piece.SpareFrames.Put(text) }()
 	err := r.compress(ctx, preamble)
 	for i := 0; i < len(lines) && err == nil; i++ {
@@ -90,7 +91,7 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 		encoder.Add(row)
 		switch text = append(text, lines[i]...); {
 		case len(text) >= columnBlockBytes || i == len(lines)-1:
-			err = r.packBlock(ctx, text, encoder.AppendBlock)
+			err = r.packBlock(ctx, len(text), text, encoder.AppendBlock)
 			encoder.Reset(table)
 			text, paced = text[:0], 0
 		case len(text)-paced >= piece.SliceBytes:
@@ -101,8 +102,8 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 }
 
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
-// Text is shorter for a few rows of many columns, and where one column repeats another.
-func (r *job) packBlock(ctx context.Context, text []byte, block appendBlock) (err error) {
+// Text is shorter for a few rows of many columns, and where one column repeats another. sample is some of that text.
+func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, block appendBlock) (err error) {
 	unpaced := 0
 	worked := func(bytes int) {
 		if unpaced += bytes; unpaced >= BlockBytes && err == nil {
@@ -112,20 +113,25 @@ func (r *job) packBlock(ctx context.Context, text []byte, block appendBlock) (er
 		}
 	}
 	start := len(r.out.Frames)
-	frames := r.out.Frames.Append(len(text), func(dst []byte) []byte { return block(dst, worked) })
-	end := len(frames)
-	// compress puts slices of the text after the block, and returns how much text that is.
-	compress := func(length, stride int) (taken int) {
+	frames := r.out.Frames.Append(textBytes, func(dst []byte) []byte { return block(dst, worked) })
+	end, sample := len(frames), sample[:min(len(sample), BlockBytes)]
+	// compress puts text after the block, and returns how long that is.
+	compress := func(text []byte) int {
 		frames = frames[:end]
-		for at := 0; at < len(text); at += stride {
-			slice := text[at:min(at+length, len(text))]
-			frames, taken = r.codec.AppendFrame(frames, slice), taken+len(slice)
+		for slice := range slices.Chunk(text, piece.SliceBytes) {
+			frames = r.codec.AppendFrame(frames, slice)
 			worked(len(slice))
 		}
-		return taken
+		return len(frames) - end
 	}
-	if taken := compress(BlockBytes, sampleStride); 4*(end-start)*taken > 3*(len(frames)-end)*len(text) {
-		if compress(piece.SliceBytes, piece.SliceBytes); len(frames)-end < end-start {
+	if 4*(end-start)*len(sample) > 3*compress(sample)*textBytes {
+		packed, _, _ := frames[start:].Cut()
+		text, failure := columns.NewDecoder(r.table, r.req.Format).AppendText(piece.SpareFrames.Grow(nil, 0), packed, textBytes)
+		defer piece.SpareFrames.Put(text)
+		if failure != nil {
+			return failure
+		}
+		if worked(len(text) / 4); compress(text) < end-start {
 			frames = slices.Delete(frames, start, end)
 			end = len(frames)
 		}

@@ -61,5 +61,5 @@ func (r *job) convert(ctx context.Context, block []byte, keys *indexCursor) erro
 		r.noteRow(key, rest[:n])
 		rest = rest[n:]
 	}
-	return r.endColumns(ctx, text, func(dst []byte, _ func(int)) []byte { return append(dst, block...) })
+	return r.endColumns(ctx, len(text), text, func(dst []byte, _ func(int)) []byte { return append(dst, block...) })
 }

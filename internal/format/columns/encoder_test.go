@@ -27,11 +27,14 @@ func randomTexts(p *packer, r *rand.Rand) texts {
 
 func TestWordsAreCutAsTheirDefinitionSays(t *testing.T) {
 	t.Parallel()
-	firstWord := regexp.MustCompile("^[0-9A-Za-z\uFFFD]*[^0-9A-Za-z\uFFFD]*") // a byte that is not UTF-8 reads as U+FFFD
+	const letters, others = "[0-9A-Za-z\uFFFD]*", "[^0-9A-Za-z\uFFFD]*" // a byte that is not UTF-8 reads as U+FFFD
+	firstWords := map[cut]*regexp.Regexp{beforeLetters: regexp.MustCompile("^" + letters + others), afterLetters: regexp.MustCompile("^" + others + letters)}
 	r, p := rand.New(rand.NewPCG(1, 2)), packer{pace: func(int) {}}
 	for range 100 {
 		texts := randomTexts(&p, r)
-		counts, indexes := p.numberWords(texts), p.numbering.indexes
+		at := []cut{beforeLetters, afterLetters}[r.IntN(2)]
+		firstWord := firstWords[at]
+		counts, indexes := p.numberWords(texts, at), p.numbering.indexes
 		for i, count := range counts {
 			text := texts.at(i)
 			for _, index := range indexes[:count] {
@@ -64,7 +67,7 @@ func TestStringsAreSortedAsBytes(t *testing.T) {
 // The limits are 1% above what trying every encoding on all of the values gave.
 func TestJudgingBySamplesCostsNoBytes(t *testing.T) {
 	t.Parallel()
-	most := map[string]float64{"orders": 9.3, "measurements": 21.1, "sparse": 77.6, "noise": 151.7}
+	most := map[string]float64{"orders": 9.3, "measurements": 21.1, "sparse": 77.6, "noise": 151.7, "tickets": 120.5, "events": 85.7}
 	for _, s := range pieces(4 << 20) {
 		if limit, ok := most[s.name]; ok {
 			if got := float64(len(s.block(new(Encoder)))) / float64(len(s.rows)); got > limit {

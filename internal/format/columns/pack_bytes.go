@@ -29,17 +29,31 @@ func (p *packer) appendBytes(dst, data []byte, use zstdUse) []byte {
 	}
 	start := len(dst)
 	if len(data) >= leastPacked {
-		dst = p.appendHuffman(append(dst, huffmanBytes), data)
-		if size := len(dst) - start; use == tried || p.zstdMayWin(data, size) {
-			if frame := p.compress(data); len(frame) < size-size/16 {
-				dst = append(appendCount(append(dst[:start], zstdBytes), len(frame)), frame...)
-			}
-		}
-		if len(dst)-start < len(data)-len(data)/64 {
+		if dst = p.appendPacked(dst, data, use); len(dst)-start < len(data)-len(data)/64 {
 			return dst
 		}
 	}
 	return append(append(dst[:start], rawBytes), data...)
+}
+
+// appendPacked appends Huffman codes or a zstd frame.
+func (p *packer) appendPacked(dst, data []byte, use zstdUse) []byte {
+	start := len(dst)
+	var frame []byte
+	if use == tried {
+		frame = p.compress(data)
+	}
+	if frame == nil || len(data) <= 2*planeSample || 4*len(frame) > 3*p.estimateHuffman(data) {
+		dst = p.appendHuffman(append(dst, huffmanBytes), data)
+		size := len(dst) - start
+		if frame == nil && p.zstdMayWin(data, size) {
+			frame = p.compress(data)
+		}
+		if frame == nil || len(frame) >= size-size/16 {
+			return dst
+		}
+	}
+	return append(appendCount(append(dst[:start], zstdBytes), len(frame)), frame...)
 }
 
 // zstdMayWin judges from a sample of data whether zstd may beat Huffman codes, which took size bytes.

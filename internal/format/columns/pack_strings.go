@@ -51,7 +51,7 @@ func (p *packer) appendStrings(dst []byte, t texts, emptyBatches bool) []byte {
 	if distinct, indexes, ok := p.dictionaryOf(t); ok {
 		dst = p.appendDistinct(appendCount(append(dst, dictionaryStrings), distinct.len()), distinct)
 		// With so few distinct strings nothing else is likely to be shorter, and nothing is as quick to read.
-		if dst = p.appendIntegers(dst, indexes); distinct.len() <= t.len()/8 {
+		if dst = p.appendIntegers(dst, indexes); distinct.len() <= t.len()/8 || len(distinct.data) > maxWordBytes*distinct.len() && distinct.len() <= t.len()/4 {
 			return dst
 		}
 	}
@@ -112,25 +112,31 @@ func (p *packer) appendDistinct(dst []byte, t texts) []byte {
 	}
 	dst = p.appendWords(dst, t)
 	second := len(dst)
-	if second > start && p.wordsSuffice(second-start, t.data) {
+	if second > start && p.wordsSuffice(second-start, t) {
 		return dst
 	}
 	return keepShorter(p.appendLiterally(dst, t, tried), start, second)
 }
 
 // wordsSuffice reports whether the encoding as words, which took size bytes, is so likely to be shortest that zstd need not be tried. That would take three times as long.
-func (p *packer) wordsSuffice(size int, data []byte) bool {
-	if len(data) <= 2*planeSample {
+//
+// zstd refers back to whole phrases, so what it takes follows the number of new pairs of words, however uneven the text.
+// It seldom spends less than leastPairBits on each, or less in the whole text than at its start.
+func (p *packer) wordsSuffice(size int, t texts) bool {
+	const leastPairBits, sampledStrings = 27, 256
+	data, first := t.data, texts{t.data, t.ends[:min(t.len(), sampledStrings)]}
+	if _, shared := p.sharedPrefixes(first); len(data) <= 2*planeSample || 2*int64(shared) > t.start(first.len()) {
 		return false
 	}
-	if !p.hasPhrases() && 8*size < 7*p.estimateHuffman(data) {
+	pairs := p.newPairs(p.numbering.indexes)
+	if 8*size < leastPairBits*pairs {
 		return true
 	}
-	return len(data) > 2*stepBytes && 5*size < 3*p.estimateZstd(data, stepBytes)
+	return len(data) > 3*zstdStep && 16*size*p.newPairs(p.firstWords(zstdStep)) < 15*len(p.compress(data[:zstdStep]))*pairs
 }
 
-// appendLiterally appends the strings' own bytes. It leaves out the prefix that each shares with the one before, if that saves much, as it does for keys.
-func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
+// sharedPrefixes returns how many bytes each string has of the one before, and their sum.
+func (p *packer) sharedPrefixes(t texts) ([]int64, int) {
 	shared, total, data := p.scratch.take(t.len()), 0, t.padded()
 	var before, start int64
 	for i, end := range t.ends {
@@ -138,6 +144,12 @@ func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
 		shared[i], total, before, start = int64(n), total+n, start, end
 		p.worked(1 + n/32)
 	}
+	return shared, total
+}
+
+// appendLiterally appends the strings' own bytes. It leaves out the prefix that each shares with the one before, if that saves much, as it does for keys.
+func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
+	shared, total := p.sharedPrefixes(t)
 	if total <= len(t.data)/4 {
 		return p.appendPlain(append(dst, plainStrings), t, zstd)
 	}

@@ -1,12 +1,41 @@
 package columns
 
 import (
+	"slices"
+	"math"
 	"encoding/binary"
 	"math/bits"
 )
 
-// A word is some letters, and the spaces and punctuation after them. The bytes of ASCII's
+// A word is some letters, with the spaces and punctuation on one side of them. The bytes of ASCII's
 // letters and digits, and all bytes of other scripts, count as letters.
+
+// cut says which side that is. It is applied to a bitmap of letters, and a word starts with each run of ones.
+type cut uint64
+
+const (
+	beforeLetters cut = 0
+	afterLetters  cut = math.MaxUint64
+)
+
+// cutSample is the most text that is cut both ways.
+const cutSample = 32 << 10
+
+// chooseCut returns the cut that makes fewer distinct words of the first strings.
+func (p *packer) chooseCut(t texts) cut {
+	count, _ := slices.BinarySearch(t.ends, int64(min(cutSample, len(t.data)/8)))
+	sample := texts{t.data[:t.start(count)], t.ends[:count]}
+	if count == 0 {
+		sample.data = t.data[:min(cutSample, len(t.data)/8)]
+		sample.ends = []int64{int64(len(sample.data))}
+	}
+	p.numberWords(sample, beforeLetters)
+	distinct := len(p.numbering.distinct)
+	if p.numberWords(sample, afterLetters); len(p.numbering.distinct) < distinct {
+		return afterLetters
+	}
+	return beforeLetters
+}
 
 // lettersOf returns a bit for each of eight bytes, which is set if that is a letter.
 func lettersOf(eight uint64) uint64 {
@@ -20,7 +49,7 @@ func lettersOf(eight uint64) uint64 {
 }
 
 // wordStarts returns a bit for each byte of the strings, and for their end, which is set where a word starts.
-func (p *packer) wordStarts(t texts) []int64 {
+func (p *packer) wordStarts(t texts, at cut) []int64 {
 	starts, data := p.scratch.take(len(t.data)/64+1), t.padded()
 	var lastLetter uint64
 	for step := range p.steps(starts, 1) {
@@ -29,6 +58,7 @@ func (p *packer) wordStarts(t texts) []int64 {
 			for j, bytes := 0, (*[64]byte)(data); j < 64; j += 8 {
 				letters |= lettersOf(binary.LittleEndian.Uint64(bytes[j:])) << j
 			}
+			letters ^= uint64(at)
 			step[i], lastLetter, data = int64(letters&^(letters<<1|lastLetter)), letters>>63, data[64:]
 		}
 	}
@@ -41,8 +71,8 @@ func (p *packer) wordStarts(t texts) []int64 {
 }
 
 // numberWords numbers the strings' words, and returns how many each string has. It returns nil if too many are distinct.
-func (p *packer) numberWords(t texts) (counts []int64) {
-	n, ends, data := &p.numbering, p.wordStarts(t), t.padded()
+func (p *packer) numberWords(t texts, c cut) (counts []int64) {
+	n, ends, data := &p.numbering, p.wordStarts(t, c), t.padded()
 	n.reset(min(len(t.data)/32, maxWords/4-1))
 	keys, start := n.batch[:0], 0
 	for i := range ends {
@@ -87,7 +117,7 @@ func (p *packer) addWords(keys []key) []key {
 
 // appendWords appends nothing if the strings have too many distinct words.
 func (p *packer) appendWords(dst []byte, t texts) []byte {
-	n, counts := &p.numbering, p.numberWords(t)
+	n, counts := &p.numbering, p.numberWords(t, p.chooseCut(t))
 	if counts == nil || len(n.indexes) <= wordUses*len(n.distinct) {
 		return dst
 	}
@@ -101,10 +131,17 @@ func (p *packer) appendWords(dst []byte, t texts) []byte {
 	return p.appendIntegers(appendCount(p.appendIntegers(dst, counts), len(n.indexes)), n.indexes)
 }
 
-// hasPhrases reports whether the words that have been numbered often follow each other in the same way.
-// Only then can zstd, which refers back to whole phrases, do much that a vocabulary cannot.
-func (p *packer) hasPhrases() bool {
-	indexes := p.numbering.indexes
+// firstWords returns the indexes of the words that have been numbered, as far as they make so many bytes.
+func (p *packer) firstWords(bytes int) []int64 {
+	n, count := &p.numbering, 0
+	for ; bytes > 0; count++ {
+		bytes -= int(n.distinct[n.indexes[count]].high >> 56)
+	}
+	return n.indexes[:count]
+}
+
+// newPairs returns about how many words follow one that they have not followed before.
+func (p *packer) newPairs(indexes []int64) int {
 	hashBits := max(bits.Len(uint(len(indexes)))+4, 6) // so at most one pair in 32 seems to repeat by chance
 	seen := p.scratch.take(1 << (hashBits - 6))
 	clear(seen)
@@ -116,5 +153,5 @@ func (p *packer) hasPhrases() bool {
 			seen[hash>>6] |= 1 << (hash & 63)
 		}
 	}
-	return repeats > int64(len(indexes)/8)
+	return len(indexes) - int(repeats)
 }

@@ -49,8 +49,17 @@ func newSample(name string, def schema.Definition, bytes int, row func(i int) []
 }
 
 func ledgerSample(width int, key ledger.KeyShape, bytes int) sample {
-	l := must.Get(ledger.New(ledger.Spec{Seed: 1, Rows: 50_000_000, Width: width, Key: key}))
-	return newSample(fmt.Sprint("ledger-", width, "-", key), l.Table("t"), bytes, func(i int) []byte {
+	return benchSample(fmt.Sprint("ledger-", width, "-", key), ledger.Spec{Width: width, Key: key}, bytes)
+}
+
+func shapeSample(shape ledger.Shape, bytes int) sample {
+	return benchSample(string(shape), ledger.Spec{Width: 256, Key: ledger.IntKey, Shape: shape}, bytes)
+}
+
+func benchSample(name string, spec ledger.Spec, bytes int) sample {
+	spec.Seed, spec.Rows = 1, 50_000_000
+	l := must.Get(ledger.New(spec))
+	return newSample(name, l.Table("t"), bytes, func(i int) []byte {
 		return l.AppendJSON(nil, l.Row(l.ID(20_000_000+int64(i)), 0))
 	})
 }
@@ -183,6 +192,8 @@ func pieces(bytes int) []sample {
 		ledgerSample(256, ledger.StringKey, bytes),
 		ledgerSample(1667, ledger.IntKey, bytes),
 		ledgerSample(ledger.MaxWidth, ledger.IntKey, bytes),
+		shapeSample(ledger.Tickets, bytes),
+		shapeSample(ledger.Events, bytes),
 		madeUpSample("orders", 1, bytes, amounts, amounts.orNull(0.7), prices, seconds, paths, flags),
 		madeUpSample("measurements", 1, bytes, seconds, measures, measures, measures.orNull(0.1)),
 		madeUpSample("sparse", 1, bytes, sparse...),

@@ -16,7 +16,7 @@ const (
 	maxWordBytes = 15
 	maxWords     = 1 << 16
 	// wordUses is how often a word must be used, on average, for a vocabulary to be worth trying.
-	wordUses = 3
+	wordUses = 2
 )
 
 // word has its length in its last byte, so that one move copies it.

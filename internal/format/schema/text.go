@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"math/bits"
 	"bytes"
 	"encoding/binary"
 )
@@ -62,29 +63,38 @@ func appendJSONString(dst, text []byte, f flags) []byte {
 	return append(append(dst, text...), '"')
 }
 
-func appendEscaped(dst, text []byte) []byte {
-	const hex = "0123456789abcdef"
-	start := 0
-	for i, b := range text {
-		if byteFlags[b]&needsEscape == 0 {
-			continue
-		}
-		dst = append(dst, text[start:i]...)
-		start = i + 1
-		switch b {
-		case '"', '\\':
-			dst = append(dst, '\\', b)
-		case '\n':
-			dst = append(dst, `\n`...)
-		case '\r':
-			dst = append(dst, `\r`...)
-		case '\t':
-			dst = append(dst, `\t`...)
-		default:
-			dst = append(dst, '\\', 'u', '0', '0', hex[b>>4], hex[b&0xf])
+// escapes has the letter that follows the backslash in each byte's escape.
+var escapes = [256]byte{'"': '"', '\\': '\\', '\n': 'n', '\r': 'r', '\t': 't'}
+
+// plainLen returns how many bytes at the start of text need no escape in JSON.
+func plainLen(text []byte) (n int) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; n+8 <= len(text); n += 8 {
+		w := binary.LittleEndian.Uint64(text[n:])
+		if matches := ((w - ones*' ') | ((w ^ ones*'"') - ones) | ((w ^ ones*'\\') - ones)) &^ w & highs; matches != 0 {
+			return n + bits.TrailingZeros64(matches)/8 // the lowest match is a true one
 		}
 	}
-	return append(dst, text[start:]...)
+	for n < len(text) && byteFlags[text[n]]&needsEscape == 0 {
+		n++
+	}
+	return n
+}
+
+func appendEscaped(dst, text []byte) []byte {
+	const hex = "0123456789abcdef"
+	for {
+		n := plainLen(text)
+		if dst = append(dst, text[:n]...); n == len(text) {
+			return dst
+		}
+		if b := text[n]; escapes[b] != 0 {
+			dst = append(dst, '\\', escapes[b])
+		} else {
+			dst = append(dst, '\\', 'u', '0', '0', hex[b>>4], hex[b&0xf])
+		}
+		text = text[n+1:]
+	}
 }
 
 func appendCSVString(dst, text []byte, f flags) []byte {
