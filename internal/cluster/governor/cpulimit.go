@@ -13,8 +13,9 @@ const (
 	minCPULimit = 0.05
 	// usualReadings is how many readings of the idle time without background work are kept, which is a minute's worth.
 	usualReadings = 120
-	// After this many readings in a row at the lowest limit, the machine is taken to be busy for some reason other than background work.
-	relearnAfter = 20
+	// The usual idle time is learnt afresh from freshReadings: if those were all clearly above it, or in a pause after work has had
+	// under heldShare of its allowance for relearnAfter readings. The machine may then be busy for some reason other than that work.
+	freshReadings, relearnAfter, heldShare = 3, 16, 0.25
 	// One reading moves the limit by these factors at most.
 	maxCPUFall, maxCPURise = 0.5, 1.25
 )
@@ -28,7 +29,10 @@ type cpuLimit struct {
 	usual   []float64 // idle cores without background work
 	used    float64   // since the last reading, in cores
 	rested  int       // readings in a row without background work
-	minimal int       // readings in a row at minCPULimit
+	above   int       // readings in a row with clearly more idle time than usual
+	held    int       // readings in a row at under heldShare of the allowance
+	resumed float64   // the limit before the present pause
+	recent  []float64 // the last freshReadings
 	full    bool      // the usual idle time allows less than minCPULimit
 }
 
@@ -54,23 +58,38 @@ func (c *cpuLimit) note(o observation) {
 	if c.rested++; used > 2*minPace {
 		c.rested = 0
 	}
-	if c.minimal++; c.limit > minCPULimit {
-		c.minimal = 0
+	before, first := base.Quantile(c.usual, 0.5), len(c.usual) == 0
+	if c.above++; o.idle <= 1.1*before+0.25 {
+		c.above = 0
 	}
-	first := len(c.usual) == 0
-	if c.rested > 1 || c.minimal > relearnAfter || first {
+	paused := c.held == relearnAfter+freshReadings
+	if c.recent = base.KeepLast(c.recent, freshReadings, o.idle); paused || c.above == freshReadings {
+		c.usual, c.above, c.held = append(c.usual[:0], c.recent...), 0, 0
+	} else if c.rested > 1 || first {
 		c.usual = base.KeepLast(c.usual, usualReadings, o.idle)
 	}
 	usual := base.Quantile(c.usual, 0.5)
 	allowed := max(allowance(usual, o.cores), minCPULimit)
 	c.full = allowed == minCPULimit
 	switch spare := (o.idle - (usual - allowed)) / allowed; {
-	case first || c.rested > relearnAfter || c.rested >= len(c.usual):
+	case first || c.rested > relearnAfter || c.rested >= len(c.usual) || math.Abs(usual-before) > allowed/2:
 		c.limit = allowed / 2 // the next work may cost more than the last
+	case paused:
+		c.limit = c.resumed
 	case spare < 0 && c.rested == 0:
 		c.limit = min(c.limit, used/fullUse) * max(1+spare/2, maxCPUFall)
 	case spare > 0 && used >= fullUse*c.limit:
 		c.limit *= min(1+spare/4, maxCPURise)
 	}
 	c.limit = min(max(c.limit, minCPULimit), allowed)
+
+	if c.held++; c.held <= relearnAfter && c.limit > max(heldShare*allowed, minCPULimit) {
+		c.held = 0
+	}
+	if c.held == relearnAfter {
+		c.resumed = c.limit
+	}
+	if c.held >= relearnAfter {
+		c.limit = minCPULimit
+	}
 }

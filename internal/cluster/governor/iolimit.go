@@ -10,6 +10,8 @@ import (
 const (
 	// firstIOLimit is 10 MB/s of sending, which a link of 100 Mbit/s can carry.
 	firstIOLimit = 0.02
+	// boundless is more cores than background work ever takes.
+	boundless = 64
 
 	// A signal's usual level is a high quantile of the last periods with next to no background work,
 	// so that the node's own hiccups are not blamed on that work.
@@ -40,6 +42,7 @@ type ioLimit struct {
 	limit    float64 // cores; infinite until a queue has been seen, on a node without a link
 	fullAt   float64 // the pace that last made a queue
 	doubted  float64 // a lower pace at which a queue has appeared once since; it becomes fullAt if that happens again
+	loopback bool    // the node has no link
 	lastUsed float64 // the limit when work last used it up
 	used     float64 // a moving average
 	usual    [signals][]time.Duration
@@ -70,7 +73,7 @@ func (a *alarms) isRecent() bool { return a.left > 0 }
 
 func newIOLimit(loopback bool) ioLimit {
 	if loopback {
-		return ioLimit{limit: math.Inf(1), lastUsed: firstIOLimit}
+		return ioLimit{limit: math.Inf(1), loopback: true}
 	}
 	return ioLimit{limit: firstIOLimit, lastUsed: firstIOLimit}
 }
@@ -111,6 +114,11 @@ func (l *ioLimit) note(o observation, coresFull bool) {
 		switch grown := l.limit * math.Pow(l.growth(coresFull), period.Seconds()); {
 		case l.used >= fullUse*l.limit:
 			l.limit = grown
+		case !harm && l.loopback:
+			l.limit *= math.Pow(quickGrowth, period.Seconds())
+			if l.limit > boundless {
+				l.limit, l.fullAt, l.doubted = math.Inf(1), 0, 0
+			}
 		case !harm:
 			l.limit = max(l.limit, min(grown, l.lastUsed, firstIOLimit))
 		}
@@ -134,7 +142,7 @@ func (l *ioLimit) lower() {
 	// The limit falls from the pace that is really in use. Very light work is
 	// seldom the cause of a queue, so that pace counts as at least minCPULimit.
 	pace := min(l.limit, max(l.used, minCPULimit))
-	if !l.falling {
+	if !l.falling && (!l.loopback || l.used >= samePace*l.limit) { // without a link, work may begin at any pace, which then says nothing
 		// A link or a disk fills at the same pace each time, whereas the host can stall at any pace.
 		// So a queue at a lower pace than fullAt is believed only when it recurs.
 		recurs := pace > samePace*l.doubted && samePace*pace < l.doubted

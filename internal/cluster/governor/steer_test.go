@@ -111,6 +111,41 @@ func TestLightTrafficIsNotMistakenForAnEarlierBulkLoad(t *testing.T) {
 	}
 }
 
+func newLoopbackMachine(idle float64) *machine {
+	m := newMachine(idle)
+	m.io, m.link, m.wanted = newIOLimit(true), newIOLimit(true), 0
+	m.run(time.Minute)
+	m.wanted = math.Inf(1)
+	return m
+}
+
+func TestThePaceFollowsABulkLoadThatEndsOrBeginsDuringWork(t *testing.T) {
+	for _, c := range []struct {
+		before, after float64
+		within        time.Duration
+	}{{0.5, 31, 3 * time.Second}, {8, 24, 3 * time.Second}, {24, 12, 15 * time.Second}} {
+		m := newLoopbackMachine(c.before)
+		m.run(time.Minute)
+		m.idle = c.after
+		m.run(c.within)
+		if used, _ := m.run(5 * time.Second); used < 0.4*allowance(c.after, cores) {
+			t.Errorf("%v after %v idle cores became %v, the pace is %.3f of the %.3f allowed", c.within, c.before, c.after, used, allowance(c.after, cores))
+		}
+	}
+}
+
+// A partner on the node's machine syncs its whole copy at the end.
+func TestOneLongSyncDoesNotSlowLaterWorkOnLoopback(t *testing.T) {
+	m := newLoopbackMachine(24)
+	m.run(10 * time.Second)
+	m.hiccups = 1
+	m.run(time.Second)
+	m.hiccups = 0
+	m.run(5 * time.Second)
+	used, _ := m.run(5 * time.Second)
+	wantNear(t, "the pace", used, allowance(24, cores))
+}
+
 func TestWorkGoesOnWhenNothingIsIdle(t *testing.T) {
 	m := newMachine(0)
 	m.run(10 * time.Second)
