@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -29,27 +27,27 @@ func TestAReadThatWaitsForASlowSplitDoesNotWaitForATickToo(t *testing.T) {
 }
 
 func TestRaftHearsOfEveryEntryOfABatchThatIsAppliedInParts(t *testing.T) {
-	var batches []raftpb.Message
-	for _, entries := range [][]raftpb.Entry{{{Index: 1}, {Index: 2}}, {{Index: 3}, {Index: 4}, {Index: 5}}} {
-		batches = append(batches, raftpb.Message{Entries: entries, Responses: []raftpb.Message{{Entries: entries}}})
-	}
-	told := func(part []raftpb.Message) (indexes []uint64) {
-		for _, m := range part {
-			must.Equal(t, "what Raft is told of a batch", m.Responses[0].Entries, m.Entries)
-			for _, e := range m.Entries {
-				indexes = append(indexes, e.Index)
-			}
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		const entries = 5
+		leader, follower := r.leader("k", 1), r.host(3).Holding("k")
+		stopAt := func(index uint64) {
+			follower.mu.Lock()
+			defer follower.mu.Unlock()
+			follower.stopAt = index
 		}
-		return indexes
-	}
-	all := told(batches)
-	for batch, m := range batches {
-		for entry, e := range m.Entries {
-			applied, rest := cutBefore(batches, batch, entry)
-			must.Equal(t, "the number applied", len(told(applied)), int(e.Index-1))
-			must.Equal(t, "both parts", append(told(applied), told(rest)...), all)
+		before := follower.Progress()
+		stopAt(before + 1)
+		for range entries {
+			r.check(propose(leader, "k a"))
 		}
-	}
+		for index := before; index <= before+entries; index++ {
+			stopAt(index + 1)
+			time.Sleep(time.Second)
+			var heard uint64
+			r.check(follower.withGroup(func(g *group) { heard = g.raft.BasicStatus().Applied }))
+			must.Equal(t, "what is applied, and what Raft has heard of", [2]uint64{follower.Progress(), heard}, [2]uint64{index, index})
+		}
+	})
 }
 
 func TestACommandThatNoFrameCouldCarryIsRefusedAndHoldsUpNoOther(t *testing.T) {

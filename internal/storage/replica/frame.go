@@ -49,6 +49,7 @@ const (
 	vacancy                    // asks whether a member is still missing, and has no replica in its way; or, in answer, says so
 	clues                      // asks for all versions of some records that a node can find; or, in answer, has them
 	deputise                   // asks a follower to send a snapshot in the leader's place
+	well                       // for no group: the sender is running, and has no trouble to report
 )
 
 type message struct {

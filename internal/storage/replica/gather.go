@@ -2,8 +2,16 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// unhurriedTicks is how long a command waits for another to go with. Most ranges of a large table have only a few writes a second.
+	unhurriedTicks = 1
+	// For urgentTime after a structural command it waits for one tick, since a seal waits for the commits before it.
+	urgentTime = 3 * time.Second
 )
 
 // gathered holds the small commands that have come for a group in this round. Each stays an entry of its own,
@@ -13,10 +21,11 @@ type gathered struct {
 	dones   []Done
 	bytes   int
 	due     bool // somebody waits for one of them
+	ticks   int  // since the first came
 }
 
 // ProposeUnhurried is [Replica.Propose] for a command that nobody is waiting for. It goes with the
-// group's next proposal, or at the next tick, and so mostly costs no message or sync of its own.
+// group's next proposal, or within unhurriedTicks, and so mostly costs no message or sync of its own.
 func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 	if r.refuses(command, done) {
 		return
@@ -38,6 +47,9 @@ func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 }
 
 func (all *gathered) add(data []byte, done Done) {
+	if all.entries == nil {
+		all.entries = make([]raftpb.Entry, 0, 2) // mostly a commit, and then the next prepare
+	}
 	all.entries, all.dones = append(all.entries, raftpb.Entry{Data: data}), append(all.dones, done)
 	all.bytes += len(data)
 }
@@ -48,6 +60,17 @@ func (g *group) gather(data []byte, done Done) {
 	g.gathered.add(data, done)
 	if g.gathered.due = true; g.gathered.bytes >= bulkBytes { // Raft takes or drops them all, by their size
 		g.proposeGathered()
+	}
+}
+
+// tickGathered proposes the commands that have waited in vain for another.
+func (g *group) tickGathered() {
+	if len(g.gathered.entries) == 0 {
+		return
+	}
+	if g.gathered.ticks++; g.gathered.ticks >= unhurriedTicks || g.stepper.now < g.urgentUntil || g.host.leaving.Load() {
+		g.proposeGathered()
+		g.touch()
 	}
 }
 

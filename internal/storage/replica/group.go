@@ -45,6 +45,7 @@ type group struct {
 	invitedAt  time.Duration
 
 	gathered      gathered
+	urgentUntil   time.Duration // see urgentTime
 	held          held
 	confirmations confirmations
 	promise       promise
@@ -190,7 +191,7 @@ func (g *group) contradicts(m *message) bool {
 
 func (g *group) tick(diskStalled bool) {
 	g.unthrottle()
-	g.proposeGathered()
+	g.tickGathered()
 	if g.forked {
 		return
 	}
@@ -198,7 +199,7 @@ func (g *group) tick(diskStalled bool) {
 		g.wakeIfNeeded()
 		return
 	}
-	if g.leading && g.fallAsleep() {
+	if g.leading && g.fallAsleep() || g.skipsTick(diskStalled) {
 		return
 	}
 	g.touch()
@@ -215,7 +216,7 @@ func (g *group) tick(diskStalled bool) {
 		if g.deposed != 0 && g.stepper.now-g.deposed > g.outcomeTime(diskStalled) {
 			g.deposed = 0
 			g.failPending(math.MaxUint64, ErrUnknown)
-			g.schedule() // which fails the waiters
+			g.schedule(nil) // which fails the waiters
 		}
 	}
 }
@@ -295,7 +296,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 			g.stepper.appends = append(g.stepper.appends, job)
 		}
 	case raftpb.MsgStorageApply:
-		g.hold(m)
+		g.hold(m.Entries)
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:

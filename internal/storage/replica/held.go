@@ -16,18 +16,22 @@ const (
 
 // held is what a group has yet to give to a worker.
 type held struct {
-	committed []raftpb.Message
-	bytes     int
+	committed []raftpb.Entry
+	bytes     int64
 	listed    bool // in the stepper's holders
 	streaming bool // the last message that came had entries, so another is likely to follow
 }
 
-func (g *group) hold(m *raftpb.Message) {
-	h := &g.held
-	h.committed = append(h.committed, *m)
-	for i := range m.Entries {
-		h.bytes += len(m.Entries[i].Data)
+func (g *group) hold(committed []raftpb.Entry) {
+	g.held.committed, g.held.bytes = join(g.held.committed, committed), g.held.bytes+dataBytes(committed)
+}
+
+// join is append that copies nothing in the usual case, which is that there were no entries yet.
+func join(entries, more []raftpb.Entry) []raftpb.Entry {
+	if len(entries) == 0 {
+		return slices.Clip(more)
 	}
+	return append(entries, more...)
 }
 
 // holders has the groups that hold entries, in the order in which they began to.
@@ -68,7 +72,6 @@ func (g *group) releaseHeld() {
 	if len(h.committed) == 0 || g.halted() {
 		return
 	}
-	g.schedule(h.committed...)
-	clear(h.committed)
-	h.committed, h.bytes = h.committed[:0], 0
+	g.schedule(h.committed)
+	h.committed, h.bytes = nil, 0
 }

@@ -31,6 +31,8 @@ type stepper struct {
 	trust   trust
 	rulings rulings
 
+	neighbours []neighbour
+
 	// early holds vote requests for ranges that do not exist here yet.
 	// The leader of a range that splits often gets there before its followers.
 	early map[base.RangeID]message
@@ -136,6 +138,7 @@ func (s *stepper) tick() {
 	for _, g := range s.groups {
 		g.tick(stalled || g.sitsOut())
 	}
+	s.sayIfWell(stalled)
 }
 
 // deliver gives a message to its group. The caller reuses m afterwards.
@@ -143,6 +146,10 @@ func (s *stepper) deliver(m *message) {
 	to := base.ReplicaID(m.To)
 	if to.Node() != s.host.Node {
 		return // meant for the store that had this address before
+	}
+	if m.kind == well {
+		s.neighbour(base.ReplicaID(m.From).Node()).wellUntil = s.now + wellTime
+		return
 	}
 	if g := s.groups[m.rangeID]; g != nil && g.id == to {
 		g.receive(m)

@@ -21,11 +21,8 @@ func TestAFollowerLeavesAHugeEntryInItsLogUntilItsTurn(t *testing.T) {
 		time.Sleep(time.Second)
 		synctest.Wait()
 
-		var held int64
 		follower.inboxMu.Lock()
-		for _, m := range follower.committed {
-			held += dataBytes(m.Entries)
-		}
+		held := dataBytes(follower.committed)
 		follower.inboxMu.Unlock()
 		must.Equal(t, "it holds only a few bytes", 0 < held && held < 100, true)
 		follower.host.toApply.push(follower)

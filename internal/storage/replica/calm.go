@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// A range with a few writes a second never sleeps, and its heartbeats would cost more than its writes. So a node that is well says so
+// to its peers at each tick, once for all their groups. A group that has nothing to settle, and whose nodes say that, is calm: it takes only one tick in calmTicks.
+// When a node falls silent, its groups take every tick again. Like sleep, this can delay an election, but not affect its safety.
+const (
+	// calmTicks come to less than promiseTime.
+	calmTicks = 4
+	// wellTime is how long a node's word stands.
+	wellTime = tick + tick/2
+)
+
+// neighbour is a node that shares a group with this one.
+type neighbour struct {
+	node      base.NodeID
+	wellUntil time.Duration
+	awake     bool // one of their groups is, at this tick
+}
+
+func (s *stepper) neighbour(node base.NodeID) *neighbour {
+	for i := range s.neighbours {
+		if s.neighbours[i].node == node {
+			return &s.neighbours[i]
+		}
+	}
+	s.neighbours = append(s.neighbours, neighbour{node: node})
+	return &s.neighbours[len(s.neighbours)-1]
+}
+
+// sayIfWell ends a tick. A node is well if its answers to heartbeats would have nothing to report about the node as a whole.
+func (s *stepper) sayIfWell(diskStalled bool) {
+	isWell := !diskStalled && !s.host.leaving.Load() && s.host.Store.Pinch() == store.Easy
+	for i, n := range s.neighbours {
+		if s.neighbours[i].awake = false; n.awake && isWell {
+			s.out.add(0, well, &raftpb.Message{From: uint64(s.host.Node), To: uint64(n.node)})
+		}
+	}
+}
+
+// skipsTick reports whether a group that is awake is calm, and this is not its turn. The meta group never is, since its followers are read.
+func (g *group) skipsTick(diskStalled bool) bool {
+	s := g.stepper
+	for _, p := range g.peers {
+		if p.id != g.id {
+			s.neighbour(p.id.Node()).awake = true
+		}
+	}
+	switch {
+	case diskStalled || g.rangeID == base.MetaRange || !g.Confirmed() || g.host.leaving.Load():
+		return false
+	case g.leading:
+		return (uint64(s.ticks)+uint64(g.rangeID))%calmTicks != 0 && g.leadsCalmly()
+	}
+	leader := g.promise.leader
+	return g.deposed == 0 && leader != 0 && leader == g.Leadership().Node &&
+		s.now-g.promise.since < calmTicks*tick+tick/2 && s.now < s.neighbour(leader).wellUntil
+}
+
+func (g *group) leadsCalmly() bool {
+	d := g.descriptor.Load()
+	needsHeartbeats := func(p *peer) bool {
+		return p.id != g.id && (p.trusted != g.lastIndex || p.run != 0 || !g.ready[p.id] || g.isMissing(p.id) || g.stepper.now >= g.stepper.neighbour(p.id.Node()).wellUntil)
+	}
+	return len(g.peers) == len(d.Replicas) && !slices.ContainsFunc(g.peers, needsHeartbeats) &&
+		len(g.pinched)+len(g.heavyUntil) == 0 && !d.IsJoint() && g.raft.BasicStatus().LeadTransferee == raft.None
+}
