@@ -17,14 +17,15 @@ import (
 
 // The methods that nodes call on one another. The numbers are part of the wire format.
 const (
-	MethodRaft     transport.Method = 1  // a frame of Raft messages
-	MethodRange    transport.Method = 2  // a request to a range
-	MethodPoke     transport.Method = 4  // the catalog has changed: send a heartbeat now
-	MethodObserve  transport.Method = 8  // an export node asks for new entries, or for a snapshot
-	MethodRecovery transport.Method = 9  // a question about the copies of a lost range
-	MethodWitness  transport.Method = 10 // MethodReport between members, so that it can go round a cut link
-	MethodRead     transport.Method = 20 // MethodRange for a point read, which waits for no other frame
-	MethodLeases   transport.Method = 14 // these leases have just been granted: time them
+	MethodRaft      transport.Method = 1  // a frame of Raft messages
+	MethodRange     transport.Method = 2  // a request to a range
+	MethodPoke      transport.Method = 4  // the catalog has changed: send a heartbeat now
+	MethodObserve   transport.Method = 8  // an export node asks for new entries, or for a snapshot
+	MethodRecovery  transport.Method = 9  // a question about the copies of a lost range
+	MethodWitness   transport.Method = 10 // MethodReport between members, so that it can go round a cut link
+	MethodRead      transport.Method = 20 // MethodRange for a point read, which waits for no other frame
+	MethodUnhurried transport.Method = 24 // MethodRange for a command that nobody waits for, and that is worth no packet of its own
+	MethodLeases    transport.Method = 14 // these leases have just been granted: time them
 
 	MethodMeta     = transport.Prompt | 1 // a request to the meta group's leader
 	MethodRunning  = transport.Prompt | 2 // which of these attempts is the coordinator still running?

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -62,10 +63,14 @@ type call struct {
 }
 
 func (c *call) method() transport.Method {
-	if c.Action == actRead {
+	switch c.Action {
+	case actRead:
 		return MethodRead
+	case actUnhurried:
+		return MethodUnhurried
+	default:
+		return MethodRange
 	}
-	return MethodRange
 }
 
 // pick returns the node to ask next: the leader, unless that was just tried, or else each replica in turn.
@@ -97,28 +102,41 @@ func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 		}
 		done(resp)
 	}
-	addr := r.book.Addr(node)
-	switch {
-	case node == r.host.Node:
+	if node == r.host.Node {
 		r.serve(new(c.request), learn)
-	case addr == "":
+		return
+	}
+	addr := r.book.Addr(node)
+	if addr == "" {
 		done(response{Status: elsewhere})
-	default:
-		r.book.Transport.Go(addr, c.method(), statemachine.Encode(nil, &c.request), c.timeout, func(body []byte, err error) {
-			var resp response
-			if err == nil {
-				_, err = resp.UnmarshalMsg(body)
-			}
-			switch unsent := errors.Is(err, transport.ErrNotSent); {
-			case errors.Is(err, transport.ErrTooLarge) && (c.harmless || unsent):
-				resp = response{Status: tooLarge, Body: []byte(err.Error())}
-			case unsent:
-				resp = response{Status: elsewhere}
-			case err != nil:
-				resp = response{Status: failed, Body: []byte(err.Error())}
-			}
-			learn(resp)
-		})
+		return
+	}
+	encoded := scratch.Get().(*[]byte)
+	defer recycle(encoded)
+	*encoded = statemachine.Encode(*encoded, &c.request)
+	r.book.Transport.Go(addr, c.method(), *encoded, c.timeout, func(body []byte, err error) {
+		var resp response
+		if err == nil {
+			_, err = resp.UnmarshalMsg(body)
+		}
+		switch unsent := errors.Is(err, transport.ErrNotSent); {
+		case errors.Is(err, transport.ErrTooLarge) && (c.harmless || unsent):
+			resp = response{Status: tooLarge, Body: []byte(err.Error())}
+		case unsent:
+			resp = response{Status: elsewhere}
+		case err != nil:
+			resp = response{Status: failed, Body: []byte(err.Error())}
+		}
+		learn(resp)
+	})
+}
+
+// scratch has buffers in which to encode what the transport will copy.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buffer *[]byte) {
+	if *buffer = (*buffer)[:0]; cap(*buffer) <= transport.HeavyBytes {
+		scratch.Put(buffer)
 	}
 }
 

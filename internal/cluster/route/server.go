@@ -28,7 +28,13 @@ func (r *Router) Serve(body []byte, reply func([]byte, error)) {
 		reply(nil, err)
 		return
 	}
-	r.serve(&req, func(resp response) { reply(statemachine.Encode(nil, &resp), nil) })
+	r.serve(&req, func(resp response) {
+		encoded := scratch.Get().(*[]byte)
+		defer recycle(encoded)
+		var err error
+		*encoded, err = resp.MarshalMsg(*encoded)
+		reply(*encoded, err)
+	})
 }
 
 // Describe returns what a replica knows of its range.
@@ -64,10 +70,11 @@ func (r *Router) serve(req *request, respond func(response)) {
 		case err != nil:
 			resp = response{Status: failed, Body: []byte(err.Error())}
 		}
-		// A replica that is being removed has a blank descriptor, which must not reach a map.
-		known := Describe(rep)
-		if generation := known.Descriptor.Generation; generation != 0 && (err != nil || generation != req.Generation) {
-			resp.Hint = new(known)
+		if err != nil || rep.Descriptor().Generation != req.Generation {
+			// A replica that is being removed has a blank descriptor, which must not reach a map.
+			if known := Describe(rep); known.Descriptor.Generation != 0 {
+				resp.Hint = &known
+			}
 		}
 		respond(resp)
 	}

@@ -36,6 +36,8 @@ func (n *Node) handlePeers() {
 		}
 	})
 	t.Handle(route.MethodRange, n.serveRange)
+	t.Handle(route.MethodUnhurried, n.serveRange)
+	t.SetPace(route.MethodUnhurried, transport.Unhurried)
 	t.SetPace(route.MethodRead, transport.AtOnce)
 	t.SetPace(route.MethodQuestion, transport.AtOnce)
 	t.Handle(route.MethodRead, n.serveRange)

@@ -17,6 +17,8 @@ const (
 	// defaultCacheLimit bounds the unapplied entries that all groups together keep in memory.
 	defaultCacheLimit = 128 << 20
 	entryOverhead     = 48 // the size of a raftpb.Entry
+	// keptCache is the most entries that a group keeps room for while it has none.
+	keptCache = 32
 
 	// Entries that lie this close together are fetched with one read, up to maxRead bytes.
 	maxReadGap = 4 << 10
@@ -281,8 +283,10 @@ func (g *Group) uncacheThrough(index uint64) {
 	}
 	n := min(index, g.last()) + 1 - g.firstCached()
 	g.release(g.cache[:n])
-	if g.cache = g.cache[n:]; len(g.cache) == 0 {
-		g.cache = nil
+	if cap(g.cache) <= keptCache {
+		g.cache = slices.Delete(g.cache, 0, int(n))
+	} else if g.cache = g.cache[n:]; cap(g.cache) <= keptCache || len(g.cache) == 0 {
+		g.cache = append([]raftpb.Entry(nil), g.cache...)
 	}
 }
 

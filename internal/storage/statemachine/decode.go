@@ -101,6 +101,9 @@ func (s *shape) addFields(t reflect.Type, all shapes) {
 
 // check passes over one value, and returns what follows it.
 func (s *shape) check(b []byte) (_ []byte, err error) {
+	if size := shortSize(b); size != 0 {
+		return b[size:], nil
+	}
 	var count uint32
 	switch kind := msgp.NextType(b); {
 	case s == nil || kind != msgp.ArrayType && kind != msgp.MapType:
@@ -108,7 +111,9 @@ func (s *shape) check(b []byte) (_ []byte, err error) {
 	case kind == msgp.ArrayType:
 		count, b, err = msgp.ReadArrayHeaderBytes(b)
 		for i := 0; i < int(count) && err == nil; i++ {
-			switch {
+			switch size := shortSize(b); {
+			case size != 0 && i < len(s.fields):
+				b = b[size:]
 			case s.element != nil:
 				b, err = s.element.check(b)
 			case i < len(s.fields):
@@ -123,6 +128,28 @@ func (s *shape) check(b []byte) (_ []byte, err error) {
 		}
 	}
 	return b, err
+}
+
+// shortSizes has the size of each value that has nothing within it, and whose first byte gives its size. Most values of a command are such.
+var shortSizes = func() (sizes [256]uint8) {
+	for first := range sizes {
+		zeros, ones := make([]byte, 64), bytes.Repeat([]byte{1}, 64)
+		zeros[0], ones[0] = byte(first), byte(first)
+		afterZeros, err := msgp.Skip(zeros)
+		afterOnes, _ := msgp.Skip(ones)
+		if kind := msgp.NextType(zeros); err == nil && len(afterZeros) == len(afterOnes) && kind != msgp.ArrayType && kind != msgp.MapType {
+			sizes[first] = uint8(len(zeros) - len(afterZeros))
+		}
+	}
+	return sizes
+}()
+
+// shortSize returns the size of the value that b begins with, or zero unless it is whole and in shortSizes.
+func shortSize(b []byte) int {
+	if len(b) == 0 || int(shortSizes[b[0]]) > len(b) {
+		return 0
+	}
+	return int(shortSizes[b[0]])
 }
 
 func (s *shape) checkMember(b []byte) ([]byte, error) {
