@@ -78,9 +78,10 @@ The last column below says where an entry describes a mechanism that has since b
 |---|---|---|
 | [ranges-or-hashing](ranges-or-hashing.md) | Why tables are split into ranges | |
 | [timestamps](timestamps.md) | The oracle, and how an instant is pinned | |
-| [hot-keys](hot-keys.md) | Writes that share a key | |
+| [hot-keys](hot-keys.md) | Writes that share a key | Waiting for the other holders, by [verdicts](verdicts.md) |
+| [verdicts](verdicts.md) | The meta group decides every commit, so that a hot key waits for nobody | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
-| [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | |
+| [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |
 | [pending-deletions](pending-deletions.md) | Deletions wait for every range, so that reads need not ask the meta leader | |
 | [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | |
@@ -106,7 +107,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
 | [relay-grid](relay-grid.md) | Passing all calls through a third node, to save packets in large clusters | |
 | [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
-| [previews](previews.md) | Answering a commit after two Raft rounds | |
+| [previews](previews.md) | Answering a commit after two Raft rounds | The anchor's part, by [verdicts](verdicts.md) |
 | [live-floor](live-floor.md) | What packets and syncs cost with no work behind them, and attempts to wake less | |
 | [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |
 

@@ -1,5 +1,7 @@
 # Adds behind an undecided transaction got 504, and piled up
 
+**Closed** since by [verdicts](verdicts.md), with which no holder depends on another range. `txn.TestAnAddWaitsForNeitherTheCoordinatorNorTheOtherRangesOfAHolder` has replaced the tests that this entry names.
+
 **Found by** a model-run test that followed up earlier testers' leads.
 
 **How it showed.** Two nodes of five crashed during transfers between a table that lost its majority and a hot row of one that did not. Each later add to that row alone got 504 after 10 s, where the manual promises 429 after 3 s.

@@ -31,10 +31,12 @@ type Client struct {
 	batchEvery atomic.Int64  // a duration
 	last       atomic.Uint64 // a timestamp
 	revoked    atomic.Uint64 // a version of the catalog, from the last batch
-	logged     atomic.Int64  // a time, likewise
+	logged     atomic.Uint64 // a time, likewise
 	patience   patience
 	lookups    lookups
 	told       atomic.Pointer[toldSilences]
+
+	pleas, inquiries batcher
 
 	mu       sync.Mutex
 	next     *batch // gathers callers while a request for timestamps is under way
@@ -60,6 +62,7 @@ func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
 			}
 			switch refusal := resp.Result.Err; {
 			case refusal == nil:
+				resp.Repeated = doubt
 				return resp, nil
 			case doubt && (refusal.Code == base.Unavailable || refusal.Code == base.Busy): // these say nothing of another copy
 				return resp, unknownOutcome(refusal)
@@ -109,7 +112,7 @@ func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Respo
 	if addr == "" {
 		return Response{Elsewhere: true}, nil
 	}
-	if req.Timestamps > 0 || req.Revocations || req.Heartbeat != nil || req.Exports != nil {
+	if req.Timestamps > 0 || req.concernsVerdicts() || req.Revocations || req.Heartbeat != nil || req.Exports != nil {
 		resp, err = c.askQuickly(ctx, addr, req)
 	} else {
 		resp, err = decodeResponse(c.transport.Call(ctx, addr, route.MethodMeta, statemachine.Encode(nil, req)))

@@ -6,6 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -2083,8 +2084,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2130,29 +2131,41 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Revocations == false {
+	if z.Pleas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Member == "" {
+	if z.Inquiry == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Spare == nil {
+	if z.Finished == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Belated == false {
+	if z.Revocations == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Without == nil {
+	if z.Member == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Balance == false {
+	if z.Spare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Belated == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.Without == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2291,16 +2304,52 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Pleas"
+			o = append(o, 0xa5, 0x50, 0x6c, 0x65, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pleas)))
+			for za0003 := range z.Pleas {
+				o, err = z.Pleas[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pleas", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Inquiry"
+			o = append(o, 0xa7, 0x49, 0x6e, 0x71, 0x75, 0x69, 0x72, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Inquiry)))
+			for za0004 := range z.Inquiry {
+				o, err = z.Inquiry[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Inquiry", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Finished"
+			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
+			for za0005 := range z.Finished {
+				o, err = z.Finished[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Finished", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Member"
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Spare"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
 			if z.Spare == nil {
@@ -2313,24 +2362,24 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Belated"
 			o = append(o, 0xa7, 0x42, 0x65, 0x6c, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Belated)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
-			for za0003 := range z.Without {
-				o, err = z.Without[za0003].MarshalMsg(o)
+			for za0006 := range z.Without {
+				o, err = z.Without[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Without", za0003)
+					err = msgp.WrapError(err, "Without", za0006)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2555,6 +2604,63 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Pleas":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pleas")
+				return
+			}
+			if cap(z.Pleas) >= int(zb0005) {
+				z.Pleas = (z.Pleas)[:zb0005]
+			} else {
+				z.Pleas = make([]meta.Plea, zb0005)
+			}
+			for za0003 := range z.Pleas {
+				bts, err = z.Pleas[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pleas", za0003)
+					return
+				}
+			}
+		case "Inquiry":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Inquiry")
+				return
+			}
+			if cap(z.Inquiry) >= int(zb0006) {
+				z.Inquiry = (z.Inquiry)[:zb0006]
+			} else {
+				z.Inquiry = make([]ranges.TxnID, zb0006)
+			}
+			for za0004 := range z.Inquiry {
+				bts, err = z.Inquiry[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Inquiry", za0004)
+					return
+				}
+			}
+		case "Finished":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Finished")
+				return
+			}
+			if cap(z.Finished) >= int(zb0007) {
+				z.Finished = (z.Finished)[:zb0007]
+			} else {
+				z.Finished = make([]ranges.TxnID, zb0007)
+			}
+			for za0005 := range z.Finished {
+				bts, err = z.Finished[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Finished", za0005)
+					return
+				}
+			}
 		case "Revocations":
 			z.Revocations, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2591,21 +2697,21 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Without":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Without")
 				return
 			}
-			if cap(z.Without) >= int(zb0005) {
-				z.Without = (z.Without)[:zb0005]
+			if cap(z.Without) >= int(zb0008) {
+				z.Without = (z.Without)[:zb0008]
 			} else {
-				z.Without = make([]base.NodeID, zb0005)
+				z.Without = make([]base.NodeID, zb0008)
 			}
-			for za0003 := range z.Without {
-				bts, err = z.Without[za0003].UnmarshalMsg(bts)
+			for za0006 := range z.Without {
+				bts, err = z.Without[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Without", za0003)
+					err = msgp.WrapError(err, "Without", za0006)
 					return
 				}
 			}
@@ -2679,6 +2785,18 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + 6 + z.Recover.Table.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Recover.Plan)
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Pleas {
+		s += z.Pleas[za0003].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Inquiry {
+		s += z.Inquiry[za0004].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0005 := range z.Finished {
+		s += z.Finished[za0005].Msgsize()
+	}
 	s += 12 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Member) + 6
 	if z.Spare == nil {
 		s += msgp.NilSize
@@ -2686,8 +2804,8 @@ func (z *Request) Msgsize() (s int) {
 		s += z.Spare.Msgsize()
 	}
 	s += 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Without {
-		s += z.Without[za0003].Msgsize()
+	for za0006 := range z.Without {
+		s += z.Without[za0006].Msgsize()
 	}
 	s += 8 + msgp.BoolSize
 	return
@@ -2697,8 +2815,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -2732,9 +2850,13 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Recovery == nil {
+	if z.Findings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Recovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2858,6 +2980,19 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Findings"
+			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+			if z.Findings == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Findings.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Recovery"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
@@ -3063,6 +3198,23 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Findings":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Findings = nil
+			} else {
+				if z.Findings == nil {
+					z.Findings = new(ranges.Findings)
+				}
+				bts, err = z.Findings.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings")
+					return
+				}
+			}
 		case "Recovery":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3123,6 +3275,12 @@ func (z *Response) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Usage.Msgsize()
+	}
+	s += 9
+	if z.Findings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Findings.Msgsize()
 	}
 	s += 9
 	if z.Recovery == nil {

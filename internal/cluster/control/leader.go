@@ -193,12 +193,19 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 		}
 	}
 	l.stamp(c)
+	result, err := l.submit(statemachine.Encode(nil, c))(ctx)
+	l.announce(result.Granted(c.Now))
+	return result, err
+}
+
+// submit proposes an encoded command, and returns a wait for its result.
+func (l *Leader) submit(command []byte) func(context.Context) (meta.Result, error) {
 	type answer struct {
 		result meta.Result
 		err    error
 	}
 	answered := make(chan answer, 1)
-	l.replica.Propose(statemachine.Encode(nil, c), false, func(reply []byte, err error) {
+	l.replica.Propose(command, false, func(reply []byte, err error) {
 		var a answer
 		if errors.Is(err, replica.ErrTooLarge) {
 			a.result.Err = base.Errorf(base.TooLarge, "%v", err)
@@ -207,12 +214,13 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 		}
 		answered <- a
 	})
-	select {
-	case a := <-answered:
-		l.announce(a.result.Granted(c.Now))
-		return a.result, a.err
-	case <-ctx.Done():
-		return meta.Result{}, ctx.Err()
+	return func(ctx context.Context) (meta.Result, error) {
+		select {
+		case a := <-answered:
+			return a.result, a.err
+		case <-ctx.Done():
+			return meta.Result{}, ctx.Err()
+		}
 	}
 }
 

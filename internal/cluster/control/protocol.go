@@ -6,6 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
@@ -24,6 +25,10 @@ type Request struct {
 	UsageOf    []meta.ExportID     `msg:",omitempty"`
 	Retire     *Retirement         `msg:",omitempty"`
 	Recover    *Recover            `msg:",omitempty"`
+	// Pleas are answered with rulings, and an Inquiry with findings. Finished is as in [meta.Hearing].
+	Pleas    []meta.Plea    `msg:",omitempty"`
+	Inquiry  []ranges.TxnID `msg:",omitempty"`
+	Finished []ranges.TxnID `msg:",omitempty"`
 	// Revocations asks for nothing but [Response.Revoked].
 	Revocations bool `msg:",omitempty"`
 	// Member is a token. It is refused with [base.NotFound] if its store has been given up, and with [base.Forbidden] if that was never a member.
@@ -70,6 +75,8 @@ type Response struct {
 	Leader    string `msg:",omitempty"`
 	// Begun goes with Elsewhere if the node led when the request came, and so may have carried it out.
 	Begun bool `msg:",omitempty"`
+	// Repeated is set by the client, if an earlier copy of a change may have been carried out, or may yet be.
+	Repeated bool `msg:"-"`
 
 	// Revoked is a version of the catalog that lacks every key and table that was deleted before the request came.
 	Revoked meta.CatalogVersion `msg:",omitempty"`
@@ -85,6 +92,7 @@ type Response struct {
 	Sections   meta.Sections      `msg:",omitempty"`
 	Deliveries *meta.DeliveryPage `msg:",omitempty"`
 	Usage      *meta.Usage        `msg:",omitempty"`
+	Findings   *ranges.Findings   `msg:",omitempty"`
 	Recovery   *recovery.Report   `msg:",omitempty"`
 }
 

@@ -15,12 +15,12 @@ import (
 
 // changes reports whether a user must be told if the request may have been carried out. A confirmation of progress need not be.
 func (r *Request) changes() bool {
-	return r.Claim != nil || r.Recover != nil && r.Recover.Plan != "" || r.Command != nil && r.Command.Confirm == nil
+	return r.Pleas != nil || r.Claim != nil || r.Recover != nil && r.Recover.Plan != "" || r.Command != nil && r.Command.Confirm == nil
 }
 
 // serve answers a request, or says to ask elsewhere if this term is over.
 func (l *Leader) serve(ctx context.Context, req *Request) Response {
-	if l.confirm(ctx) != nil {
+	if !req.concernsVerdicts() && l.confirm(ctx) != nil {
 		return Response{Elsewhere: true}
 	}
 	return l.answer(ctx, req)
@@ -30,13 +30,13 @@ func (l *Leader) serve(ctx context.Context, req *Request) Response {
 func (l *Leader) answer(ctx context.Context, req *Request) Response {
 	resp, err := contain.Value(func() (Response, error) { return l.dispatch(ctx, req) })
 	if p, panicked := errors.AsType[*contain.PanicError](err); panicked {
-		if req.Timestamps > 0 {
+		if req.Timestamps > 0 || req.concernsVerdicts() {
 			panic(p) // the oracle cannot be trusted after it
 		}
 		l.Logger.Error("could not answer a request", "error", p)
 	}
 	if err != nil || l.stopped.Load() {
-		return Response{Elsewhere: true, Begun: req.changes() && l.now() != 0}
+		return Response{Elsewhere: true, Begun: req.Pleas != nil || req.changes() && l.now() != 0}
 	}
 	resp.Revoked, resp.Logged = l.machine.Revoked(), l.machine.Logged()
 	return resp
@@ -46,6 +46,10 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	switch {
 	case req.Timestamps > 0:
 		resp.Result.TS, err = l.issue(ctx, req.Timestamps)
+	case req.Inquiry != nil:
+		l.inspect(func(m *meta.Machine) { resp.Findings = new(m.Inquire(req.Inquiry)) })
+	case req.concernsVerdicts():
+		resp.Result, err = l.hear(ctx, req)
 	case req.Revocations:
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)

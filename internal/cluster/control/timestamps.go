@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -108,26 +109,45 @@ func (c *Client) fetchTimestamps() {
 			return
 		}
 		next := time.Now().Add(time.Duration(c.batchEvery.Load()))
-		ctx, cancel := context.WithTimeout(context.Background(), c.Patience()+searchTime)
-		resp, err := c.Call(ctx, &Request{Timestamps: b.size, Revocations: b.size == 0})
-		cancel()
-		if b.first, b.err = resp.Result.TS, err; err == nil {
-			c.revoked.Store(uint64(resp.Revoked))
-			c.logged.Store(int64(resp.Logged))
-		}
-		if err == nil && b.size > 0 {
-			c.last.Store(uint64(b.first) + uint64(b.size) - 1)
-		}
+		resp, err := c.callForBatch(&Request{Timestamps: b.size, Revocations: b.size == 0})
+		b.first, b.err = resp.Result.TS, err
 		close(b.done)
 		time.Sleep(time.Until(next))
 	}
 }
 
+// callForBatch asks the meta leader, and keeps what its answer says of the time, the catalog and the timestamps.
+func (c *Client) callForBatch(req *Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.Patience()+searchTime)
+	defer cancel()
+	resp, err := c.Call(ctx, req)
+	if err != nil {
+		return resp, err
+	}
+	raise(&c.revoked, uint64(resp.Revoked))
+	raise(&c.logged, uint64(resp.Logged))
+	if issued := req.Timestamps + len(req.Pleas); issued > 0 {
+		c.last.Store(uint64(resp.Result.TS) + uint64(issued) - 1)
+	}
+	return resp, nil
+}
+
+// raise is for answers that may come in any order.
+func raise(n *atomic.Uint64, to uint64) {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); {
+		old = n.Load()
+	}
+}
+
 // issue returns the first of n timestamps. The caller has confirmed that it leads.
 func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
-	l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
 	l.oracleMu.Lock()
 	defer l.oracleMu.Unlock()
+	return l.issueLocked(ctx, n)
+}
+
+func (l *Leader) issueLocked(ctx context.Context, n int) (base.Timestamp, error) {
+	l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
 	for {
 		if first, ok := l.oracle.Issue(l.machine.Window(), n); ok {
 			return first, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1321,8 +1322,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(55)
-	var zb0001Mask uint64 /* 55 bits */
+	zb0001Len := uint32(56)
+	var zb0001Mask uint64 /* 56 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1452,49 +1453,53 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Verdict == nil {
+	if z.Hearing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
+	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000
+		zb0001Mask |= 0x20000000000
 	}
 	if z.Cordon == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000
+		zb0001Mask |= 0x80000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000
+		zb0001Mask |= 0x100000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x200000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x400000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000
+		zb0001Mask |= 0x4000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000000
+		zb0001Mask |= 0x20000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000000
+		zb0001Mask |= 0x40000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000000
+		zb0001Mask |= 0x80000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1897,6 +1902,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "Hearing"
+			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
+			if z.Hearing == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Hearing.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Hearing")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1916,7 +1934,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -1931,7 +1949,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -1950,7 +1968,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -1962,7 +1980,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -1989,7 +2007,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2009,7 +2027,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2021,7 +2039,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2040,7 +2058,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2052,7 +2070,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2074,7 +2092,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2697,6 +2715,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.AbandonLoad = LoadID(zb0014)
 			}
+		case "Hearing":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Hearing = nil
+			} else {
+				if z.Hearing == nil {
+					z.Hearing = new(Hearing)
+				}
+				bts, err = z.Hearing.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hearing")
+					return
+				}
+			}
 		case "Verdict":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3133,6 +3168,12 @@ func (z *Command) Msgsize() (s int) {
 		s += z.BeginLoad.Msgsize()
 	}
 	s += 10 + msgp.StringPrefixSize + len(string(z.RenewLoad)) + 11 + msgp.StringPrefixSize + len(string(z.FinishLoad)) + 12 + msgp.StringPrefixSize + len(string(z.AbandonLoad)) + 8
+	if z.Hearing == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Hearing.Msgsize()
+	}
+	s += 8
 	if z.Verdict == nil {
 		s += msgp.NilSize
 	} else {
@@ -5894,6 +5935,144 @@ func (z *GuessedOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GuessedOrigin) Msgsize() (s int) {
 	s = 1 + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Hearing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Verdicts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Finished == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Verdicts"
+			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Verdicts)))
+			for za0001 := range z.Verdicts {
+				o, err = z.Verdicts[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdicts", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Finished"
+			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
+			for za0002 := range z.Finished {
+				o, err = z.Finished[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Finished", za0002)
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hearing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Verdicts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdicts")
+				return
+			}
+			if cap(z.Verdicts) >= int(zb0002) {
+				z.Verdicts = (z.Verdicts)[:zb0002]
+			} else {
+				z.Verdicts = make([]ranges.Verdict, zb0002)
+			}
+			for za0001 := range z.Verdicts {
+				bts, err = z.Verdicts[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdicts", za0001)
+					return
+				}
+			}
+		case "Finished":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Finished")
+				return
+			}
+			if cap(z.Finished) >= int(zb0003) {
+				z.Finished = (z.Finished)[:zb0003]
+			} else {
+				z.Finished = make([]ranges.TxnID, zb0003)
+			}
+			for za0002 := range z.Finished {
+				bts, err = z.Finished[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Finished", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Hearing) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Verdicts {
+		s += z.Verdicts[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Finished {
+		s += z.Finished[za0002].Msgsize()
+	}
 	return
 }
 
@@ -8754,6 +8933,102 @@ func (z *PinnedTable) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Plea) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Txn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn")
+		return
+	}
+	o = msgp.AppendBool(o, z.Commit)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Catalog))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Plea) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Txn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Commit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Catalog")
+				return
+			}
+			z.Catalog = CatalogVersion(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Plea) Msgsize() (s int) {
+	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -9575,8 +9850,8 @@ func (z Remainders) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -9610,24 +9885,28 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Claims == nil {
+	if z.Rulings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Load == "" {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Early == false {
+	if z.Load == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x1000
 	}
-	if z.Answering == nil {
+	if z.Early == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -9733,18 +10012,33 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Rulings"
+			o = append(o, 0xa7, 0x52, 0x75, 0x6c, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Rulings)))
+			for za0002 := range z.Rulings {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Rulings[za0002].TS.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Rulings", za0002, "TS")
+					return
+				}
+				o = msgp.AppendBool(o, z.Rulings[za0002].TooOld)
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Claims"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-			for za0002 := range z.Claims {
-				o, err = z.Claims[za0002].MarshalMsg(o)
+			for za0003 := range z.Claims {
+				o, err = z.Claims[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0002)
+					err = msgp.WrapError(err, "Claims", za0003)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Load"
 			o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.Load))
@@ -9756,12 +10050,12 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Version")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -9924,34 +10218,79 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Claims":
+		case "Rulings":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rulings")
+				return
+			}
+			if cap(z.Rulings) >= int(zb0003) {
+				z.Rulings = (z.Rulings)[:zb0003]
+			} else {
+				z.Rulings = make([]Ruling, zb0003)
+			}
+			for za0002 := range z.Rulings {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rulings", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.Rulings[za0002].TS.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rulings", za0002, "TS")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Rulings[za0002].TooOld, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rulings", za0002, "TooOld")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Claims":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if cap(z.Claims) >= int(zb0003) {
-				z.Claims = (z.Claims)[:zb0003]
+			if cap(z.Claims) >= int(zb0005) {
+				z.Claims = (z.Claims)[:zb0005]
 			} else {
-				z.Claims = make([]Result, zb0003)
+				z.Claims = make([]Result, zb0005)
 			}
-			for za0002 := range z.Claims {
-				bts, err = z.Claims[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Claims {
+				bts, err = z.Claims[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0002)
+					err = msgp.WrapError(err, "Claims", za0003)
 					return
 				}
 			}
 		case "Load":
 			{
-				var zb0004 string
-				zb0004, bts, err = msgp.ReadStringBytes(bts)
+				var zb0006 string
+				zb0006, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Load")
 					return
 				}
-				z.Load = LoadID(zb0004)
+				z.Load = LoadID(zb0006)
 			}
 		case "Version":
 			bts, err = z.Version.UnmarshalMsg(bts)
@@ -9996,7 +10335,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize + 4
+	s = 3 + 8 + msgp.BoolSize + 4
 	if z.Err == nil {
 		s += msgp.NilSize
 	} else {
@@ -10030,9 +10369,13 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Key.Msgsize()
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Rulings {
+		s += 1 + z.Rulings[za0002].TS.Msgsize() + msgp.BoolSize
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0002 := range z.Claims {
-		s += z.Claims[za0002].Msgsize()
+	for za0003 := range z.Claims {
+		s += z.Claims[za0003].Msgsize()
 	}
 	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 8 + z.Version.Msgsize() + 6 + msgp.BoolSize + 10
 	if z.Answering == nil {
@@ -10238,6 +10581,63 @@ func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rotation) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 8 + msgp.DurationSize + 9 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	o = msgp.AppendBool(o, z.TooOld)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TooOld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TooOld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ruling) Msgsize() (s int) {
+	s = 1 + z.TS.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -11114,8 +11514,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -11145,13 +11545,17 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Evictions == 0 {
+	if z.Commits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Sum == nil {
+	if z.Evictions == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Sum == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -11263,27 +11667,29 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "Verdicts"
 		o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74, 0x73)
-		// map header, size 2
-		// string "Horizon"
-		o = append(o, 0x82, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
-		o, err = z.Verdicts.Horizon.MarshalMsg(o)
+		o, err = z.Verdicts.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Verdicts", "Horizon")
-			return
-		}
-		// string "Oldest"
-		o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
-		o, err = z.Verdicts.Oldest.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Verdicts", "Oldest")
+			err = msgp.WrapError(err, "Verdicts")
 			return
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Commits"
+			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Commits)))
+			for za0005 := range z.Commits {
+				o, err = z.Commits[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Commits", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Evictions"
 			o = append(o, 0xa9, 0x45, 0x76, 0x69, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendUint64(o, z.Evictions)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Sum"
 			o = append(o, 0xa3, 0x53, 0x75, 0x6d)
 			o = msgp.AppendBytes(o, z.Sum)
@@ -11461,38 +11867,28 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Verdicts":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Verdicts.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Verdicts")
 				return
 			}
-			for zb0008 > 0 {
-				zb0008--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
+		case "Commits":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Commits")
+				return
+			}
+			if cap(z.Commits) >= int(zb0008) {
+				z.Commits = (z.Commits)[:zb0008]
+			} else {
+				z.Commits = make([]ranges.Verdict, zb0008)
+			}
+			for za0005 := range z.Commits {
+				bts, err = z.Commits[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Verdicts")
+					err = msgp.WrapError(err, "Commits", za0005)
 					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Horizon":
-					bts, err = z.Verdicts.Horizon.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Verdicts", "Horizon")
-						return
-					}
-				case "Oldest":
-					bts, err = z.Verdicts.Oldest.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Verdicts", "Oldest")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Verdicts")
-						return
-					}
 				}
 			}
 		case "Evictions":
@@ -11537,7 +11933,11 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Sent {
 		s += z.Sent[za0004].Msgsize()
 	}
-	s += 11 + msgp.BoolSize + 7 + z.Format.Msgsize() + 9 + 1 + 8 + z.Verdicts.Horizon.Msgsize() + 7 + z.Verdicts.Oldest.Msgsize() + 10 + msgp.Uint64Size + 4 + msgp.BytesPrefixSize + len(z.Sum)
+	s += 11 + msgp.BoolSize + 7 + z.Format.Msgsize() + 9 + z.Verdicts.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Commits {
+		s += z.Commits[za0005].Msgsize()
+	}
+	s += 10 + msgp.Uint64Size + 4 + msgp.BytesPrefixSize + len(z.Sum)
 	return
 }
 
@@ -12124,20 +12524,57 @@ func (z *Verdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdicts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Horizon"
-	o = append(o, 0x82, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
-	o, err = z.Horizon.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Horizon")
-		return
-	}
-	// string "Oldest"
-	o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
-	o, err = z.Oldest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Oldest")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Horizon"
+		o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
+		o, err = z.Horizon.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Horizon")
+			return
+		}
+		// string "Oldest"
+		o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+		o, err = z.Oldest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		// string "Newest"
+		o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+		o, err = z.Newest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		// string "Highest"
+		o = append(o, 0xa7, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74)
+		o, err = z.Highest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Highest")
+			return
+		}
+		// string "Forgotten"
+		o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x74, 0x65, 0x6e)
+		o, err = z.Forgotten.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgotten")
+			return
+		}
+		// string "Aged"
+		o = append(o, 0xa4, 0x41, 0x67, 0x65, 0x64)
+		o, err = z.Aged.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Aged")
+			return
+		}
 	}
 	return
 }
@@ -12172,6 +12609,30 @@ func (z *Verdicts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Oldest")
 				return
 			}
+		case "Newest":
+			bts, err = z.Newest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+		case "Highest":
+			bts, err = z.Highest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Highest")
+				return
+			}
+		case "Forgotten":
+			bts, err = z.Forgotten.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forgotten")
+				return
+			}
+		case "Aged":
+			bts, err = z.Aged.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Aged")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12186,7 +12647,7 @@ func (z *Verdicts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdicts) Msgsize() (s int) {
-	s = 1 + 8 + z.Horizon.Msgsize() + 7 + z.Oldest.Msgsize()
+	s = 1 + 8 + z.Horizon.Msgsize() + 7 + z.Oldest.Msgsize() + 7 + z.Newest.Msgsize() + 8 + z.Highest.Msgsize() + 10 + z.Forgotten.Msgsize() + 5 + z.Aged.Msgsize()
 	return
 }
 

@@ -64,6 +64,8 @@ type Command struct {
 	FinishLoad  LoadID     `msg:",omitempty"`
 	AbandonLoad LoadID     `msg:",omitempty"`
 
+	// Hearing has no use for the time, and goes without it.
+	Hearing *Hearing `msg:",omitempty"`
 	Verdict *Verdict `msg:",omitempty"`
 	// ForgetVerdicts says that no range will ever need the verdict on an attempt that began before then.
 	ForgetVerdicts base.Time `msg:",omitempty"`
@@ -164,6 +166,7 @@ type Result struct {
 	Snapshot *Snapshot      `msg:",omitempty"`
 	Schedule *Schedule      `msg:",omitempty"`
 	Key      *Key           `msg:",omitempty"`
+	Rulings  []Ruling       `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
 	Load     LoadID         `msg:",omitempty"`
 	Version  base.Version   `msg:",omitempty"` // the cluster's

@@ -1,5 +1,5 @@
 // Package meta is the state machine of the meta group: the ceiling of the timestamp
-// oracle, the catalog, the range map, and the pins with the exports that use them.
+// oracle, the verdicts on transactions, the catalog, the range map, and the pins with the exports that use them.
 //
 // Invariants:
 //   - A pin's timestamp is a ceiling, which the oracle never issues.
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -55,8 +56,9 @@ type State struct {
 	KeepTables bool         `msg:",omitempty"` // see [Command]
 	Format     base.Version `msg:",omitempty"` // the highest that a command has had
 	Verdicts   Verdicts
-	Evictions  uint64 `msg:",omitempty"` // see [Machine.noteEviction]
-	Sum        []byte `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
+	Commits    []ranges.Verdict `msg:",omitempty"` // only in the encoding: see [Machine.Unfinished]
+	Evictions  uint64           `msg:",omitempty"` // see [Machine.noteEviction]
+	Sum        []byte           `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -68,6 +70,7 @@ type Machine struct {
 	logged   atomic.Int64             // a copy of Now
 	sections map[sectionsKey]Sections // decoded from the store
 
+	commits       map[ranges.TxnID]base.Timestamp
 	confirmations confirmations
 	passed        time.Time // of the command that is being applied
 }
@@ -91,11 +94,15 @@ func Genesis(cluster string, first Node, admin Key, replicas int, segmentBytes i
 
 // Open restores the machine from what [Machine.AppendState] wrote.
 func Open(encoded []byte, store statemachine.Store) (*Machine, error) {
-	m := &Machine{sections: map[sectionsKey]Sections{}}
+	m := &Machine{sections: map[sectionsKey]Sections{}, commits: map[ranges.TxnID]base.Timestamp{}}
 	m.store = recordsum.Store{Store: store, Machine: m}
 	if _, err := m.UnmarshalMsg(encoded); err != nil {
 		return nil, fmt.Errorf("decode the meta group's state: %w", err)
 	}
+	for _, v := range m.Commits {
+		m.commits[v.Txn] = v.TS
+	}
+	m.Commits = nil
 	m.window.Store(&Window{})
 	m.noteRevocation()
 	m.forgetConfirmations()
@@ -120,7 +127,11 @@ func (m *Machine) SetMembers(replicas []base.Replica, observer base.NodeID) {
 }
 
 // AppendState implements [statemachine.Machine].
-func (m *Machine) AppendState(dst []byte) []byte { return statemachine.Encode(dst, &m.State) }
+func (m *Machine) AppendState(dst []byte) []byte {
+	s := m.State
+	s.Commits = m.Unfinished()
+	return statemachine.Encode(dst, &s)
+}
 
 // Intervals implements [statemachine.Machine].
 func (m *Machine) Intervals() []statemachine.Interval {
@@ -135,10 +146,14 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	if err := commandDecoder.Decode(encoded, &c); err != nil {
 		return statemachine.Outcome{Unknown: err}
 	}
+	if c.Hearing != nil {
+		return statemachine.Outcome{Reply: new(m.hear(term, c.Hearing))}
+	}
 	before := m.Now
 	m.Now, m.passed, m.KeepTables = max(m.Now, c.Now), c.Passed, m.KeepTables || c.KeepTables
 	m.logged.Store(int64(m.Now))
 	m.sweepDeliveries(before)
+	m.storeOldCommits(before)
 	m.upgrade(c.Format)
 	m.expireLeases()
 	m.expireCordons()

@@ -8,8 +8,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// Verdict is the outcome of an attempt at a transaction that spans tables, if a fault has kept its ranges from agreeing on one.
-// It is kept until every range has said that it will never need it, since a range may be down for any time.
+// Verdict is the record of an attempt that was aborted, or whose coordinator never said that its commit was finished. It is kept until every range has
+// said that it will never need it, since a range may be down for any time. As a command, it settles a joint attempt of disk format 3.
 type Verdict struct {
 	Coordinator base.NodeID
 	Serial      uint64         // of the attempt, at its coordinator
@@ -17,22 +17,31 @@ type Verdict struct {
 	Began       base.Time      `msg:",omitempty"` // zero in format 3, whose verdicts are kept for good
 }
 
-// Verdicts says which attempts the meta group can still judge, by when they began.
+// Verdicts bounds those that the meta group has, by when their attempts began and by their timestamps.
 type Verdicts struct {
 	Horizon base.Time // those from before it are forgotten
-	Oldest  base.Time // of those on record, or zero
+	Oldest  base.Time // of those in the store, or zero
+	Newest  base.Time `msg:",omitempty"` // likewise
+
+	Highest   base.Timestamp `msg:",omitempty"` // of all commits
+	Forgotten base.Timestamp `msg:",omitempty"` // the highest of those that have been dropped
+	Aged      base.Timestamp `msg:",omitempty"` // see [Machine.storeOldCommits]
 }
 
 func (v *Verdicts) note(began base.Time) {
 	if began != 0 {
-		v.Oldest = min(cmp.Or(v.Oldest, began), began)
+		v.Oldest, v.Newest = min(cmp.Or(v.Oldest, began), began), max(v.Newest, began)
 	}
+}
+
+func (v *Verdict) key() string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(verdictSpace), uint32(v.Coordinator)), v.Serial))
 }
 
 // judge records a verdict, unless its attempt has one, and answers with the timestamp of the one that stands.
 // It refuses an attempt whose verdict may have been forgotten, so it never contradicts itself.
 func (m *Machine) judge(v Verdict) Result {
-	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(verdictSpace), uint32(v.Coordinator)), v.Serial))
+	key := v.key()
 	switch {
 	case m.load(key, &v):
 	case v.Began != 0 && v.Began < m.Verdicts.Horizon:
@@ -45,7 +54,7 @@ func (m *Machine) judge(v Verdict) Result {
 }
 
 func (m *Machine) forgetVerdicts(horizon base.Time) {
-	m.Verdicts = Verdicts{Horizon: max(m.Verdicts.Horizon, horizon)}
+	m.Verdicts.Horizon, m.Verdicts.Oldest, m.Verdicts.Newest = max(m.Verdicts.Horizon, horizon), 0, 0
 	var keys []string
 	m.store.Scan(verdictSpace, verdictSpace+"\xff", func(key, _ []byte) bool {
 		keys = append(keys, string(key))
@@ -55,6 +64,7 @@ func (m *Machine) forgetVerdicts(horizon base.Time) {
 		var v Verdict
 		if m.load(key, &v); v.Began != 0 && v.Began < m.Verdicts.Horizon {
 			m.store.Delete(key)
+			m.Verdicts.Forgotten = max(m.Verdicts.Forgotten, v.TS)
 		} else {
 			m.Verdicts.note(v.Began)
 		}

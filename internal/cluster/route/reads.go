@@ -46,8 +46,9 @@ func (r *Router) Read(ctx context.Context, key base.Key) (Reading, error) {
 
 func (r *Router) readOnce(ctx context.Context, key base.Key) found {
 	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
+		g := glance(rep, key)
 		if c, confirmed := r.confirm(rep); confirmed {
-			if got, err := r.read(rep, key, c, true); !errors.Is(err, replica.ErrNotLeader) {
+			if got, err := r.read(rep, key, g, c, true); !errors.Is(err, replica.ErrNotLeader) {
 				return found{got, err}
 			}
 		}

@@ -57,8 +57,12 @@ func decodeReading(body []byte, leader base.NodeID) (Reading, error) {
 // errNotCached means that a row cannot be had without the disk.
 var errNotCached = errors.New("the row is not in memory")
 
-// read takes a row from a replica that has been confirmed since the read came.
-func (r *Router) read(rep *replica.Replica, key base.Key, c replica.Confirmation, mayBlock bool) (Reading, error) {
+func glance(rep *replica.Replica, key base.Key) ranges.Glance {
+	return rep.Machine().(*ranges.Range).Glance(key)
+}
+
+// read takes a row from a replica that has been confirmed since the glance.
+func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.Glance, c replica.Confirmation, mayBlock bool) (Reading, error) {
 	got := Reading{Leader: r.host.Node, Revoked: UnknownRevoked, Era: base.Descriptor{Generation: c.Generation}.Era()}
 	// Revocations are checked against the voters in the map. The briefing that showed these there brought all earlier ones.
 	if rep.Mapped.Load() >= c.Generation {
@@ -66,7 +70,7 @@ func (r *Router) read(rep *replica.Replica, key base.Key, c replica.Confirmation
 	}
 	var unreadable error
 	var sure bool
-	got.Version, sure = rep.Machine().(*ranges.Range).Latest(func(key string) (value []byte) {
+	got.Version, sure = g.Version(func(key string) (value []byte) {
 		if mayBlock {
 			value, unreadable = rep.Get(key)
 			return value
@@ -76,7 +80,7 @@ func (r *Router) read(rep *replica.Replica, key base.Key, c replica.Confirmation
 			unreadable = errNotCached
 		}
 		return value
-	}, key)
+	})
 	switch {
 	case !rep.Descriptor().Span.Contains(key): // checked last, in case it split meanwhile
 		return Reading{}, replica.ErrNotLeader
@@ -97,9 +101,10 @@ func (r *Router) confirm(rep *replica.Replica) (replica.Confirmation, bool) {
 
 // serveRead does not block, and done must not. It needs a goroutine only if the row is long or on the disk, or the range is in trouble.
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, done func(Reading, error)) {
+	g := glance(rep, key)
 	r.book.Confirmer.Try(rep, func(c replica.Confirmation, confirmed bool) {
 		if confirmed {
-			got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, c, false) })
+			got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, false) })
 			if !errors.Is(err, errNotCached) && len(got.Row) <= inlineBytes {
 				done(got, err)
 				return
@@ -115,7 +120,7 @@ func (r *Router) serveRead(rep *replica.Replica, key base.Key, done func(Reading
 				return
 			}
 			defer r.reading.Release(1)
-			done(contain.Value(func() (Reading, error) { return r.read(rep, key, c, true) }))
+			done(contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, true) }))
 		}()
 	})
 }

@@ -14,13 +14,12 @@ import (
 const (
 	keepEvery       = 100 * time.Millisecond
 	preparedTooLong = 100 * time.Millisecond
-	decidedTooLong  = 300 * time.Millisecond
 )
 
 // keep does for the ranges that a node leads what a real node's keeper does, only sooner.
 func (n *node) keep() {
 	for n.sleep(keepEvery/2 + n.upTo(keepEvery)) {
-		n.coordinator.Tidy(0)
+		n.coordinator.Tidy(pick(n.world, 0, keepEvery))
 		if source := pick(n.world, n.metaGroup().replicas[:]...); !n.isCut() && n.chance(0.5) {
 			n.catalog = meta.Catalog{}
 			must.Get(n.catalog.UnmarshalMsg(statemachine.Encode(nil, &source.machine.(*meta.Machine).Catalog)))
@@ -51,15 +50,12 @@ func (n *node) unpin(g *group) {
 }
 
 func (n *node) settle(r *ranges.Range) {
-	for _, orphan := range r.Orphans(n.Now().Add(-preparedTooLong), n.Now().Add(-decidedTooLong)) {
+	for _, orphan := range r.Orphans(n.Now().Add(-preparedTooLong), 0) {
 		if coordinator := n.node(orphan.Txn.Coordinator); coordinator.coordinator.Running(orphan.Txn) {
 			if !coordinator.isCut() && !n.chance(n.weather.suspicion) {
 				continue
 			}
 			n.mark("a live coordinator is taken for dead")
-		}
-		if orphan.Decided != 0 {
-			n.mark("a decision is orphaned")
 		}
 		n.start(func() {
 			// If this fails, the next round finds the orphan again.

@@ -55,6 +55,23 @@ func (w *world) issue() (base.Timestamp, bool) {
 	return ts, ok
 }
 
+// hear serves a plea. Its leader may be slow to propose it, and may be another by then.
+func (w *world) hear(plea meta.Plea, done answer) {
+	ts, ok := w.issue()
+	if !ok {
+		done(nil, errNotLeader)
+		return
+	}
+	g := w.metaGroup()
+	w.history.issued(ts, w.history.pleaders[plea.Txn])
+	encoded := statemachine.Encode(nil, &meta.Command{Hearing: g.leader.machine.(*meta.Machine).NewHearing(g.term, ts, []meta.Plea{plea})})
+	if w.chance(w.weather.loss / 10) {
+		w.after(w.latency(), func() { g.propose(encoded, done) })
+	} else {
+		g.propose(encoded, done)
+	}
+}
+
 // burn uses up nearly all of the window, so that commits come just below the next pin.
 func (l *metaLeader) burn() {
 	if ts, ok := l.issue(); ok {

@@ -168,19 +168,47 @@ func (n *node) AskTimestamp() txn.PendingTimestamp {
 	}
 }
 
-func (n *node) Arbitrate(_ context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
-	encoded := statemachine.Encode(nil, &meta.Command{Verdict: &meta.Verdict{Coordinator: id.Coordinator, Serial: id.Serial, TS: ts}})
+// Arbitrate is only for attempts that an earlier release has left.
+func (n *node) Arbitrate(context.Context, ranges.TxnID, base.Timestamp) (base.Timestamp, error) {
+	return 0, errors.ErrUnsupported
+}
+
+// Catalog is seldom behind, since no right is ever taken away here.
+func (n *node) Catalog() meta.CatalogVersion {
+	if n.chance(n.weather.loss / 10) {
+		return 0
+	}
+	return n.meta().Catalog.Version
+}
+
+func (n *node) Plead(_ context.Context, plea meta.Plea) (meta.Ruling, bool, error) {
+	if plea.Commit {
+		n.history.pleaders[plea.Txn] = n.history.running[n.current]
+	}
 	var body []byte
 	var err error
-	inTime := n.await(func(done func()) {
-		n.persist(n.current.deadline, func(reply answer) { n.metaGroup().propose(encoded, reply) }, func(reply []byte, failure error) { body, err = reply, failure; done() })
-	})
-	if !inTime || err != nil {
-		return 0, errNoAnswer
+	serve := func(reply answer) { n.hear(plea, reply) }
+	repeated := n.chance(n.weather.duplicates)
+	if repeated {
+		n.after(n.upTo(time.Second), func() { serve(func([]byte, error) {}) })
+	}
+	if !n.await(func(done func()) {
+		n.persist(min(n.now+n.upTo(answerTime), n.current.deadline), serve, func(reply []byte, failure error) { body, err = reply, failure; done() })
+	}) {
+		return meta.Ruling{}, repeated, errNoAnswer
+	}
+	if err != nil {
+		return meta.Ruling{}, repeated, err
 	}
 	var result meta.Result
 	must.Get(result.UnmarshalMsg(body))
-	return result.TS, nil
+	n.lastTimestamp = max(n.lastTimestamp, result.Rulings[0].TS)
+	return result.Rulings[0], repeated, nil
+}
+
+func (n *node) Finish(commits []ranges.TxnID) {
+	encoded := statemachine.Encode(nil, &meta.Command{Hearing: &meta.Hearing{Finished: commits}})
+	n.persist(n.now+answerTime, func(reply answer) { n.metaGroup().propose(encoded, reply) }, func([]byte, error) {})
 }
 
 func (n *node) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) (replies []txn.Reply) {
@@ -244,11 +272,6 @@ func (n *node) deliver(c ranges.Command, until time.Duration, done func(txn.Repl
 		reply := txn.Reply{Err: err}
 		if err == nil {
 			must.Get(reply.UnmarshalMsg(body))
-			if reply.Inherited {
-				n.mark("a prepare shares with an inherited one")
-			} else if reply.Previewed > reply.TS {
-				n.mark("a preview raises a floor")
-			}
 			if reply.Status == ranges.Moved {
 				n.learn(c.Key)
 			} else if c.Prepare == nil && c.OnePhase == nil && n.chance(n.weather.duplicates) {

@@ -35,15 +35,9 @@ func (w *world) observe(g *group, encoded []byte, reply statemachine.Reply) {
 	w.tracef("range %d: %s %x %+v: %s", g.id, name, c.Key, detail, status)
 
 	switch {
-	case c.Commit != nil && w.history.voted[c.Commit.TS]:
-		w.history.sawCommit(c.Commit.TS, w.moment())
 	case status != "ok":
-	case c.Vote != nil:
-		w.history.voted[result.TS] = true
-	case c.OnePhase != nil, c.Decide != nil && c.Decide.TS != 0:
+	case c.OnePhase != nil:
 		w.history.sawCommit(result.TS, w.moment())
-	case c.Decide != nil:
-		w.mark("an orphan turns out to have committed")
 	case c.Split != nil:
 		report := g.witness.asRange().Report()
 		if report.InFlight {
@@ -63,14 +57,12 @@ func describe(c *ranges.Command) (name string, detail any) {
 		return "prepare", c.Prepare.Txn
 	case c.Decide != nil:
 		return "decide", ranges.Commit{Txn: c.Decide.Txn, TS: c.Decide.TS}
-	case c.Vote != nil:
-		return "vote", *c.Vote
+	case c.Findings != nil:
+		return "findings", *c.Findings
 	case c.Commit != nil:
 		return "commit", *c.Commit
 	case c.Abort != nil:
 		return "abort", *c.Abort
-	case c.Forget != nil:
-		return "forget", c.Forget
 	case c.Arm != 0:
 		return "arm", c.Arm
 	case c.Seal != 0:
@@ -87,18 +79,32 @@ func (w *world) observeMeta(encoded []byte, result *meta.Result) {
 	var c meta.Command
 	must.Get(c.UnmarshalMsg(encoded))
 	w.tracef("meta: %+v: %+v", c, *result)
-	if c.Verdict != nil && result.TS != 0 {
-		w.history.sawCommit(result.TS, w.moment())
-	}
 	switch {
-	case c.Verdict != nil && c.Verdict.TS != result.TS:
-		w.mark(map[bool]string{true: "a vote to commit is overruled", false: "a vote to abort is overruled"}[result.TS == 0])
+	case c.Hearing != nil:
+		for i, ruling := range result.Rulings {
+			w.observeRuling(c.Hearing.Verdicts[i].TS, ruling.TS)
+		}
 	case c.Cut != 0 && result.Err != nil:
 		w.mark("a pin is abandoned before its cut")
 	case c.FinishPin != nil && result.Err != nil:
 		w.mark("a pin is abandoned after its seal")
 	case c.Claim != nil && result.Created:
 		w.mark("an export of a named snapshot")
+	}
+}
+
+func (w *world) observeRuling(asked, stands base.Timestamp) {
+	if stands != 0 {
+		w.history.sawCommit(stands, w.moment())
+	}
+	switch {
+	case asked == stands:
+	case stands == 0:
+		w.mark("a plea for a commit is overruled")
+	case asked == 0:
+		w.mark("an orphan turns out to have committed")
+	default:
+		w.mark("a plea is heard twice")
 	}
 }
 

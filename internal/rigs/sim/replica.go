@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
@@ -21,6 +22,7 @@ type replica struct {
 	applied int
 	waiters statemachine.Waiters[answer]
 
+	inquiring bool
 	following bool // it is due to apply more
 	gone      bool // crashed or moved away
 
@@ -91,11 +93,7 @@ func (r *replica) records() records {
 
 func (r *replica) fingerprint(out statemachine.Outcome) uint64 {
 	b := r.machine.AppendState(r.scratch[:0])
-	if result, ok := out.Reply.(*ranges.Result); ok {
-		logged := *result
-		logged.Previewed, logged.Inherited = 0, false
-		b = statemachine.Encode(b, &logged)
-	} else if out.Reply != nil {
+	if out.Reply != nil {
 		b = statemachine.Encode(b, out.Reply)
 	}
 	r.scratch = b
@@ -184,4 +182,25 @@ func (r *replica) poll() {
 	if r.waiters.Overslept() {
 		failf("range %d did not wake a command whose reply is there", r.id)
 	}
+	r.inquire()
+}
+
+// inquire asks about the rivals of the commits that wait here. Any replica of the meta group may answer.
+func (r *replica) inquire() {
+	if r.inquiring || r != r.leader || r.id == base.MetaRange {
+		return
+	}
+	rivals := r.asRange().Rivals()
+	if r.inquiring = len(rivals) > 0; !r.inquiring {
+		return
+	}
+	slices.SortFunc(rivals, func(a, b ranges.TxnID) int { return cmp.Compare(a.Serial, b.Serial) })
+	again := func([]byte, error) { r.after(0, func() { r.inquiring = false; r.inquire() }) }
+	r.after(r.latency(), func() {
+		command := ranges.Command{Key: r.machine.Descriptor().Span.Start, Findings: &ranges.Findings{}}
+		if source, ok := pick(r.world, r.metaGroup().replicas[:]...).machine.(*meta.Machine); ok {
+			*command.Findings = source.Inquire(rivals)
+		}
+		r.after(r.latency(), func() { r.preview(statemachine.Encode(nil, &command), again) })
+	})
 }

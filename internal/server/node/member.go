@@ -32,6 +32,7 @@ type member struct {
 	keeper      *upkeep.Keeper
 	scrubber    *scrub.Scrubber
 	steps       stepTimes
+	inquirers   inquirers
 	syncs       *monitoring.Syncs
 }
 
@@ -57,6 +58,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: n.paceCopy,
+		Waiting: m.noteWaiter,
 		Gate:    n.commandGate(),
 		Restart: func() { n.restartIf(true, true) },
 		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },

@@ -32,8 +32,6 @@ func (s *stepTimes) observe(commands []ranges.Command, began time.Time) {
 		s.onePhase.Observe(took)
 	case commands[0].Prepare != nil:
 		s.prepare.Observe(took)
-	case commands[0].Decide != nil, commands[0].Vote != nil:
-		s.decide.Observe(took)
 	case commands[0].Commit != nil:
 		s.apply.Observe(took)
 	}

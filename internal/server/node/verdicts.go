@@ -2,13 +2,37 @@ package node
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
+
+// Catalog implements [txn.Cluster].
+func (m *member) Catalog() meta.CatalogVersion { return m.node.briefing.view.Load().Version }
+
+// Plead implements [txn.Cluster].
+func (m *member) Plead(ctx context.Context, plea meta.Plea) (meta.Ruling, bool, error) {
+	began := time.Now()
+	ruling, repeated, err := m.node.meta.Plead(ctx, plea)
+	if plea.Commit {
+		if err == nil && ruling.TS == 0 {
+			_ = m.node.catchUpTo(ctx, m.node.meta.Revoked()) // without that, the next attempt is aborted too
+		}
+		m.steps.decide.Observe(time.Since(began).Seconds())
+	}
+	return ruling, repeated, err
+}
+
+// Finish implements [txn.Cluster].
+func (m *member) Finish(commits []ranges.TxnID) { go m.node.meta.Finish(m.node.life, commits) }
 
 // Arbitrate implements [txn.Cluster].
 func (m *member) Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
@@ -18,4 +42,51 @@ func (m *member) Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timesta
 		return 0, txn.ErrForgotten
 	}
 	return resp.Result.TS, err
+}
+
+// inquireEvery is the least time between two inquiries for one range.
+const inquireEvery = time.Millisecond
+
+// inquirers has the replicas for which [member.inquire] is running. An entry changes only while its replica applies nothing.
+type inquirers struct{ sync.Map }
+
+// noteWaiter is [replica.Config.Waiting].
+func (m *member) noteWaiter(r *replica.Replica) {
+	if _, running := m.inquirers.LoadOrStore(r, nil); !running {
+		go m.inquire(r)
+	}
+}
+
+// inquire tells a range what the meta group knows of its rivals, until it has none.
+func (m *member) inquire(r *replica.Replica) {
+	life, done := m.node.life, make(chan struct{}, 1)
+	for rivals := m.rivalsIn(r); rivals != nil && life.Err() == nil; rivals = m.rivalsIn(r) {
+		next := time.Now().Add(inquireEvery)
+		if findings, err := m.node.meta.Inquire(life, rivals); err == nil {
+			command := &ranges.Command{Key: r.Descriptor().Span.Start, Findings: findings}
+			r.Preview(statemachine.Encode(nil, command), func([]byte, error) { wait.Signal(done) })
+			select {
+			case <-done:
+			case <-life.Done():
+			}
+		}
+		time.Sleep(time.Until(next))
+	}
+}
+
+// rivalsIn ends the replica's inquiries if it returns nil.
+func (m *member) rivalsIn(r *replica.Replica) (rivals []ranges.TxnID) {
+	stopped := true
+	r.Inspect(func(machine statemachine.Machine) {
+		if stopped = false; r.Leads() {
+			rivals = machine.(*ranges.Range).Rivals()
+		}
+		if rivals == nil {
+			m.inquirers.Delete(r)
+		}
+	})
+	if stopped {
+		m.inquirers.Delete(r)
+	}
+	return rivals
 }

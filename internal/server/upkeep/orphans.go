@@ -19,8 +19,8 @@ const (
 	// slow transaction is left alone for as long as its coordinator answers.
 	preparedTooLong = 250 * time.Millisecond
 	decidedTooLong  = 5 * time.Second
-	// forgetWithin is how long a coordinator keeps a finished decision. It is well under decidedTooLong.
-	forgetWithin = 2500 * time.Millisecond
+	// forgetWithin is how long the meta group keeps the verdict on a commit that is finished.
+	forgetWithin = 500 * time.Millisecond
 	// askTime bounds the wait for a coordinator that is slow. The transport gives up on a silent one within a second.
 	askTime = 3 * time.Second
 	// The aborts of an attempt that has ended may still be on their way. They are given asksPerAbort

@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -518,6 +518,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Sweep")
 		return
+	}
+	if z.Findings == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Findings.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
 	}
 	return
 }
@@ -864,6 +873,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Findings = nil
+		} else {
+			if z.Findings == nil {
+				z.Findings = new(Findings)
+			}
+			bts, err = z.Findings.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Findings")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -924,6 +952,11 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Vote.Msgsize()
 	}
 	s += z.KeepUntil.Msgsize() + z.Sweep.Msgsize()
+	if z.Findings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Findings.Msgsize()
+	}
 	return
 }
 
@@ -1492,6 +1525,100 @@ func (z Epoch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Findings) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Verdicts)))
+	for za0001 := range z.Verdicts {
+		o, err = z.Verdicts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdicts", za0001)
+			return
+		}
+	}
+	o, err = z.Highest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Highest")
+		return
+	}
+	o, err = z.Forgotten.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Forgotten")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdicts")
+			return
+		}
+		if cap(z.Verdicts) >= int(zb0002) {
+			z.Verdicts = (z.Verdicts)[:zb0002]
+		} else {
+			z.Verdicts = make([]Verdict, zb0002)
+		}
+		for za0001 := range z.Verdicts {
+			bts, err = z.Verdicts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdicts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Highest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Highest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Forgotten.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgotten")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Findings) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Verdicts {
+		s += z.Verdicts[za0001].Msgsize()
+	}
+	s += z.Highest.Msgsize() + z.Forgotten.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Mode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -1968,8 +2095,8 @@ func (z *Pin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2008,6 +2135,7 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Allowance)
 	o = msgp.AppendBool(o, z.Wary)
 	o = msgp.AppendBool(o, z.Joint)
+	o = msgp.AppendBool(o, z.Judged)
 	return
 }
 
@@ -2159,6 +2287,14 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Judged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Judged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2177,15 +2313,15 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2240,6 +2376,7 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Doomed)
+	o = msgp.AppendBool(o, z.Judged)
 	return
 }
 
@@ -2423,6 +2560,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Judged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Judged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2437,11 +2582,11 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepared) Msgsize() (s int) {
-	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Anchor.Msgsize() + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + msgp.Uint64Size + z.Anchor.Msgsize() + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize() + msgp.BoolSize
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2493,8 +2638,8 @@ func (z Rebuild) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
@@ -2548,13 +2693,6 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Clash.Mode))
 	o = msgp.AppendInt64(o, z.RowBytes)
-	o = msgp.AppendDuration(o, z.Stalled)
-	o, err = z.Previewed.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Previewed")
-		return
-	}
-	o = msgp.AppendBool(o, z.Inherited)
 	return
 }
 
@@ -2726,30 +2864,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Stalled, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Stalled")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Previewed.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Previewed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Inherited, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Inherited")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2770,7 +2884,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Failure.Msgsize()
 	}
-	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.DurationSize + z.Previewed.Msgsize() + msgp.BoolSize
+	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 
@@ -3711,6 +3825,109 @@ func (z *TxnID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TxnID) Msgsize() (s int) {
 	s = 1 + z.Coordinator.Msgsize() + msgp.Uint64Size + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Txn.Coordinator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Coordinator")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Txn.Coordinator.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Coordinator")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Serial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Txn.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn", "Began")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Verdict) Msgsize() (s int) {
+	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize()
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields from OnePhase to Close, Vote and Sweep is set.
+// and at most one of the fields from OnePhase to Close, Vote, Sweep and Findings is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -20,7 +20,7 @@ type Command struct {
 	Decide   *Decide
 	Commit   *Commit
 	Abort    *TxnID
-	Forget   []TxnID // decisions that every participant has acted on
+	Forget   []TxnID // see [Decision]
 
 	Arm   base.Timestamp   // start keeping what this instant can see
 	Seal  base.Timestamp   // answered once the instant is complete here
@@ -36,15 +36,17 @@ type Command struct {
 	// KeepUntil is a time before which no outcome is dropped. Only format 3 set it, since its time could leap. Formats 1 and 2 lack it.
 	KeepUntil base.Time
 
-	// Sweep is refused if the range may yet need the verdict on a joint attempt that began before then.
+	// Sweep is refused if the range may yet need the verdict on an attempt that began before then.
 	Sweep base.Time
+
+	Findings *Findings
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }
 
 // MayPreview reports whether a leader may answer the command without logging it; see [Range.Preview].
-func (c *Command) MayPreview() bool { return c.Commit != nil && c.Commit.Await }
+func (c *Command) MayPreview() bool { return c.Commit != nil && c.Commit.Await || c.Findings != nil }
 
 // TxnID names one attempt at a transaction.
 type TxnID struct {
@@ -74,7 +76,7 @@ type OnePhase struct {
 type Prepare struct {
 	Txn    TxnID
 	Age    Age
-	Anchor base.Key // the range that holds this key decides the outcome
+	Anchor base.Key // the key of the first operation; unless the attempt is Joint, its range decides the outcome
 	Writes []Write  // in key order
 	// Above promises that the attempt will commit, if at all, with a higher timestamp than this.
 	// Sharers at or below it need not wait for its outcome.
@@ -87,17 +89,19 @@ type Prepare struct {
 	Undated bool // see Decide
 	// Allowance bounds the bytes of the stored rows that the writes replace. It is zero in older logs, which have no bound.
 	Allowance int64
-	// Wary says that it does not share a key with a holder that has stalled. Older logs do not say so.
+	// Wary, in logs of disk format 3, says that it does not share a key with a holder that has stalled.
 	Wary bool
-	// Joint says that the attempt spans tables, so that it is decided by [Vote], and not by its anchor. Older logs do not say so.
+	// Joint says that its anchor does not decide the attempt. In logs of disk format 3, it is then decided by [Vote].
 	Joint bool
+	// Judged goes with Joint, and says that the meta group alone decides the attempt. All prepares since format 4 say so.
+	Judged bool
 }
 
-// Decide settles an attempt at its anchor, which is the command's Key.
-// Whatever it asks for, the answer is the outcome that stands.
+// Decide records a transaction's Failure under the command's Key, or else settles there an attempt
+// that is not Joint. Whatever it asks for, the answer is the outcome that stands.
 type Decide struct {
 	Txn TxnID
-	// TS commits the attempt, if it is still prepared here. Zero aborts it.
+	// TS commits the attempt, if it is still prepared here. Zero aborts it. Only logs from before disk format 4 have commits.
 	TS           base.Timestamp
 	Participants []Bounds
 	// Repeat identifies a transaction that the client may send again. The first commit or
@@ -111,7 +115,7 @@ type Decide struct {
 	Timed bool
 }
 
-// Vote asks a participant of a joint attempt to vote for a commit at TS, or for an abort if that is zero.
+// Vote asks a participant of a joint attempt of disk format 3 to vote for a commit at TS, or for an abort if that is zero.
 // Its first vote stands, and is the answer. The answer is [Aborted] if the attempt is not prepared there.
 //
 // A vote decides nothing by itself. The attempt has committed if every participant has voted for that.
@@ -194,12 +198,6 @@ type Result struct {
 	Clash   Clash       // after a Prepare that must wait or die
 	// RowBytes counts the stored rows that a Prepare has locked. With Heavy, it counts those that were read until the allowance was passed.
 	RowBytes int64
-	// Stalled is, after a Prepare that met a stalled holder, how long that has been undecided.
-	Stalled time.Duration
-
-	// After Prepare, these add to the floor what the log does not hold, so replicas may differ in them.
-	Previewed base.Timestamp // the commit must exceed this too
-	Inherited bool           // the commit must have a timestamp that is issued after this answer
 }
 
 // Clash names a key that could not be locked, and the mode that was needed.

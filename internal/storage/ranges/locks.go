@@ -42,16 +42,17 @@ type Claim struct {
 // claimTime is longer than a coordinator's longest pause between tries.
 const claimTime = 200 * time.Millisecond
 
-// stallTime is how long a holder may stay undecided before it counts as stalled. A write that shared
-// its key could be committed, but would have no turn until that holder's anchor answered.
+// stallTime is how long a holder may stay undecided before a Wary prepare takes it to have stalled.
 const stallTime = time.Second
 
-// undecidedFor returns how long the oldest undecided holder of a key has had it, or zero if there is none.
-func (r *Range) undecidedFor(key base.Key) time.Duration {
-	if l := r.locks[key]; l != nil && len(l.undecided) > 0 {
-		return r.state.Now.Sub(l.undecided[0].txn.Since)
+// mayStall reports whether a prepare keeps off a key because of a holder from before disk format 4.
+// The meta group knows nothing of such a holder, so a write that had committed behind it would have no turn until its anchor answered.
+func (r *Range) mayStall(key base.Key, c *Prepare) bool {
+	l := r.locks[key]
+	if l == nil || len(l.undecided) == 0 || l.undecided[0].txn.Judged {
+		return false
 	}
-	return 0
+	return c.Judged || c.Wary && r.state.Now.Sub(l.undecided[0].txn.Since) > stallTime+c.Linger
 }
 
 // current returns the newest version of a row.
@@ -116,7 +117,7 @@ func (r *Range) sweepClaims() {
 const frozenBy, clearEvery = 5 * time.Second, time.Second
 
 func (r *Range) clearFrozenClaims(sent base.Time, c *Prepare) {
-	if c.Wary && r.state.Now.Sub(sent) > frozenBy && sent.Sub(r.state.Cleared).Abs() > clearEvery+c.Linger {
+	if (c.Wary || c.Judged) && r.state.Now.Sub(sent) > frozenBy && sent.Sub(r.state.Cleared).Abs() > clearEvery+c.Linger {
 		r.state.Cleared = sent
 		clear(r.claims)
 	}

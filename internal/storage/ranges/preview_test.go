@@ -63,7 +63,7 @@ func TestACommitIsLeftToTheLogUnlessItsPrepareIsHere(t *testing.T) {
 	must.Equal(t, "a commit of keys that were prepared elsewhere is answered", answered, false)
 }
 
-func TestAPreviewWaitsForEarlierSharersAndRaisesTheFloorOfLaterOnes(t *testing.T) {
+func TestAPreviewWaitsForEarlierSharersAndNotForLaterOnes(t *testing.T) {
 	r := newRig(t)
 	r.write(1, put(1, 0))
 	r.expect(OK, prepare(1, add(1, 1)))
@@ -72,7 +72,7 @@ func TestAPreviewWaitsForEarlierSharersAndRaisesTheFloorOfLaterOnes(t *testing.T
 	second, _ := r.preview(2, 9)
 	must.Equal(t, "answered before its rival is decided", second.Reply != nil, false)
 	r.wantLatest(1, "1,0@1")
-	must.Equal(t, "the floor of a later sharer", r.expect(OK, prepare(3, add(1, 100))).Previewed, 9)
+	r.expect(OK, prepare(3, add(1, 100)))
 
 	r.preview(1, 8)
 	must.Equal(t, "answered once its rival is decided", second.Poll() != nil, true)
@@ -126,7 +126,7 @@ func TestRowsAreInDoubtUntilWhatWasInheritedIsLogged(t *testing.T) {
 			r.wantLatest(3, "3,0@1")
 			_, taken := r.preview(1, 9)
 			must.Equal(t, "an inherited commit is previewed", taken, false)
-			must.Equal(t, "a sharer needs a new timestamp", r.expect(OK, prepare(3, add(1, 10))).Inherited, true)
+			r.expect(OK, prepare(3, add(1, 10)))
 
 			_, taken = r.preview(3, 10)
 			must.Equal(t, "its commit is previewed", taken, false)
@@ -152,4 +152,24 @@ func TestAPreviewThatTheLogAbortsIsWithdrawn(t *testing.T) {
 	r.wantLatest(1, inDoubt)
 	r.expect(OK, commit(2, 9))
 	r.wantLatest(1, "1,10@9")
+}
+
+func TestAReadTakesOnlyAPreviewFromBeforeItsConfirmation(t *testing.T) {
+	r := newRig(t)
+	r.write(1, put(1, 0))
+	r.expect(OK, prepare(1, add(1, 1)))
+	version := func(g Glance) base.Timestamp {
+		v, _ := g.Version(r.buffer.Get)
+		return v.TS
+	}
+	before := r.Glance(key(1))
+	r.preview(1, 8)
+	after := r.Glance(key(1))
+	must.Equal(t, "the versions", []base.Timestamp{version(before), version(after)}, []base.Timestamp{1, 8})
+
+	r.NewTerm()
+	must.Equal(t, "while it is in doubt", version(before), 0)
+	r.expect(OK, commit(1, 8))
+	r.write(9, put(1, 5))
+	must.Equal(t, "with a preview of an earlier term", version(after), 9)
 }

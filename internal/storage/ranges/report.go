@@ -3,6 +3,7 @@ package ranges
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
@@ -86,19 +87,23 @@ type Orphan struct {
 	Txn    TxnID
 	Anchor base.Key
 	Joint  bool // see [Prepare]
+	Judged bool // likewise
 	// Here is where it has left something: its prepared writes in this range or,
 	// if this range has decided it, all of its participants.
 	Here    []Bounds
 	Decided base.Timestamp // zero unless this range has decided it
 }
 
+// heldBack is how much longer an attempt may stay if this leader has previewed it, since its commit is then unhurried.
+const heldBack = 500 * time.Millisecond
+
 // Orphans returns the attempts that were prepared, or decided, before the given times.
 func (r *Range) Orphans(preparedBefore, decidedBefore base.Time) []Orphan {
 	var orphans []Orphan
 	for _, txn := range r.prepared {
-		if txn.TS == 0 && txn.Since < preparedBefore {
+		if txn.TS == 0 && txn.Since < preparedBefore && (!txn.previewed || r.inherited(txn) || txn.Since.Add(heldBack) < preparedBefore) {
 			here := Bounds{txn.Writes[0].Key, txn.Writes[len(txn.Writes)-1].Key}
-			orphans = append(orphans, Orphan{Txn: txn.Txn, Anchor: txn.Anchor, Joint: txn.Joint, Here: []Bounds{here}})
+			orphans = append(orphans, Orphan{Txn: txn.Txn, Anchor: txn.Anchor, Joint: txn.Joint, Judged: txn.Judged, Here: []Bounds{here}})
 		}
 	}
 	for _, d := range r.decisions {

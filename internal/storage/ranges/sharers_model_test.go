@@ -217,7 +217,6 @@ func (c *contest) apply(r twins, command Command) *Result {
 	r.restored.now = r.steady.now
 	result := r.steady.apply(command).Reply.(*Result)
 	other := r.restored.apply(command).Reply.(*Result)
-	other.Inherited = result.Inherited // it says that the replica was restored
 	must.Equal(c.t, "the restored replica's answer", other, result)
 	return result
 }

@@ -98,6 +98,8 @@ type Config struct {
 	Restart func()
 	// Fail is called when the node must not go on. It must not return.
 	Fail func(error)
+	// Waiting, if set, is told when the answer to a [Replica.Preview] has to wait for other commands. It must not block.
+	Waiting func(*Replica)
 }
 
 // Host holds a node's replicas.

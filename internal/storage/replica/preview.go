@@ -10,6 +10,9 @@ func (r *Replica) Machine() statemachine.Machine { return r.machine }
 func (r *Replica) Preview(command []byte, done Done) {
 	preview := func() {
 		defer r.mu.Unlock()
+		if r.waiters.OnAdd == nil && r.host.Waiting != nil {
+			r.waiters.OnAdd = func() { r.host.Waiting(r) }
+		}
 		if machine, ok := r.machine.(statemachine.Previewer); ok && !r.stopped && r.Leadership() == (Leadership{r.host.Node, r.applied.Term}) {
 			if out, ok := machine.Preview(command); ok {
 				r.answer(out, done)

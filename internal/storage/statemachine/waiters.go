@@ -10,6 +10,8 @@ import (
 // A hot key has thousands of them, so one that can be watched is polled only after its machine has woken it.
 // Its user must keep it from the machine's other work, as it must the machine. The zero value is empty.
 type Waiters[C any] struct {
+	OnAdd func() // if set, is told of each new waiter
+
 	awake  []*waiter[C]
 	asleep map[*waiter[C]]struct{}
 	added  uint64
@@ -25,6 +27,9 @@ type waiter[C any] struct {
 func (ws *Waiters[C]) Add(out Outcome, caller C) {
 	ws.added++
 	ws.awake = append(ws.awake, &waiter[C]{out, caller, ws.added})
+	if ws.OnAdd != nil {
+		ws.OnAdd()
+	}
 }
 
 // Poll passes on the replies that have come about. answer must not call the machine.

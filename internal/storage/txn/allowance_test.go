@@ -11,7 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
 
 var documents = must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
@@ -20,12 +19,7 @@ var documents = must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey:
 
 // withDocuments returns a cluster with a row of a million bytes under each id from first up to end.
 func withDocuments(t *testing.T, first, end int) *cluster {
-	c := &cluster{t: t, buffer: machinetest.NewStore(t).NewBuffer()}
-	c.Coordinator = NewCoordinator(1, c)
-	whole := base.TableSpan(1)
-	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
-		c.ranges[i] = must.Get(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, documents.Definition(), 1<<30), c.buffer))
-	}
+	c := emptyCluster(t, documents, 1<<30)
 	for id := first; id < end; id++ {
 		must.Get(c.commit("", document(id, 1_000_000)))
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -38,7 +39,6 @@ type attempt struct {
 	unsure  []ranges.Bounds // where it may be, since no answer came
 	above   base.Timestamp  // what it promises the ranges to exceed
 	floor   base.Timestamp  // what they require it to exceed
-	fresh   bool            // they require a timestamp that is issued after their answers
 	failure *base.Error     // a condition that does not hold
 	earlier *ranges.Result  // a receipt for another attempt's commit
 
@@ -74,7 +74,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
 				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 				Linger:    min(lingerRounds*a.round, longestLinger),
-				Allowance: a.shareOf(batch, pendingWrites), Wary: true, Joint: a.joint(),
+				Allowance: a.shareOf(batch, pendingWrites), Joint: true, Judged: true,
 			}}
 		}
 		var again [][]ranges.Write
@@ -97,8 +97,8 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				}
 				a.troubled, obstacle = batches[i][0].Key, reply.Err
 			case reply.Status == ranges.OK:
-				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS, reply.Previewed)
-				a.fresh, a.rowBytes = a.fresh || reply.Inherited, a.rowBytes+reply.RowBytes
+				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
+				a.rowBytes += reply.RowBytes
 			case reply.Status == ranges.Heavy:
 				again, wanting = append(again, batches[i]), wanting+reply.RowBytes
 			case reply.Status == ranges.Failed:
@@ -110,7 +110,6 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				obstacle = errGivenUp
 			case reply.Status == ranges.Die || waited > maxWait || a.hasWaitedEnough(true):
 				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
-				a.stalled = max(a.stalled, reply.Stalled)
 			default:
 				again = append(again, byRange(a.cluster, batches[i])...)
 			}
@@ -128,45 +127,28 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 	return nil
 }
 
-// chooseTimestamp returns the timestamp that was asked for beside the prepares, or
-// a new one if some row was written, or some instant sealed, above it meanwhile, or may have been.
-func (a *attempt) chooseTimestamp(ctx context.Context, early PendingTimestamp) (base.Timestamp, error) {
-	floor := max(a.floor, a.above)
-	ts, err := a.receive(ctx, early)
-	if err == nil && (ts <= floor || a.fresh) {
-		ts, err = a.timestamp(ctx)
+// decide asks the meta group to commit, and acts on the verdict that stands. Once a plea may have been heard, only a verdict frees the locks.
+func (a *attempt) decide(ctx context.Context, plea meta.Plea) (base.Timestamp, error) {
+	for began, doubt := a.cluster.Now(), false; ; doubt = true {
+		ruling, repeated, err := a.cluster.Plead(ctx, plea)
+		a.oracleLost.Store(err != nil)
+		switch doubt = doubt || repeated; {
+		case err == nil && ruling.TS != 0:
+			a.round = min(a.round, a.since(began)) // the slower may have waited for an election
+			return a.apply(ctx, ruling.TS, !doubt)
+		case err == nil:
+			a.doubt = a.doubt || doubt && ruling.TooOld
+			a.withdraw(ctx)
+			return a.retry(errGivenUp)
+		case !doubt && errors.Is(err, ErrNotApplied):
+			a.withdraw(ctx)
+			return a.retry(err)
+		}
+		if a.end(a.id); a.cluster.Sleep(ctx, retryPause) != nil { // its ranges may reach the meta group when we cannot
+			a.doubt = true
+			return a.retry(err)
+		}
 	}
-	if err == nil && ts <= floor {
-		return 0, errors.New("the oracle issued a timestamp below one in use")
-	}
-	return ts, err
-}
-
-// decide asks the anchor to commit, and acts on the outcome that stands.
-func (a *attempt) decide(ctx context.Context, ts base.Timestamp) (base.Timestamp, error) {
-	decide := &ranges.Decide{Txn: a.id, TS: ts, Participants: a.locked, Repeat: a.repeat, Timed: true}
-	began := a.cluster.Now()
-	reply, doubt := a.insist(ctx, ranges.Command{Key: a.anchor, Decide: decide})
-	a.round = min(a.round, a.since(began)) // the slower may have waited for an election
-	if reply.Err == nil && reply.Status == ranges.OK {
-		return a.apply(ctx, reply.Result)
-	}
-	a.end(a.id)
-	// After a lost answer, even "aborted" may mean that the attempt was committed, settled by others, and then forgotten.
-	a.doubt = a.doubt || doubt
-	if reply.Err == nil && reply.Txn != a.id || !doubt {
-		a.abort()
-	}
-	switch {
-	case reply.Err != nil:
-		return a.retry(reply.Err)
-	case reply.Status == ranges.Aborted:
-		return a.retry(errGivenUp)
-	case reply.Status == ranges.Failed: // the copy that recorded it may have got no further
-		a.failure = reply.Failure
-		return a.fail(ctx)
-	}
-	return a.earlierOutcome(ctx, reply.Result)
 }
 
 // abort releases the locks of an attempt that will never commit. Any locks that it misses count as orphans at
@@ -204,34 +186,27 @@ func (a *attempt) turnLimit() time.Duration { return min(turnPatience+turnRounds
 //
 // One exchange with their leaders nearly always does, in which each answers once the writes have had their turn.
 // Any range that does not is left to applyAt, which cannot be caught in a cycle of such waits.
-func (a *attempt) apply(ctx context.Context, decision ranges.Result) (base.Timestamp, error) {
-	commit := ranges.Commit{Txn: a.id, TS: decision.TS}
-	untold := spansOf(slices.DeleteFunc(slices.Clone(a.locked), func(b ranges.Bounds) bool {
-		return decision.Span.Contains(b.First) && decision.Span.Contains(b.Last)
-	}))
-	limit := a.turnLimit()
-	a.endWithin(a.id, limit) // a participant that we cannot reach may then ask the anchor itself
-	unseen, await := untold, commit
-	if await.Await = true; decision.Waiting {
-		unseen = spansOf(a.locked)
-	}
-	a.tell(finished{txn: a.id, anchor: a.anchor}, untold, ranges.Command{Commit: &commit, Unhurried: true}, tellRounds)
-	parts, commands := address(a.cluster, unseen, ranges.Command{Commit: &await})
-	unseen = unreached(parts, a.cluster.SendWithin(ctx, limit, commands...))
-	return a.applyAt(ctx, unseen, commit)
+// sole says that no other copy of its plea exists. One that came after the verdict was forgotten would give it a second timestamp.
+func (a *attempt) apply(ctx context.Context, ts base.Timestamp, sole bool) (base.Timestamp, error) {
+	commit, everywhere, limit := ranges.Commit{Txn: a.id, TS: ts}, spansOf(a.locked), a.turnLimit()
+	a.endWithin(a.id, limit) // a participant that we cannot reach may then ask the meta group itself
+	a.tell(everywhere, ranges.Command{Commit: &commit, Unhurried: true}, tellRounds, sole)
+	parts, commands := address(a.cluster, everywhere, ranges.Command{Commit: &ranges.Commit{Txn: a.id, TS: ts, Await: true}})
+	return a.applyAt(ctx, unreached(parts, a.cluster.SendWithin(ctx, limit, commands...)), commit)
 }
 
-// tell has the participants log a commit, and then lets its decision be forgotten. It does not wait.
+// tell has the participants log a commit, and then lets its verdict be forgotten, if it may be. It does not wait.
 // If its rounds do not reach them all, the ranges settle the attempt as an orphan.
-func (c *Coordinator) tell(f finished, untold []base.Span, command ranges.Command, rounds int) {
+func (c *Coordinator) tell(untold []base.Span, command ranges.Command, rounds int, forgettable bool) {
 	parts, commands := address(c.cluster, untold, command)
+	commit := command.Commit
 	c.cluster.SendThen(fullPatience, commands, func(replies []Reply) {
-		c.end(f.txn)
+		c.end(commit.Txn)
 		switch left := unreached(parts, replies); {
-		case len(left) == 0:
-			c.finish(f)
-		case rounds > 1:
-			c.tell(f, left, ranges.Command{Commit: command.Commit}, rounds-1)
+		case len(left) > 0 && rounds > 1:
+			c.tell(left, ranges.Command{Commit: commit}, rounds-1, forgettable)
+		case len(left) == 0 && forgettable:
+			c.finish(commit.Txn)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -41,7 +42,6 @@ type transaction struct {
 	place    *place        // in the line for a key
 	round    time.Duration // how long ranges have lately taken to answer it
 	obstacle error         // why the last attempt failed
-	stalled  time.Duration // see [ranges.Result], for the last attempt
 
 	allowance int64 // see [ranges.Prepare], for all ranges together
 	needed    int64 // at least, as the last attempt that passed its allowance found
@@ -51,7 +51,6 @@ var (
 	errRetry     = errors.New("the attempt did not commit")
 	errContended = errors.New("other transactions kept its rows locked")
 	errCrowded   = errors.New("more transactions are waiting for its rows than can have them soon")
-	errStalled   = errors.New("one of its rows is held by a transaction whose outcome is not known yet")
 	errExpired   = errors.New("it took too long to arrive, and may be a late copy")
 	errGivenUp   = errors.New("a range gave up waiting for it")
 )
@@ -105,9 +104,6 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	return 0, t.giveUp()
 }
 
-// joint reports whether the transaction spans tables.
-func (t *transaction) joint() bool { return len(t.receipts) > 1 }
-
 // lostTable answers for a transaction that has outlasted the ranges of one of its tables.
 func (t *transaction) lostTable(ops []Op, table base.TableID) error {
 	if t.doubt {
@@ -121,7 +117,7 @@ func (t *transaction) giveUp() error {
 	switch {
 	case t.doubt:
 		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
-	case errors.Is(t.obstacle, errCrowded), errors.Is(t.obstacle, errStalled), errors.Is(t.obstacle, ErrSwamped):
+	case errors.Is(t.obstacle, errCrowded), errors.Is(t.obstacle, ErrSwamped):
 		return base.Errorf(base.Busy, "the transaction was not committed: %v", t.obstacle)
 	case errors.Is(t.obstacle, errContended), errors.Is(t.obstacle, errExpired):
 		return base.Errorf(base.Conflict, "the transaction was not committed: %v", t.obstacle)
@@ -206,21 +202,11 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		t.end(a.id)
 		return t.retry(errExpired)
 	}
-	early := t.cluster.AskTimestamp()
-
-	var ts base.Timestamp
 	err := a.prepare(ctx)
-	if err == nil {
-		t.leaveLine()
-		ts, err = a.chooseTimestamp(ctx, early)
-	}
-	if err == nil && t.expired() { // only now is the clock known to be right
-		err = errExpired
-	}
 	switch {
 	case a.failure != nil:
 		a.abort()
-		if err := t.mayRecord(ctx, early); err != nil {
+		if err := t.mayRecord(ctx); err != nil {
 			return t.retry(err)
 		}
 		if err := t.refusal(); err != nil { // the rows that it failed on may have been replaced
@@ -234,22 +220,21 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		a.withdraw(ctx)
 		return t.retry(err)
 	}
+	t.leaveLine()
+	checked := t.cluster.Catalog()
 	if err := t.refusal(); err != nil {
 		a.abort()
 		return 0, err
 	}
-	if t.joint() {
-		return a.decideJointly(ctx, ts)
-	}
-	return a.decide(ctx, ts)
+	return a.decide(ctx, meta.Plea{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked})
 }
 
 // mayRecord returns why a failure must not be recorded now, if it would be. Its outcome is kept by the time that it is filed under, so the clock must be right.
-func (t *transaction) mayRecord(ctx context.Context, early PendingTimestamp) error {
+func (t *transaction) mayRecord(ctx context.Context) error {
 	if t.repeat == "" {
 		return nil
 	}
-	_, err := t.receive(ctx, early)
+	_, err := t.timestamp(ctx)
 	if err == nil && t.expired() {
 		return errExpired
 	}

@@ -1,10 +1,8 @@
 // Package txn commits transactions across ranges.
 //
 // A transaction on one range takes a timestamp and commits in one Raft round. Any other
-// prepares everywhere while it takes its timestamp, is decided at the range of its first key, and
-// is shown by every range's leader before the client hears of it. So a read need not wait for a lock.
-// The other ranges log the outcome afterwards. A transaction that spans tables is decided by all of
-// its ranges, or else by the meta group, and is in every log before the client hears of it.
+// prepares everywhere, is decided by the meta group, which also gives it its timestamp, and is shown by every
+// range's leader before the client hears of it. So a read need not wait for a lock. The ranges log the outcome afterwards.
 //
 // The coordinator holds nothing that matters: if it dies, ranges settle what it left.
 // It has no clock, socket or goroutine of its own, so a simulation can drive it.
@@ -20,6 +18,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -71,7 +70,14 @@ type Cluster interface {
 	Post(commands ...ranges.Command)
 	// SendThen is Send that does not wait. It gives the replies to done, which must not block.
 	SendThen(patience time.Duration, commands []ranges.Command, done func([]Reply))
-	// Arbitrate asks the meta group to commit a joint attempt at ts, or to abort it if that is zero. It returns
+	// Catalog returns the version of the node's catalog.
+	Catalog() meta.CatalogVersion
+	// Plead returns the meta group's verdict on an attempt. After an error other than [ErrNotApplied], the plea may yet be heard.
+	// repeated says that it was sent more than once, so that a copy may be. Like a timestamp, an answer brings the time and the catalog.
+	Plead(ctx context.Context, plea meta.Plea) (_ meta.Ruling, repeated bool, _ error)
+	// Finish tells the meta group, in the background, of commits that it can forget: see [meta.Hearing].
+	Finish(commits []ranges.TxnID)
+	// Arbitrate asks the meta group to commit a joint attempt of disk format 3 at ts, or to abort it if that is zero. It returns
 	// the verdict that stands, in the same form. After an error, this one may yet come to stand.
 	Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error)
 }
@@ -82,7 +88,7 @@ type Coordinator struct {
 	cluster Cluster
 
 	lines      lines
-	oracleLost atomic.Bool // the last request for a timestamp failed
+	oracleLost atomic.Bool // the last request to the meta leader failed
 
 	mu       sync.Mutex
 	serial   uint64
@@ -139,32 +145,20 @@ func (c *Coordinator) endWithin(id ranges.TxnID, limit time.Duration) {
 }
 
 func (c *Coordinator) timestamp(ctx context.Context) (base.Timestamp, error) {
-	return c.receive(ctx, c.cluster.AskTimestamp())
-}
-
-func (c *Coordinator) receive(ctx context.Context, pending PendingTimestamp) (base.Timestamp, error) {
-	ts, err := pending(ctx)
+	ts, err := c.cluster.AskTimestamp()(ctx)
 	c.oracleLost.Store(err != nil)
 	return ts, err
 }
 
-// insist sends a decision until it is answered, its table is purged, or ctx ends.
-// doubt says that some copy other than the answered one may have been applied.
-func (c *Coordinator) insist(ctx context.Context, command ranges.Command) (reply Reply, doubt bool) {
-	for patience := lockedPatience; ; patience = fullPatience {
-		reply = c.cluster.Send(ctx, patience, command)[0]
-		if reply.Err == nil && reply.Status != ranges.Moved {
-			return reply, doubt
-		}
-		if reply.Err != nil {
-			c.end(command.Decide.Txn) // others may reach its anchor when we cannot
-		}
-		doubt = doubt || reply.Err != nil && !errors.Is(reply.Err, ErrNotApplied)
-		if isPurged(reply.Err) {
-			return reply, doubt
+// insist sends a [ranges.Decide] until it is answered, its table is purged, or ctx ends.
+func (c *Coordinator) insist(ctx context.Context, command ranges.Command) Reply {
+	for {
+		reply := c.cluster.Send(ctx, fullPatience, command)[0]
+		if reply.Err == nil && reply.Status != ranges.Moved || isPurged(reply.Err) {
+			return reply
 		}
 		if err := c.cluster.Sleep(ctx, retryPause); err != nil {
-			return Reply{Err: err}, doubt
+			return Reply{Err: err}
 		}
 	}
 }

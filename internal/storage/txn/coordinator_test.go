@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -37,12 +38,12 @@ func add(id int, delta int64) Op {
 	return Op{Kind: Add, Table: table, Key: key(id), Column: 1, Delta: schema.Number{Hi: delta >> 63, Lo: uint64(delta)}}
 }
 
-// The two accounts lie in different ranges, and a transfer is decided at the first.
+// The two accounts lie in different ranges, and the first keeps a transfer's outcome for repeats.
 const anchor, away = 1, 9
 
 var transfer = []Op{add(anchor, -30), add(away, 30)}
 
-// cluster is two real ranges that answer at once. Its clock stands still unless someone sleeps.
+// cluster is two real ranges and a real meta group, which answer at once. Its clock stands still unless someone sleeps.
 type cluster struct {
 	*Coordinator
 	t        *testing.T
@@ -54,20 +55,28 @@ type cluster struct {
 	purged   base.TableID
 	limit    time.Duration // of the last SendWithin
 	silent   bool          // SendThen gets no answers
-	verdicts map[ranges.TxnID]base.Timestamp
+	meta     *meta.Machine
+	// hearing, if set, decides what becomes of a plea.
+	hearing func(meta.Plea) (meta.Ruling, error)
 	// network, if set, decides what becomes of a command.
 	network func(c ranges.Command) Reply
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, buffer: machinetest.NewStore(t).NewBuffer(), verdicts: map[ranges.TxnID]base.Timestamp{}}
+	c := emptyCluster(t, table, 1<<20)
+	must.Get(c.commit("", put(anchor, 100), put(away, 100)))
+	c.Tidy(0)
+	return c
+}
+
+func emptyCluster(t *testing.T, table *schema.Table, segmentBytes int64) *cluster {
+	c := &cluster{t: t, buffer: machinetest.NewStore(t).NewBuffer()}
+	c.meta = must.Get(meta.Open(statemachine.Encode(nil, &meta.State{}), c.buffer))
 	c.Coordinator = NewCoordinator(1, c)
 	whole := base.TableSpan(1)
 	for i, span := range []base.Span{{Start: whole.Start, End: key(away)}, {Start: key(away), End: whole.End}} {
-		c.ranges[i] = must.Get(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), 1<<20), c.buffer))
+		c.ranges[i] = must.Get(ranges.Open(ranges.EmptyState(base.Descriptor{Span: span}, table.Definition(), segmentBytes), c.buffer))
 	}
-	must.Get(c.commit("", put(anchor, 100), put(away, 100)))
-	c.Tidy(0)
 	return c
 }
 
@@ -99,11 +108,39 @@ func (c *cluster) SendWithin(ctx context.Context, limit time.Duration, commands 
 	return c.Send(ctx, limit, commands...)
 }
 
-func (c *cluster) Arbitrate(_ context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
-	if _, stands := c.verdicts[id]; !stands {
-		c.verdicts[id] = ts
+func (c *cluster) tellMeta(command meta.Command) *meta.Result {
+	return c.meta.Apply(1, statemachine.Encode(nil, &command)).Reply.(*meta.Result)
+}
+
+func (c *cluster) Catalog() meta.CatalogVersion { return c.meta.Catalog.Version }
+
+func (c *cluster) Finish(commits []ranges.TxnID) {
+	c.tellMeta(meta.Command{Hearing: &meta.Hearing{Finished: commits}})
+}
+
+func (c *cluster) Plead(_ context.Context, plea meta.Plea) (meta.Ruling, bool, error) {
+	if c.hearing == nil {
+		return c.hear(plea), false, nil
 	}
-	return c.verdicts[id], nil
+	ruling, err := c.hearing(plea)
+	return ruling, false, err
+}
+
+func (c *cluster) hear(plea meta.Plea) meta.Ruling {
+	c.ts, c.now = c.ts+1, max(c.now, c.meta.Logged())
+	return c.tellMeta(meta.Command{Hearing: c.meta.NewHearing(1, c.ts, []meta.Plea{plea})}).Rulings[0]
+}
+
+func (c *cluster) beforeNextPlea(f func()) {
+	c.hearing = func(plea meta.Plea) (meta.Ruling, error) {
+		c.hearing = nil
+		f()
+		return c.hear(plea), nil
+	}
+}
+
+func (c *cluster) Arbitrate(_ context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
+	return c.tellMeta(meta.Command{Verdict: &meta.Verdict{Coordinator: id.Coordinator, Serial: id.Serial, TS: ts}}).TS, nil
 }
 
 func (c *cluster) Sleep(_ context.Context, d time.Duration) error {
@@ -132,7 +169,26 @@ func (c *cluster) rangeOf(k base.Key) *ranges.Range {
 }
 
 func (c *cluster) apply(command ranges.Command) Reply {
-	return Reply{Result: *c.rangeOf(command.Key).Apply(1, statemachine.Encode(nil, &command)).Reply.(*ranges.Result)}
+	r := c.rangeOf(command.Key)
+	return c.answer(r, r.Apply(1, statemachine.Encode(nil, &command)))
+}
+
+// answer asks once about the rivals of a commit that has to wait, as its range's leader would.
+func (c *cluster) answer(r *ranges.Range, out statemachine.Outcome) Reply {
+	if out.Reply == nil {
+		out.Watch(func() {})
+		r.Apply(1, statemachine.Encode(nil, &ranges.Command{Key: r.Descriptor().Span.Start, Findings: new(c.meta.Inquire(r.Rivals()))}))
+		if out.Reply = out.Poll(); out.Reply == nil {
+			return Reply{Err: errLost}
+		}
+	}
+	return Reply{Result: *out.Reply.(*ranges.Result)}
+}
+
+// prepare leaves an attempt in one range, as a coordinator would that got no further.
+func (c *cluster) prepare(p ranges.Prepare, op Op) ranges.Status {
+	p.Writes, _ = fold([]Op{op})
+	return c.Send(c.t.Context(), 0, ranges.Command{Key: op.Key, Prepare: &p})[0].Status
 }
 
 func (c *cluster) commit(repeat string, ops ...Op) (base.Timestamp, error) {
@@ -179,10 +235,11 @@ func withAParticipantInDoubt(t *testing.T) *cluster {
 	return c
 }
 
-func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
+func TestAVerdictOutlivesAStalledParticipant(t *testing.T) {
 	c := withAParticipantInDoubt(t)
 	for range 3 {
 		c.now = c.now.Add(time.Hour)
+		c.tellMeta(meta.Command{Now: c.now})
 		c.settle(anchor)
 	}
 	c.wantBalances("1,70 9,100")
@@ -193,7 +250,7 @@ func TestADecisionOutlivesAStalledParticipant(t *testing.T) {
 	c.wantNothingInFlight()
 }
 
-func TestADecisionIsKeptUntilItsPreviewsAreLogged(t *testing.T) {
+func TestAVerdictIsKeptUntilItsPreviewsAreLogged(t *testing.T) {
 	c := newCluster(t)
 	c.network = func(command ranges.Command) Reply {
 		switch {
@@ -207,9 +264,10 @@ func TestADecisionIsKeptUntilItsPreviewsAreLogged(t *testing.T) {
 	}
 	must.Get(c.commit("", transfer...))
 	c.Tidy(0)
-	c.wantBalances("1,70 9,100")
+	c.wantBalances("1,100 9,100")
 
 	c.network = nil
+	c.settle(anchor)
 	c.settle(away)
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
@@ -227,14 +285,14 @@ func TestAnAttemptIsRunningUntilItsFirstRoundOfCommitsHasEnded(t *testing.T) {
 		return c.apply(command)
 	}
 	must.Get(c.commit("", transfer...))
-	must.Equal(t, "running at each commit", running, []bool{true, false})
+	must.Equal(t, "running at each commit", running, []bool{true, true, false})
 }
 
 func TestAnAttemptEndsThoughItsCommitsAreNeverAnswered(t *testing.T) {
 	c := newCluster(t)
 	c.silent = true
 	must.Get(c.commit("", transfer...))
-	id := c.ranges[0].Orphans(0, math.MaxInt64)[0].Txn
+	id := c.meta.Unfinished()[0].Txn
 	must.Equal(t, "running at first", c.Running(id), true)
 	c.now = c.now.Add(longestTurn)
 	must.Equal(t, "running later", c.Running(id), false)
@@ -253,30 +311,18 @@ func TestACommitWaitsLongerForItsTurnOnlyIfEveryRoundWasSlow(t *testing.T) {
 		c.network = func(command ranges.Command) Reply {
 			if command.Prepare != nil {
 				c.now = c.now.Add(test.eachPrepare)
-			} else if command.Decide != nil {
-				c.now = c.now.Add(test.decide)
 			}
 			return c.apply(command)
 		}
+		c.beforeNextPlea(func() { c.now = c.now.Add(test.decide) })
 		must.Get(c.commit("", transfer...))
 		must.Equal(t, fmt.Sprint("the wait after ", test), c.limit, test.want)
 	}
 }
 
-func TestAnAttemptThatIsSettledBeforeItsAnchorHasItCannotCommit(t *testing.T) {
+func TestAnAttemptThatOneRangeHasSettledCannotCommit(t *testing.T) {
 	c := newCluster(t)
-	held := 0
-	c.network = func(command ranges.Command) Reply {
-		if command.Prepare != nil && command.Key == key(anchor) {
-			switch held++; held {
-			case 1:
-				return Reply{Result: ranges.Result{Status: ranges.Wait}}
-			case 2:
-				c.settle(away)
-			}
-		}
-		return c.apply(command)
-	}
+	c.beforeNextPlea(func() { c.settle(away) })
 	must.Get(c.commit("", transfer...))
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
@@ -289,22 +335,47 @@ func TestAVetoFromTheFutureDoesNotStopACoordinator(t *testing.T) {
 	c.wantBalances("1,70 9,130")
 }
 
-// loseDecision has the next decision applied, settled by others and forgotten, while its answer is lost.
-func (c *cluster) loseDecision() {
-	c.network = func(command ranges.Command) Reply {
-		reply := c.apply(command)
-		if command.Decide == nil {
-			return reply
-		}
-		c.network = nil
+// loseVerdict has the next plea heard, and its attempt settled by the ranges, while its answer is lost. Then it calls after.
+func (c *cluster) loseVerdict(after func()) {
+	c.hearing = func(plea meta.Plea) (meta.Ruling, error) {
+		c.hearing = nil
+		c.hear(plea)
 		c.settle(anchor)
-		return Reply{Err: errLost}
+		c.settle(away)
+		after()
+		return meta.Ruling{}, errLost
 	}
 }
 
-func TestAForgottenDecisionIsNotTakenForAnAbort(t *testing.T) {
+// The first copy of the plea could still be on its way.
+func TestAVerdictThatWasAskedForTwiceIsLeftToTheSweep(t *testing.T) {
 	c := newCluster(t)
-	c.loseDecision()
+	c.loseVerdict(func() {})
+	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 2)
+	c.wantBalances("1,70 9,130")
+	c.wantNothingInFlight()
+	must.Equal(t, "the verdicts that are kept", len(c.meta.Unfinished()), 1)
+}
+
+func TestOnlyAPleaThatMayHaveBeenHeardKeepsItsLocks(t *testing.T) {
+	for first, want := range map[error]base.Code{ErrNotApplied: base.Unavailable, errLost: base.OutcomeUnknown} {
+		c := newCluster(t)
+		c.hearing = func(meta.Plea) (_ meta.Ruling, err error) {
+			err, first = first, ErrNotApplied
+			return meta.Ruling{}, err
+		}
+		_, err := c.commit("", transfer...)
+		must.Equal(t, "the code, and whether rows are locked", []any{base.CodeOf(err), c.ranges[1].Report().InFlight}, []any{want, want == base.OutcomeUnknown})
+	}
+}
+
+func TestAForgottenVerdictIsNotTakenForAnAbort(t *testing.T) {
+	c := newCluster(t)
+	c.now = 1
+	c.loseVerdict(func() { // its coordinator is frozen for two hours
+		c.tellMeta(meta.Command{Now: c.now.Add(time.Hour)})
+		c.tellMeta(meta.Command{Now: c.now.Add(2 * time.Hour), ForgetVerdicts: c.now + 1})
+	})
 	_, err := c.commit("", transfer...)
 	must.Equal(t, "code", base.CodeOf(err), base.OutcomeUnknown)
 	c.wantBalances("1,70 9,130")
@@ -312,7 +383,7 @@ func TestAForgottenDecisionIsNotTakenForAnAbort(t *testing.T) {
 
 func TestARepeatGetsTheFirstTimestamp(t *testing.T) {
 	c := newCluster(t)
-	c.loseDecision()
+	c.loseVerdict(func() {})
 	guarded := []Op{add(anchor, -30), add(away, 30)}
 	guarded[1].IfVersion = new(c.ts)
 	must.Equal(t, "the first answer", must.Get(c.commit("r", guarded...)), 2)
@@ -340,27 +411,15 @@ func TestAnOldTimestampIsNotUsed(t *testing.T) {
 	c.wantBalances("1,40 9,160")
 }
 
-func TestATimestampThatIsOvertakenIsReplaced(t *testing.T) {
+func TestATimestampIsIssuedAfterThePrepares(t *testing.T) {
 	c := newCluster(t)
 	c.network = func(command ranges.Command) Reply {
 		c.network = nil
-		must.Equal(t, "the write that overtakes", must.Get(c.commit("", put(away, 0))), 3)
+		must.Equal(t, "the write that overtakes", must.Get(c.commit("", put(away, 0))), 2)
 		return c.apply(command)
 	}
-	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 4)
+	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 3)
 	c.wantBalances("1,70 9,30")
-}
-
-func TestATimestampIsReplacedIfAnEarlierLeaderMayHaveShownAHigherOne(t *testing.T) {
-	c := newCluster(t)
-	c.network = func(command ranges.Command) Reply {
-		reply := c.apply(command)
-		if command.Prepare != nil && command.Key == key(away) {
-			c.ts, reply.Inherited = 10, true
-		}
-		return reply
-	}
-	must.Equal(t, "timestamp", must.Get(c.commit("", transfer...)), 11)
 }
 
 func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
@@ -398,25 +457,9 @@ func (c *cluster) closeAnchor() (finished bool) {
 	return finished
 }
 
-func TestAClosedRangeStaysUntilItsDecisionsAreKnown(t *testing.T) {
-	c := withAParticipantInDoubt(t)
-	must.Equal(t, "finished while a participant is in doubt", c.closeAnchor(), false)
-
-	c.network = nil
-	c.settle(anchor)
-	must.Equal(t, "finished once it knows", c.closeAnchor(), true)
-	c.wantBalances("1,70 9,130")
-}
-
 func TestAClosedRangeCommitsNothing(t *testing.T) {
 	c := newCluster(t)
-	c.network = func(command ranges.Command) Reply {
-		if command.Decide != nil {
-			c.network = nil
-			must.Equal(t, "finished with an attempt prepared", c.closeAnchor(), true)
-		}
-		return c.apply(command)
-	}
+	must.Equal(t, "finished", c.closeAnchor(), true)
 	_, prepared := c.commit("", transfer...)
 	_, onePhase := c.commit("", add(anchor, 1))
 	must.Equal(t, "codes", []base.Code{base.CodeOf(prepared), base.CodeOf(onePhase)}, []base.Code{base.TableNotFound, base.TableNotFound})
@@ -448,35 +491,16 @@ func TestAPurgedTableLeavesNothingInFlightInOthers(t *testing.T) {
 	c.wantBalances("1,101 9,100")
 }
 
-func TestDecisionsAreForgottenInBatches(t *testing.T) {
+func TestVerdictsAreForgottenAWhileAfterTheyAreFinished(t *testing.T) {
 	c := newCluster(t)
-	var batches []int
-	c.network = func(command ranges.Command) Reply {
-		if command.Forget != nil {
-			batches = append(batches, len(command.Forget))
-		}
-		return c.apply(command)
-	}
-	for range forgetBatch + 3 {
+	var kept []int
+	for range 4 {
 		must.Get(c.commit("", transfer...))
+		c.now = c.now.Add(400 * time.Millisecond)
 		c.Tidy(time.Second)
+		kept = append(kept, len(c.meta.Unfinished()))
 	}
-	must.Equal(t, "batches while the clock stands still", batches, []int{forgetBatch})
-	c.now = c.now.Add(time.Second)
-	c.Tidy(time.Second)
-	must.Equal(t, "batches once the rest have waited", batches, []int{forgetBatch, 3})
-	must.Equal(t, "something is in flight", c.ranges[0].Report().InFlight, false)
-}
-
-// Its range would report it again at every round, and each time every participant would be told.
-func TestASettledDecisionDoesNotWaitForABatch(t *testing.T) {
-	c := newCluster(t)
-	must.Get(c.commit("", transfer...))
-	for _, o := range c.ranges[0].Orphans(math.MaxInt64, math.MaxInt64) {
-		must.Do(c.Settle(t.Context(), o, c))
-	}
-	c.Tidy(time.Second)
-	must.Equal(t, "something is in flight", c.ranges[0].Report().InFlight, false)
+	must.Equal(t, "the verdicts that are kept", kept, []int{1, 2, 2, 2})
 }
 
 func TestADeletedTableIsNotRecordedAsTheOutcome(t *testing.T) {
@@ -495,13 +519,13 @@ func TestADeletedTableIsNotRecordedAsTheOutcome(t *testing.T) {
 }
 
 // The first copy may have written to a table that has replaced one of the repeat's.
-func TestARepeatLeavesAnotherCopysDecisionAlone(t *testing.T) {
+func TestARepeatLeavesAnotherCopysVerdictAlone(t *testing.T) {
 	c := newCluster(t)
 	must.Get(c.commit("r", transfer...))
 	c.Coordinator = NewCoordinator(2, c)
 	must.Get(c.commit("r", transfer...))
 	c.Tidy(0)
-	must.Equal(t, "the decision is kept", c.ranges[0].Report().InFlight, true)
+	must.Equal(t, "the verdicts that are kept", len(c.meta.Unfinished()), 1)
 	c.wantNothingInFlight()
 }
 
@@ -536,24 +560,16 @@ func TestAFailureThatOnlyItsAnchorHasIsRecordedEverywhereBeforeItIsAnswered(t *t
 func TestATransactionEndsAtOnceWhenItsTableIsPurged(t *testing.T) {
 	for name, test := range map[string]struct {
 		purgedAt func(ranges.Command) bool
-		first    error // what the first such command gets, if it is not that the table is purged
 		want     base.Code
 	}{
-		"before it prepares":       {purgedAt: func(c ranges.Command) bool { return c.Prepare != nil }, want: base.TableNotFound},
-		"before it decides":        {purgedAt: func(c ranges.Command) bool { return c.Decide != nil }, want: base.TableNotFound},
-		"after a decision is lost": {purgedAt: func(c ranges.Command) bool { return c.Decide != nil }, first: errLost, want: base.OutcomeUnknown},
-		"before it is applied":     {purgedAt: func(c ranges.Command) bool { return c.Commit != nil }, want: base.OutcomeUnknown},
+		"before it prepares":   {purgedAt: func(c ranges.Command) bool { return c.Prepare != nil }, want: base.TableNotFound},
+		"before it is applied": {purgedAt: func(c ranges.Command) bool { return c.Commit != nil }, want: base.OutcomeUnknown},
 	} {
 		for _, repeat := range []string{"", "r"} {
 			t.Run(name, func(t *testing.T) {
 				c, purged := newCluster(t), false
 				c.network = func(command ranges.Command) Reply {
-					if !purged && test.purgedAt(command) {
-						if purged = true; test.first != nil {
-							return Reply{Err: test.first}
-						}
-					}
-					if purged {
+					if purged = purged || test.purgedAt(command); purged {
 						return Reply{Err: &PurgedError{Table: 1}}
 					}
 					return c.apply(command)

@@ -1,75 +1,42 @@
 package txn
 
 import (
-	"slices"
+	"context"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// forgetBatch is how many decisions of one range justify an entry in its log without waiting for more.
-const forgetBatch = 16
-
-// finished is a commit that every participant knows of, so that its decision can be forgotten.
+// finished is a commit that every participant has logged, so that its verdict can be forgotten.
 type finished struct {
-	txn    ranges.TxnID
-	anchor base.Key
-	since  base.Time
-	// settled says that the decision's range has taken it for an orphan, and will do so at every check until it is forgotten.
-	settled bool
+	txn   ranges.TxnID
+	since base.Time
 }
 
-func (c *Coordinator) finish(f finished) {
-	f.since = c.cluster.Now()
+func (c *Coordinator) finish(id ranges.TxnID) {
+	f := finished{id, c.cluster.Now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.finished = append(c.finished, f)
 }
 
-// Tidy tells anchors to forget the decisions that are finished. Call it now and then.
-//
-// Each decision waits for up to gather, so that others of its range can share a command with it. Where
-// there are hundreds of ranges, nearly every transaction would otherwise cost one more entry in a log.
-func (c *Coordinator) Tidy(gather time.Duration) {
-	c.mu.Lock()
-	all := c.finished
-	c.finished = nil
-	c.mu.Unlock()
-
+// Tidy has the meta group forget the commits that have been finished for a while. Call it now and then.
+// A range has to log what it learns of a holder that is older than a forgotten commit, so the while should outlast nearly all attempts.
+func (c *Coordinator) Tidy(while time.Duration) {
 	now := c.cluster.Now()
-	var commands []ranges.Command
-	var waiting []finished
-	for _, batch := range byAnchor(c.cluster, all) {
-		urgent := slices.ContainsFunc(batch, func(f finished) bool { return f.settled })
-		if !urgent && len(batch) < forgetBatch && now.Sub(batch[0].since).Abs() < gather {
-			waiting = append(waiting, batch...)
-			continue
-		}
-		command := ranges.Command{Key: batch[0].anchor}
-		for _, f := range batch {
-			command.Forget = append(command.Forget, f.txn)
-		}
-		commands = append(commands, command)
-	}
-	c.cluster.Post(commands...)
-
+	var due []ranges.TxnID
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.finished = slices.Concat(waiting, c.finished)
+	for len(c.finished) > 0 && now.Sub(c.finished[0].since).Abs() >= while {
+		due, c.finished = append(due, c.finished[0].txn), c.finished[1:]
+	}
+	c.mu.Unlock()
+	if len(due) > 0 {
+		c.cluster.Finish(due)
+	}
 }
 
-// byAnchor groups decisions by their ranges, and keeps their order.
-func byAnchor(cluster Cluster, all []finished) (batches [][]finished) {
-	index := map[base.Key]int{}
-	for _, f := range all {
-		start := cluster.Locate(f.anchor).Start
-		i, ok := index[start]
-		if !ok {
-			i, batches = len(batches), append(batches, nil)
-			index[start] = i
-		}
-		batches[i] = append(batches[i], f)
-	}
-	return batches
+// Sweep returns nil if no range in the spans will ever need the verdict on an attempt that began before a time.
+func Sweep(ctx context.Context, cluster Cluster, spans []base.Span, horizon base.Time) error {
+	return Broadcast(ctx, cluster, spans, ranges.Command{Sweep: horizon}, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
@@ -34,16 +35,13 @@ func TestARangeWhoseClockIsAheadStillCommits(t *testing.T) {
 	}
 }
 
-// thawed is a cluster as a node sees it whose clock has stood still, until a timestamp brings it the time.
-type thawed struct {
-	*cluster
-	truth base.Time
-}
+// thawed is a cluster as a node sees it whose clock has stood still, until the meta leader tells it the time.
+type thawed struct{ *cluster }
 
 func (c thawed) AskTimestamp() PendingTimestamp {
 	pending := c.cluster.AskTimestamp()
 	return func(ctx context.Context) (base.Timestamp, error) {
-		c.now = max(c.now, c.truth)
+		c.now = max(c.now, c.meta.Logged())
 		return pending(ctx)
 	}
 }
@@ -53,7 +51,8 @@ func TestANodeThatWasFrozenAppliesNoCopyAgain(t *testing.T) {
 	for name, ops := range map[string][]Op{"in two phases": transfer, "in one": transfer[:1], "that fails": failing} {
 		c := newCluster(t)
 		truth := c.now.Add(time.Hour)
-		c.Coordinator = NewCoordinator(1, thawed{c, truth})
+		c.Coordinator = NewCoordinator(1, thawed{c})
+		c.tellMeta(meta.Command{Now: truth})
 		if name != "that fails" { // the ranges have dropped the first copy's outcome
 			c.apply(ranges.Command{Key: key(anchor), Now: truth})
 			c.apply(ranges.Command{Key: key(away), Now: truth})

@@ -22,9 +22,6 @@ const (
 	// It always gets frontRounds of its own rounds, or one whose rounds are slow could never outlast a stream of sharers.
 	frontGrace  = time.Second
 	frontRounds = 5
-	// Behind a holder that has stalled, a transaction tries every stalledPause. Once the holder has outlasted any failover,
-	// which takes less than longStall, it is refused at once: waiting would only keep others from its leader.
-	stalledPause, longStall = 100 * time.Millisecond, 5 * time.Second
 )
 
 // lines queues a node's transactions by the key that they were refused, oldest first.
@@ -82,14 +79,6 @@ func (l *lines) ahead(p *place) (count int) {
 
 // awaitTurn pauses before another attempt, and reports whether there should be one.
 func (t *transaction) awaitTurn(ctx context.Context, pause time.Duration) bool {
-	stalled := t.stalled
-	if t.stalled = 0; stalled > 0 {
-		if t.lockWait > 0 && !t.doubt && stalled > max(longStall, frontRounds*t.round) {
-			t.obstacle = errStalled
-			return false
-		}
-		pause = stalledPause
-	}
 	if t.troubled != "" && t.troubled != t.clash.Key { // it waits for a range, and must not keep others from a key that may be free
 		t.leaveLine()
 	} else if t.clash.Key != "" && (t.place == nil || t.place.Clash != t.clash) {

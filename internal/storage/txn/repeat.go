@@ -21,9 +21,9 @@ func receiptKeys(writes []ranges.Write, anchor base.Key) []base.Key {
 	return keys
 }
 
-// receiptIn returns the [ranges.Prepare.Receipt] for a batch. Only a joint attempt holds receipts.
+// receiptIn returns the [ranges.Prepare.Receipt] for a batch.
 func (t *transaction) receiptIn(batch []ranges.Write) string {
-	if i, _ := slices.BinarySearch(t.receipts, batch[0].Key); t.joint() && i < len(t.receipts) && t.receipts[i] <= boundsOf(batch).Last {
+	if i, _ := slices.BinarySearch(t.receipts, batch[0].Key); i < len(t.receipts) && t.receipts[i] <= boundsOf(batch).Last {
 		return t.repeat
 	}
 	return ""
@@ -47,7 +47,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 	}
 	for keys := a.receipts; len(keys) > 0; {
 		decide := &ranges.Decide{Txn: a.id, Repeat: a.repeat, Failure: a.failure}
-		reply, _ := a.insist(ctx, ranges.Command{Key: keys[0], Decide: decide})
+		reply := a.insist(ctx, ranges.Command{Key: keys[0], Decide: decide})
 		switch {
 		case reply.Err != nil:
 			return a.retry(reply.Err)
@@ -89,6 +89,6 @@ func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) 
 	for _, batch := range byRange(t.cluster, t.writes) {
 		everywhere = append(everywhere, boundsOf(batch))
 	}
-	// Its decision is left to its own coordinator, or its range: it may have had other tables than this copy has.
+	// Only its own coordinator may say that it is finished: it may have had other tables than this copy has.
 	return t.applyAt(ctx, spansOf(everywhere), ranges.Commit{Txn: record.Txn, TS: record.TS})
 }

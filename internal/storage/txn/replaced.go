@@ -37,7 +37,7 @@ func (t *transaction) recallAt(ctx context.Context, former base.Key) (base.Times
 	a := &attempt{transaction: t, id: t.begin()}
 	defer t.end(a.id)
 	for t.obstacle = errContended; ; {
-		reply, _ := t.insist(ctx, ranges.Command{Key: former, Decide: &ranges.Decide{Txn: a.id, Repeat: t.repeat, Failure: errReplaced}})
+		reply := t.insist(ctx, ranges.Command{Key: former, Decide: &ranges.Decide{Txn: a.id, Repeat: t.repeat, Failure: errReplaced}})
 		switch {
 		case isPurged(reply.Err), reply.Err == nil && reply.Status == ranges.Failed && reply.Failure.Code == base.TableNotFound:
 			return 0, errNoOutcome

@@ -2,9 +2,11 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -35,20 +37,42 @@ func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables
 		return err
 	}
 	if o.Decided != 0 {
-		c.finish(finished{txn: o.Txn, anchor: o.Anchor, settled: true})
+		c.cluster.Post(ranges.Command{Key: o.Anchor, Forget: []ranges.TxnID{o.Txn}})
 	}
 	return nil
 }
 
-// outcomeOf returns an orphan's timestamp, or zero if it is aborted.
+// outcomeOf returns an orphan's timestamp, or zero if it is aborted. One that the meta group does not judge was left by a release before disk format 4.
 func (c *Coordinator) outcomeOf(ctx context.Context, o ranges.Orphan, tables Tables) (base.Timestamp, error) {
 	switch {
+	case o.Judged: // if it is too old, the range knows its outcome by now, or else a recovery has lost that with its last writes
+		ruling, _, err := c.cluster.Plead(ctx, meta.Plea{Txn: o.Txn})
+		return ruling.TS, err
 	case o.Joint:
 		return c.appeal(ctx, o)
 	case o.Decided != 0 || tables.Purged(o.Anchor.Table()):
 		return o.Decided, nil
 	}
-	// Aborting at the anchor first is what stops a slow coordinator from committing after all.
-	verdict, _ := c.insist(ctx, ranges.Command{Key: o.Anchor, Decide: &ranges.Decide{Txn: o.Txn}})
+	verdict := c.insist(ctx, ranges.Command{Key: o.Anchor, Decide: &ranges.Decide{Txn: o.Txn}})
 	return verdict.TS, verdict.Err
 }
+
+// appeal returns the outcome of a joint attempt of disk format 3, which had committed if all of its ranges had voted for that.
+// A range asks the meta group for what it has voted for, so nobody asks for an abort in that case.
+func (c *Coordinator) appeal(ctx context.Context, o ranges.Orphan) (base.Timestamp, error) {
+	vote := c.cluster.Send(ctx, fullPatience, ranges.Command{Key: o.Here[0].First, Vote: &ranges.Vote{Txn: o.Txn}})[0]
+	if vote.Err != nil {
+		return 0, vote.Err
+	}
+	if vote.Status != ranges.OK { // the range has split, or has heard the outcome meanwhile
+		return 0, ErrRefused
+	}
+	verdict, err := c.cluster.Arbitrate(ctx, o.Txn, vote.TS)
+	if errors.Is(err, ErrForgotten) {
+		return 0, nil
+	}
+	return verdict, err
+}
+
+// ErrForgotten is how [Cluster.Arbitrate] answers for an attempt that began before the horizon of a [Sweep].
+var ErrForgotten = errors.New("the attempt is too old to have a verdict")

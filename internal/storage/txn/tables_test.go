@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -42,19 +42,21 @@ func newThreeTables(t *testing.T) *threeTables {
 		if !previewed {
 			out = r.Apply(1, encoded)
 		}
-		return Reply{Result: *out.Reply.(*ranges.Result)}
+		return c.answer(r, out)
+	}
+	c.hearing = func(plea meta.Plea) (meta.Ruling, error) {
+		if c.metaDown != nil && c.metaDown() {
+			return meta.Ruling{}, errLost
+		}
+		if ruling := c.hear(plea); c.metaDown == nil || !c.metaDown() {
+			return ruling, nil
+		}
+		return meta.Ruling{}, errLost
 	}
 	return c
 }
 
 func (*threeTables) Locate(key base.Key) base.Span { return base.TableSpan(key.Table()) }
-
-func (c *threeTables) Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
-	if c.metaDown != nil && c.metaDown() {
-		return 0, errLost
-	}
-	return c.cluster.Arbitrate(ctx, id, ts)
-}
 
 // settleIn does a keeper's round for some ranges.
 func (c *threeTables) settleIn(tables ...*ranges.Range) {
@@ -85,13 +87,17 @@ func (c *threeTables) wantNothingKept(tables []*ranges.Range) {
 	}
 }
 
-func TestACommitIsInTheLogsOfOtherTablesBeforeItIsAnswered(t *testing.T) {
+func TestACommitThatWasAnsweredOutlivesItsCoordinatorAndItsAnchor(t *testing.T) {
 	c := newThreeTables(t)
 	c.silent = true // nothing that is sent in the background arrives
 	must.Get(c.commit("", c.ops...))
+	c.drop = inFirstTable
+	for _, r := range c.tables {
+		r.NewTerm()
+	}
+	c.settleIn(c.tables[1:]...)
 	c.wantLoggedInOthers()
-	c.wantNothingKept(c.tables)
-	must.Equal(t, "verdicts", len(c.verdicts), 0)
+	c.wantNothingKept(c.tables[1:])
 }
 
 func TestALostAnchorTearsNoTransactionInOtherTables(t *testing.T) {

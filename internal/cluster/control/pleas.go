@@ -1,0 +1,144 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+)
+
+const (
+	// leastGap is the least time between two of a node's batches of one kind, unless the first has been answered.
+	leastGap = time.Millisecond
+	// mostUnderWay bounds those batches while the leader is slow.
+	mostUnderWay = 4
+	// finishTime outlasts an election. A commit whose end is never reported waits for the next sweep of the verdicts.
+	finishTime = 10 * time.Second
+)
+
+// batcher has the callers that come together share a request.
+type batcher struct {
+	mu       sync.Mutex
+	next     *sharedRequest
+	underWay int
+	lastSent time.Time
+	timed    bool // a timer will call flush
+}
+
+type sharedRequest struct {
+	Request
+	done chan struct{}
+	resp Response
+	err  error
+}
+
+// share has add put a caller's part in a request that has yet to be sent, and returns the answer to all.
+func (c *Client) share(ctx context.Context, b *batcher, add func(*Request)) (*Response, error) {
+	b.mu.Lock()
+	if b.next == nil {
+		b.next = &sharedRequest{done: make(chan struct{})}
+	}
+	shared := b.next
+	add(&shared.Request)
+	c.flush(b)
+	b.mu.Unlock()
+	select {
+	case <-shared.done:
+		return &shared.resp, shared.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// flush sends the next request if it is due. The caller holds b.mu.
+func (c *Client) flush(b *batcher) {
+	if b.next == nil || b.underWay == mostUnderWay {
+		return
+	}
+	gap := time.Duration(c.batchEvery.Load())
+	if b.underWay > 0 {
+		gap = max(gap, leastGap)
+	}
+	then := func(change func()) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		change()
+		c.flush(b)
+	}
+	if early := gap - time.Since(b.lastSent); early > 0 {
+		if !b.timed {
+			b.timed = true
+			time.AfterFunc(early, func() { then(func() { b.timed = false }) })
+		}
+		return
+	}
+	shared := b.next
+	b.next, b.underWay, b.lastSent = nil, b.underWay+1, time.Now()
+	go func() {
+		shared.resp, shared.err = c.callForBatch(&shared.Request)
+		close(shared.done)
+		then(func() { b.underWay-- })
+	}()
+}
+
+// Plead is [txn.Cluster.Plead], except that it only names the catalog, in [Client.Revoked].
+func (c *Client) Plead(ctx context.Context, plea meta.Plea) (_ meta.Ruling, repeated bool, _ error) {
+	if err := ctx.Err(); err != nil {
+		return meta.Ruling{}, false, fmt.Errorf("%w: %w", txn.ErrNotApplied, err)
+	}
+	var place int
+	resp, err := c.share(ctx, &c.pleas, func(r *Request) { place, r.Pleas = len(r.Pleas), append(r.Pleas, plea) })
+	if refusal, is := errors.AsType[*base.Error](err); is && refusal.Code != base.OutcomeUnknown {
+		err = fmt.Errorf("%w: %w", txn.ErrNotApplied, err)
+	}
+	if err != nil {
+		return meta.Ruling{}, false, err
+	}
+	return resp.Result.Rulings[place], resp.Repeated, nil
+}
+
+// Finish implements [txn.Cluster], but waits.
+func (c *Client) Finish(ctx context.Context, commits []ranges.TxnID) {
+	ctx, cancel := context.WithTimeout(ctx, finishTime)
+	defer cancel()
+	_, _ = c.Call(ctx, &Request{Finished: commits}) // see finishTime
+}
+
+// Inquire returns what the meta group knows of some attempts.
+func (c *Client) Inquire(ctx context.Context, attempts []ranges.TxnID) (*ranges.Findings, error) {
+	var place int
+	resp, err := c.share(ctx, &c.inquiries, func(r *Request) { place, r.Inquiry = len(r.Inquiry), append(r.Inquiry, attempts...) })
+	if err != nil {
+		return nil, err
+	}
+	findings := *resp.Findings
+	findings.Verdicts = findings.Verdicts[place:][:len(attempts)]
+	return &findings, nil
+}
+
+// concernsVerdicts reports whether a request is answered by the log or by any replica's state, so that its leader need not be confirmed.
+func (r *Request) concernsVerdicts() bool { return r.Pleas != nil || r.Finished != nil || r.Inquiry != nil }
+
+// hear logs the verdicts on a batch of pleas. It proposes under the oracle's lock, so that they are in the order of their timestamps.
+func (l *Leader) hear(ctx context.Context, req *Request) (meta.Result, error) {
+	l.oracleMu.Lock()
+	first, err := l.issueLocked(ctx, len(req.Pleas))
+	if err != nil {
+		l.oracleMu.Unlock()
+		return meta.Result{}, err
+	}
+	hearing := l.machine.NewHearing(l.oracle.Term, first, req.Pleas)
+	hearing.Finished = req.Finished
+	await := l.submit(statemachine.Encode(nil, &meta.Command{Hearing: hearing}))
+	l.oracleMu.Unlock()
+	result, err := await(ctx)
+	result.TS = first
+	return result, err
+}

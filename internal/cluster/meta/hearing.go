@@ -1,0 +1,128 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+//msgp:vartuple Plea Ruling
+
+// The meta group decides every attempt that takes locks, and gives it its timestamp in the same entry. Two rules follow:
+//   - The first verdict on an attempt stands.
+//   - Commits are logged in the order of their timestamps. So any replica can tell a range, for each holder of a key,
+//     either that it has committed or that it can only commit above all that have. The range waits for no holder.
+
+// Plea asks for a verdict on an attempt. Only its coordinator may ask for a commit, and only once it is prepared everywhere.
+type Plea struct {
+	Txn    ranges.TxnID
+	Commit bool
+	// It is aborted instead if its timestamp would not exceed Floor, if the cluster's time has passed an Expires
+	// that is not zero, or if a right has been taken away since the Catalog against which it was checked.
+	Floor   base.Timestamp
+	Expires base.Time
+	Catalog CatalogVersion
+}
+
+// Ruling answers a plea with the verdict that stands.
+type Ruling struct {
+	TS base.Timestamp // zero for an abort
+	// TooOld says that the attempt began before the [Verdicts.Horizon]. It will never commit from now on, and may have long ago.
+	TooOld bool
+}
+
+// Hearing is a batch of pleas, as it is logged.
+type Hearing struct {
+	Term     uint64           // in which the timestamps were issued
+	Verdicts []ranges.Verdict `msg:",omitempty"` // those that are asked for
+	// Finished has commits that every participant has logged, and for which no second plea is on its way.
+	Finished []ranges.TxnID `msg:",omitempty"`
+}
+
+// Commits are kept in memory, since nearly all are finished within a second. One that has outlasted inMemory moves to the store.
+const inMemory = 15 * time.Second
+
+// NewHearing gives each plea one of the timestamps from first on, which were issued after the pleas came. It is safe for concurrent use.
+func (m *Machine) NewHearing(term uint64, first base.Timestamp, pleas []Plea) *Hearing {
+	h := &Hearing{Term: term, Verdicts: make([]ranges.Verdict, len(pleas))}
+	revoked, now := m.Revoked(), m.Logged()
+	for i, p := range pleas {
+		ts := first + base.Timestamp(i)
+		if h.Verdicts[i].Txn = p.Txn; p.Commit && ts > p.Floor && p.Catalog >= revoked && (p.Expires == 0 || now <= p.Expires) {
+			h.Verdicts[i].TS = ts
+		}
+	}
+	return h
+}
+
+// hear takes a timestamp only from an entry of the term that issued it. That entry's commit shows that no later leader had issued any by then.
+func (m *Machine) hear(term uint64, h *Hearing) Result {
+	for _, id := range h.Finished {
+		m.Verdicts.Forgotten = max(m.Verdicts.Forgotten, m.commits[id])
+		delete(m.commits, id)
+	}
+	rulings := make([]Ruling, len(h.Verdicts))
+	for i, v := range h.Verdicts {
+		switch ts, stands := m.verdictOn(v.Txn); {
+		case stands:
+			rulings[i].TS = ts
+		case v.Txn.Began < m.Verdicts.Horizon:
+			rulings[i].TooOld = true
+		case term == h.Term && v.TS > m.Verdicts.Highest:
+			m.commits[v.Txn], m.Verdicts.Highest, rulings[i].TS = v.TS, v.TS, v.TS
+		default:
+			m.record(ranges.Verdict{Txn: v.Txn})
+		}
+	}
+	return Result{Rulings: rulings}
+}
+
+// Inquire tells a range what it needs to know of some attempts. The answer is true on any replica, however far behind.
+func (m *Machine) Inquire(attempts []ranges.TxnID) ranges.Findings {
+	f := ranges.Findings{Verdicts: make([]ranges.Verdict, len(attempts)), Highest: m.Verdicts.Highest, Forgotten: m.Verdicts.Forgotten}
+	for i, id := range attempts {
+		ts, _ := m.verdictOn(id)
+		f.Verdicts[i] = ranges.Verdict{Txn: id, TS: ts}
+	}
+	return f
+}
+
+func (m *Machine) verdictOn(id ranges.TxnID) (ts base.Timestamp, stands bool) {
+	if ts, stands = m.commits[id]; stands || id.Began > m.Verdicts.Newest {
+		return ts, stands
+	}
+	v := Verdict{Coordinator: id.Coordinator, Serial: id.Serial}
+	stands = m.load(v.key(), &v)
+	return v.TS, stands
+}
+
+func (m *Machine) record(v ranges.Verdict) {
+	m.judge(Verdict{Coordinator: v.Txn.Coordinator, Serial: v.Txn.Serial, TS: v.TS, Began: v.Txn.Began})
+}
+
+// storeOldCommits moves the commits that were there at its last turn.
+func (m *Machine) storeOldCommits(before base.Time) {
+	if len(m.commits) == 0 || m.Now/base.Time(inMemory) == before/base.Time(inMemory) {
+		return
+	}
+	for id, ts := range m.commits {
+		if ts <= m.Verdicts.Aged {
+			m.record(ranges.Verdict{Txn: id, TS: ts})
+			delete(m.commits, id)
+		}
+	}
+	m.Verdicts.Aged = m.Verdicts.Highest
+}
+
+// Unfinished returns the commits that are in memory, in order.
+func (m *Machine) Unfinished() []ranges.Verdict {
+	all := slices.Grow([]ranges.Verdict(nil), len(m.commits))
+	for id, ts := range m.commits {
+		all = append(all, ranges.Verdict{Txn: id, TS: ts})
+	}
+	slices.SortFunc(all, func(a, b ranges.Verdict) int { return cmp.Compare(a.TS, b.TS) })
+	return all
+}

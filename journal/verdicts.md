@@ -1,0 +1,48 @@
+# The meta group decides every commit
+
+## The problem
+
+On 64 machines, with 150,000 row writes a second and Zipf 0.99, 47% of transactions committed. [One cause](bug-hot-range-collapse.md) was the cost of waiting. The root was the waiting itself.
+
+A read shows a row as it was at a timestamp, so a committed write cannot be shown while another holder of its key might still commit below it. Only that holder's coordinator and its anchor knew.
+A hot key has hundreds of holders from all nodes, so each of its writes waited for the slowest machine in the cluster. If the anchor was down, it [waited for good](bug-hot-key-504.md).
+
+## The rule
+
+**The meta group decides every attempt that takes locks, and gives it its timestamp in the same entry of its log.** Commits are logged in the order of their timestamps.
+So it knows of any attempt that it has committed, or that it can only commit above all that have. A range in which a commit waits asks it about the other holders, and goes on with the answer. Nobody is aborted for being slow.
+
+That one protocol has replaced two: the anchor's decision, and [the votes of a transaction over several tables](bug-lost-range-tears-other-tables.md). Both remain only to replay and settle what an earlier release has left.
+
+## Options
+
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| Show adds out of order, since they commute. | A version would no longer name one value. A client could read a version, a lower add could arrive, and a put with `if_version` would then erase it. |
+| Answer writes at once, and have reads wait. | A quarter of reads are of hot rows. |
+| Abort a holder that lags. | Everybody still waits for the time limit. A slow coordinator either starves, or is given longer and holds up the rest. A holder whose anchor is down cannot be aborted. |
+| Ask the holder's anchor to promise a later timestamp. | The key then waits for the slowest anchor in place of the slowest coordinator. |
+| Let the hottest key's range decide, and take the timestamp itself. | It frees only one key of a transaction, and cannot serve two tables, where no range may decide alone. |
+| Have the ranges vote on every transaction that meets a holder. | Most meet one, and each would need a Raft round more in every range. |
+| **The meta group decides.** | A transaction whose coordinator led its anchor takes a round trip more, and one group takes part in every commit. |
+
+We had rejected the last before, for its load, without measuring that. Every transaction already asked the meta leader for a timestamp, in batches. The same batch is now one entry in its log.
+
+## Hazards
+
+| Hazard | Rule |
+|---|---|
+| A deposed meta leader issues old timestamps. | A timestamp counts only in an entry of the term that issued it. That entry's commit is the confirmation, so none is needed before it. |
+| A key or table is deleted between the check and the timestamp, or the coordinator's clock was frozen. | The request names the catalog that it was checked against, and its deadline. The leader asks for an abort if either has passed. |
+| A commit is forgotten, and a range's deposed leader takes it to be still open. Its preview would contradict its log. | The answer gives the highest forgotten timestamp. If a holder could be below that, the answer goes through the range's log. |
+| A late copy of a request gives a forgotten commit a second timestamp. | A commit that was asked for twice is left to the sweep. |
+| Verdicts pile up while a range is down. | Nothing new can be prepared there, so only the commits that were under way remain. They move from memory to the store after 15 to 30 s. They are no part of the catalog, so no briefing has them. |
+
+## The model
+
+`txn.TestNoOrderOfVerdictsAndFindingsShowsAWrongRow` searches every order of some deposits' prepares, verdicts, previews, commits and ends, with inquiries and a change of leader. It runs the product's two state machines.
+
+**It found a wrong read that the earlier design had too.** A leader is confirmed for a read, and pauses. Its successor prepares and commits an add. The old leader then previews a higher commit that it had prepared itself, and the read takes that row, which lacks the add.
+The simulation had passed 1,500 seeds, since its reads take no time. A read now takes only a preview that was there before its confirmation, and otherwise the store's row.
