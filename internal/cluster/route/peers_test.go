@@ -108,9 +108,11 @@ func routerTo(t *testing.T, answers ...func(respond func(response))) *Router {
 	entry := meta.Range{Descriptor: base.Descriptor{ID: 7, Span: base.TableSpan(1), Generation: 1}, Leader: 1, Term: 1}
 	for i, answer := range answers {
 		m := startMember(t, base.NodeID(i+1), 0)
-		m.Transport.Handle(MethodRead, func(_ []byte, reply func([]byte, error)) {
-			answer(func(resp response) { reply(statemachine.Encode(nil, &resp), nil) })
-		})
+		for _, method := range []transport.Method{MethodRead, MethodRange} {
+			m.Transport.Handle(method, func(_ []byte, reply func([]byte, error)) {
+				answer(func(resp response) { reply(statemachine.Encode(nil, &resp), nil) })
+			})
+		}
 		self.Learn([]meta.Node{m.Node})
 		entry.Descriptor.Replicas = append(entry.Descriptor.Replicas, base.Replica{ID: base.NewReplicaID(1, m.ID)})
 	}
