@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -92,6 +91,7 @@ func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 	if !plan.Complete() && !f.askForRows(ctx, plan, reply, answer) {
 		return false
 	}
+	f.makeRoom()
 	*f.data, err = plan.AppendPiece(*f.data, *answer)
 	// A checksum alone could miss a wrong row of the earlier copy.
 	if ok = err == nil && f.digest != "" && f.finish(); !ok {
@@ -123,13 +123,13 @@ func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bo
 	reply.drop()
 	request := func(ctx context.Context, n *node) *http.Request {
 		req := f.client.request(ctx, n, &call{
-			method: http.MethodPost, path: *f.path.Load(), query: fmt.Sprintf("offset=%d&length=%d", f.Offset, f.Bytes), body: question,
+			method: http.MethodPost, path: *f.path.Load(), query: f.query(0), body: question,
 		})
 		req.Header["Content-Type"] = binaryType
 		req.Header.Set(piece.AcceptColumnsHeader, reply.progress().String())
 		return req
 	}
-	receive := func(answer http.Header, body io.Reader) error {
+	receive := func(answer http.Header, body *watchedBody) error {
 		tag, err := piece.ParseTag(answer.Get(piece.ColumnsHeader))
 		if err == nil && tag.Bytes <= delta.MaxMessageBytes {
 			return reply.receive(tag, body)
@@ -148,7 +148,7 @@ func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bo
 			fruitless = 0
 		case fruitless == maxDeltaAttempts, reply.restarts >= maxColumnRestarts, fail.foreign, fail.code != "" && !fail.transient:
 			return false // a node of the first release, or a proxy that allows no POST, also ends up here
-		case errors.Is(fail.err, errMoved), fruitless < maxDeltaAttempts-1 && linkDropped(ctx, fail):
+		case errors.Is(fail.err, errMoved), errors.Is(fail.err, errStalled), fruitless < maxDeltaAttempts-1 && linkDropped(ctx, fail):
 		case retry.next(ctx, n, fail) != nil:
 			return false
 		}

@@ -1,9 +1,6 @@
 package client
 
-import (
-	"slices"
-	"sync"
-)
+import "sync"
 
 var pieceBuffers, wireBuffers bufferPool
 
@@ -16,7 +13,9 @@ func (p *bufferPool) get(size int) *[]byte {
 	if !ok {
 		buf = new([]byte)
 	}
-	*buf = slices.Grow((*buf)[:0], size)
+	if *buf = (*buf)[:0]; cap(*buf) < size {
+		*buf = make([]byte, 0, size+size/4) // so that it will do for most other pieces
+	}
 	return buf
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -35,6 +36,7 @@ func tableOf(export Export) *schema.Table {
 type packed struct {
 	frames   *[]byte // from wireBuffers; nil if none has arrived
 	tag      piece.Tag
+	shape    patch.Shape // of the text that a piece's frames stand for
 	restarts int
 }
 
@@ -52,8 +54,10 @@ func (p *packed) drop() {
 	p.frames, p.tag = nil, piece.Tag{}
 }
 
-// receive keeps every byte of an answer, even if it is cut short. The answer goes on from the bytes so far if it has their tag.
-func (p *packed) receive(tag piece.Tag, body io.Reader) (err error) {
+func (p *packed) isWhole() bool { return p.frames != nil && int64(len(*p.frames)) >= p.tag.Bytes }
+
+// expect prepares for an answer, which goes on from the bytes so far if it has their tag.
+func (p *packed) expect(tag piece.Tag) {
 	if tag != p.tag {
 		if p.progress().Bytes > 0 {
 			p.restarts++
@@ -61,6 +65,11 @@ func (p *packed) receive(tag piece.Tag, body io.Reader) (err error) {
 		p.drop()
 		p.frames, p.tag = wireBuffers.get(int(tag.Bytes)+1), tag
 	}
+}
+
+// receive keeps every byte of an answer, even if it is cut short.
+func (p *packed) receive(tag piece.Tag, body io.Reader) (err error) {
+	p.expect(tag)
 	if *p.frames, err = fill(*p.frames, body); int64(len(*p.frames)) < tag.Bytes {
 		return err
 	}
@@ -72,24 +81,44 @@ func (f *fetch) takesColumns() bool {
 	return f.columns != nil && f.takesPatches() && len(*f.data) == 0 && f.packed.restarts < maxColumnRestarts
 }
 
-// receiveColumns decodes the frames into f.data once they are whole.
-func (f *fetch) receiveColumns(answer http.Header, body io.Reader) error {
-	p, announced := &f.packed, answer.Get(piece.ColumnsHeader)
+// requestColumns asks for nothing but frames of columns, which may be those of stacks.
+func (d *download) requestColumns(ctx context.Context, n *node, query string, has piece.Progress) *http.Request {
+	req := d.client.request(ctx, n, &call{method: http.MethodGet, path: *d.path.Load(), query: query})
+	req.Header.Set(patch.AcceptHeader, patch.Progress{}.String())
+	req.Header.Set(piece.AcceptColumnsHeader, has.String())
+	req.Header["Accept-Encoding"] = acceptZstd
+	return req
+}
+
+func (f *fetch) mayHave(tag piece.Tag) bool {
+	return f.takesColumns() && tag.Bytes <= maxStackFactor*f.Bytes+maxBlockBytes
+}
+
+// receiveColumns adds a body to f.packed.
+func (f *fetch) receiveColumns(answer http.Header, shape patch.Shape, body *watchedBody) error {
+	announced := answer.Get(piece.ColumnsHeader)
 	tag, err := piece.ParseTag(announced)
-	if err != nil || !f.takesColumns() || tag.Bytes > maxStackFactor*f.Bytes+maxBlockBytes {
+	if err != nil || !f.mayHave(tag) {
 		f.unpatched = true
 		return fmt.Errorf("a piece of %d bytes came with the unexpected columns %.100q", f.Bytes, announced)
 	}
-	if err := p.receive(tag, body); err != nil {
-		return err
+	f.gotColumns.Store(true)
+	f.packed.shape = shape
+	return f.receiveStriped(tag, body)
+}
+
+// unpack waits until the writer is near, and turns whole frames into f.data. Frames that cannot be decoded leave that empty.
+func (f *fetch) unpack(ctx context.Context) {
+	f.land()
+	defer f.packed.drop()
+	select {
+	case <-f.place.near:
+	case <-ctx.Done():
+		return
 	}
-	defer p.drop()
-	if err := f.expect(answer.Get(patch.ShapeHeader)); err != nil {
-		return err
-	}
-	// Frames that cannot be decoded leave f.data empty, and so count as a bad copy.
-	if text, err := frameCodec.AppendText(*f.data, *p.frames, f.length(), f.columns); err == nil {
+	f.shape = f.packed.shape
+	f.makeRoom()
+	if text, err := frameCodec.AppendText(*f.data, *f.packed.frames, f.length(), f.columns); err == nil {
 		*f.data = text
 	}
-	return nil
 }

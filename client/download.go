@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"iter"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -18,14 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
-const (
-	shortestIdle = time.Second
-	// A list of pieces is asked for again after listLife, because homes change. A list that was made while an export node was away names
-	// storage nodes, which send far more slowly. Each list is used for at least leastListUse pieces, so that lists take little of a slow link.
-	listLife, leastListUse = 3 * time.Second, 16
-	// maxPieceBytes is far above any real piece. It bounds what a wrong list can make us allocate.
-	maxPieceBytes = 64 << 20
-)
+const shortestIdle = time.Second
 
 // Position is a place between two pieces of an export. The zero value is the start.
 type Position struct {
@@ -39,9 +31,8 @@ type DownloadOptions struct {
 	From Position
 	// OnPiece is called after each write, with the position reached. An error stops the download.
 	OnPiece func(Position) error
-	// Parallel is how many pieces are fetched at once. By default that is 4, and grows to 8 for each
-	// node (32 at least), 256 or 512 MiB while the cluster is what the download waits for.
-	// Memory use is up to twice that many pieces, of a few megabytes each.
+	// Parallel, if positive, is how many pieces are fetched or held at once. Memory use is up to twice that many pieces, of a few
+	// megabytes each. By default the number follows the link, the cluster and the writer, and the pieces take up to 512 MiB.
 	Parallel int
 	// BytesPerSecond, if positive, limits what is read from the network.
 	BytesPerSecond int64
@@ -53,6 +44,9 @@ type DownloadOptions struct {
 	Base io.Reader
 	// WireBytes, if set, has the bytes of the answers for pieces added to it as they arrive, repeats included.
 	WireBytes *atomic.Int64
+	// Zstd says that the caller of [Client.Receive] would compress the text. While the link is quicker than that would be, pieces
+	// then come with the nodes' own zstd frames. Those are about twice as long as the columns that come otherwise.
+	Zstd bool
 }
 
 // Download writes an export's bytes to w, in order. Each write is one piece, which is a run of whole rows that
@@ -62,6 +56,20 @@ type DownloadOptions struct {
 // Dropped links and dead or slow nodes cost only time. However slow w is, the export does not go idle.
 // Download waits for an export that is preparing. It neither confirms progress nor deletes the export.
 func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts DownloadOptions) error {
+	opts.Zstd = false
+	return c.Receive(ctx, export, opts, func(p *Received) error {
+		defer p.Release()
+		n, err := w.Write(p.Text)
+		if err == nil && n < len(p.Text) {
+			return io.ErrShortWrite
+		}
+		return err
+	})
+}
+
+// Receive is [Client.Download] for a caller that works on several pieces at once. It hands each piece to take, in order.
+// The piece is then the caller's, who should release it when done with it.
+func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOptions, take func(*Received) error) error {
 	export, err := c.AwaitExport(ctx, export, nil)
 	if err != nil {
 		return err
@@ -70,24 +78,9 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	if err != nil {
 		return err
 	}
-	_, path := splitDownloadURL(export.URL)
-	if path == "" {
-		return fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
-	}
-	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
-	if table := tableOf(export); table != nil {
-		if d.columns = columns.NewDecoder(table, d.format); opts.Base != nil {
-			d.base = newEarlierCopy(table, d.format, opts.Base)
-		}
-	}
-	d.path.Store(&path)
-	if opts.BytesPerSecond > 0 {
-		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
-		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
-	}
-	for _, u := range export.URLs {
-		root, _ := splitDownloadURL(u)
-		c.nodes.learn(root)
+	d, err := c.newDownload(export, opts)
+	if err != nil {
+		return err
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -96,6 +89,7 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 	defer cancel(nil)
 	queue := make(chan *fetch, max(opts.Parallel, maxWindowPieces)+1) // room for the window, and a failure
 	group.Go(func() { orCancel(cancel, func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) }) })
+	group.Go(func() { orCancel(cancel, func() { d.fitToLink(ctx) }) })
 	group.Go(func() {
 		defer close(queue)
 		orCancel(cancel, func() { d.list(ctx, &group, opts.From.Offset, queue) })
@@ -103,27 +97,27 @@ func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts 
 
 	at := opts.From
 	for f := range queue {
-		awaited, ready := len(f.done) == 0, time.Now()
+		select {
+		case err = <-f.done:
+		case <-ctx.Done():
+		}
 		// A wide window holds many pieces that have arrived, and a caller that has given up wants none of them.
-		if err := <-f.done; ctx.Err() != nil {
+		if ctx.Err() != nil {
 			return ended(ctx)
 		} else if err != nil {
 			return err
 		}
-		// On a long link pieces arrive together. The writer waits only for the first, but it has been idle for all of them.
-		if idle := time.Duration(d.idle.Add(int64(time.Since(ready)))) - f.idleBefore; idle > time.Since(f.queued)/2 {
-			awaited = true
-		}
-		if err := f.writeTo(w); err != nil {
+		p := f.received(at)
+		at = p.End
+		if err := take(p); err != nil {
 			return err
 		}
-		at = Position{Offset: at.Offset + f.Bytes, Checksum: at.Checksum + f.checksum}
 		if opts.OnPiece != nil {
 			if err := opts.OnPiece(at); err != nil {
 				return err
 			}
 		}
-		d.window.leave(f.Piece, f.took, awaited)
+		d.window.leave(time.Now())
 	}
 	if at.Offset < export.Bytes && ctx.Err() != nil {
 		return ended(ctx)
@@ -153,77 +147,74 @@ type download struct {
 	limiter *rate.Limiter          // nil for no limit
 	pace    *pace
 	window  *window
+	link    link
 	wire    *atomic.Int64
-	idle    atomic.Int64 // nanoseconds that the writer has waited for pieces
+	zstd    bool         // the nodes' frames are of use
 	fetched atomic.Int64 // pieces
 	asked   atomic.Bool  // a request for bytes has started since keepAlive last looked
+
+	gotColumns, batchRefused atomic.Bool
 }
 
-// list queues a fetch for each piece from offset on, and starts it once it has a place in the window.
+func (c *Client) newDownload(export Export, opts DownloadOptions) (*download, error) {
+	_, path := splitDownloadURL(export.URL)
+	if path == "" {
+		return nil, fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
+	}
+	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
+	if table := tableOf(export); table != nil {
+		if d.columns = columns.NewDecoder(table, d.format); opts.Base != nil {
+			d.base = newEarlierCopy(table, d.format, opts.Base)
+		}
+	}
+	d.path.Store(&path)
+	if opts.BytesPerSecond > 0 {
+		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
+		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
+	}
+	d.zstd = opts.Zstd && d.base == nil && d.limiter == nil
+	for _, u := range export.URLs {
+		root, _ := splitDownloadURL(u)
+		c.nodes.learn(root)
+	}
+	return d, nil
+}
+
+// takesFrames reports whether pieces are now best asked for as the nodes' zstd frames.
+func (d *download) takesFrames() bool {
+	return d.zstd && d.link.isFast(d.client.nodes.leastRoundTrip())
+}
+
+// list queues a fetch for each piece from offset on, and starts them as the window has room.
 // Its own failure is queued too, so that the pieces before it are still written.
 func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
+	var entered []*fetch
+	var room, perRequest int
+	defer func() { d.start(ctx, group, entered, perRequest) }()
 	for p, err := range d.client.allPieces(ctx, d.export, offset) {
-		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, listing: p.took, done: make(chan error, 1)}
+		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, listing: p.took, data: new([]byte), done: make(chan error, 1)}
 		if err == nil && p.Offset != offset {
 			err = fmt.Errorf("export %s has no piece that starts at byte %d", d.export.ID, offset)
 		}
 		if err == nil {
 			f.checksum, err = ParseChecksum(p.Checksum)
 		}
-		if err == nil {
-			err = d.window.enter(ctx, f.Piece)
+		if err == nil && len(entered) == 0 {
+			room, perRequest, err = d.window.awaitRoom(ctx)
 		}
-		f.queued, f.idleBefore = time.Now(), time.Duration(d.idle.Load())
 		if queue <- f; err != nil {
 			f.done <- err
 			return
 		}
-		if d.base != nil {
+		if f.place = d.window.enter(f.Piece); d.base != nil {
 			f.turn = d.base.nextTurn()
 		}
-		group.Go(func() { f.done <- contain.Call(func() error { return f.run(ctx) }) })
+		if entered = append(entered, f); len(entered) == room || p.isLast {
+			d.start(ctx, group, entered, perRequest)
+			entered = nil
+		}
 		offset += f.Bytes
 	}
-}
-
-// listed is a piece, with the home of the next one in the same list.
-type listed struct {
-	Piece
-	nextNode string
-	took     time.Duration // to get that list
-}
-
-// allPieces yields an export's pieces, from the one that holds offset to the end or to the first error.
-func (c *Client) allPieces(ctx context.Context, export Export, offset int64) iter.Seq2[listed, error] {
-	return func(yield func(listed, error) bool) {
-		var took time.Duration
-		var asked time.Time
-		var used int
-		for pieces := []Piece(nil); offset < export.Bytes; pieces = pieces[1:] {
-			var err error
-			if used++; len(pieces) == 0 || used > leastListUse && time.Since(asked) > listLife {
-				asked, used = time.Now(), 1
-				pieces, err = c.Pieces(ctx, export.ID, offset)
-				took = time.Since(asked)
-			}
-			if err == nil && (len(pieces) == 0 || !pieces[0].holds(offset, export.Bytes)) {
-				err = fmt.Errorf("export %s lists no valid piece at byte %d", export.ID, offset)
-			}
-			if err != nil {
-				yield(listed{}, err)
-				return
-			}
-			if !yield(listed{pieces[0], pieces[min(1, len(pieces)-1)].Node, took}, nil) {
-				return
-			}
-			offset = pieces[0].Offset + pieces[0].Bytes
-		}
-	}
-}
-
-// holds reports whether p is a possible piece of a file of some size, and has the byte at an offset.
-func (p Piece) holds(offset, size int64) bool {
-	return 0 <= p.Offset && p.Offset <= offset && offset-p.Offset < p.Bytes && p.Bytes <= min(maxPieceBytes, size-p.Offset)
 }
 
 // renewPath asks for the export's URL again after a path was refused, and reports whether there is now another.

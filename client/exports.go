@@ -106,8 +106,13 @@ func (c *Client) ResumeToken(ctx context.Context, id string, offset int64) (Toke
 // Pieces lists some consecutive pieces of an export, from the one that holds offset.
 // Asking keeps the export from going idle.
 func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, error) {
+	return c.piecesFrom(ctx, nil, id, offset)
+}
+
+// piecesFrom asks a given node first, unless that is nil.
+func (c *Client) piecesFrom(ctx context.Context, n *node, id string, offset int64) ([]Piece, error) {
 	body, err := c.do(ctx, &call{
-		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset),
+		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset), prefer: n,
 		accept: func(body []byte) bool { return gjson.GetBytes(body, "pieces").Exists() },
 		// The list may be longer than a bad link can carry without a drop, so the part of it that arrived is used.
 		usable: func(prefix []byte) bool { return len(wholePieces(prefix)) > 0 },

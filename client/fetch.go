@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -23,7 +24,9 @@ const (
 	stallCheck = 350 * time.Millisecond
 	// probeRoundTrips is what a probe takes on a new connection with TLS.
 	probeRoundTrips = 3
-	watchEvery      = 50 * time.Millisecond
+	// A connection is replaced once it has brought nothing for stallTime and so many round trips, however well its node is.
+	stallTime, stallRoundTrips = 2 * time.Second, 4
+	watchEvery                 = 50 * time.Millisecond
 	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
 	maxBadCopies = 3
 	// maxAbsences bounds how often a fetch goes back to a piece's own node, in case that node keeps coming and going.
@@ -41,6 +44,7 @@ const (
 var (
 	errMoved   = errors.New("another node has time for the piece")
 	errSlow    = errors.New("much slower than other nodes")
+	errStalled = errors.New("the connection has stalled")
 	errTooLong = errors.New("more bytes than were asked for")
 	acceptZstd = []string{"zstd"}
 
@@ -60,8 +64,8 @@ type fetch struct {
 	Piece
 	second     string        // another node to ask: the home of the next piece
 	listing    time.Duration // how long it took to list this piece, which is at least a round trip
-	queued     time.Time
-	idleBefore time.Duration // the download's idle counter when the fetch was queued
+	place      *place
+	others     int // pieces that share the request, if this stands for a batch
 	assignment *assignment
 	turn       baseTurn
 	checksum   uint64
@@ -69,16 +73,21 @@ type fetch struct {
 	done       chan error
 	took       time.Duration // the last request for it
 
-	data   *[]byte     // the bytes so far; from pieceBuffers
+	data   *[]byte     // the bytes so far; from pieceBuffers, unless it has no room yet
 	shape  patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
 	packed packed      // the bytes so far, if they come as columns
+	frames *[]byte     // from wireBuffers: f.data as zstd, if that is wanted and came in one answer
 	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
 	// as its own text, which also makes the node check its cache.
 	unpatched bool
 	// fruitless counts the compressed answers in a row that were cut within their first zstd block, of which nothing can be kept.
 	fruitless int
 	detours   int // how often a node was left for being slow
-	absences  int // how often another node has stood in until the piece's own is back
+	stalls    int // how often a connection was replaced
+	// patient says that the last connection was replaced before it had brought anything, so the wait is probably for the node.
+	patient  bool
+	landed   bool // the window and the pace have been told that the piece has come
+	absences int  // how often another node has stood in until the piece's own is back
 	// crowdedOut says that the last request got no bytes, while its node sent some for other pieces.
 	// If the link then dropped, that is no sign of trouble with the node or the piece.
 	crowdedOut bool
@@ -86,17 +95,47 @@ type fetch struct {
 
 // run fills f.data with the verified piece.
 func (f *fetch) run(ctx context.Context) error {
-	f.data = pieceBuffers.get(int(f.Bytes) + bufferSlack)
-	f.assignment = f.pace.choose(f.client.nodes.learn(f.Node), f.client.nodes.learn(f.second))
-	defer f.assignment.end()
 	defer f.packed.drop()
-	defer f.fetched.Add(1)
+	defer f.land()
+	if f.packed.isWhole() { // from a batch
+		if f.unpack(ctx); len(*f.data) > 0 && f.finish() {
+			return nil
+		}
+		f.restart()
+		f.unpatched = true
+	}
 	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck+probeRoundTrips*f.listing)
-
 	if f.base != nil && f.fromBase(ctx) {
 		return nil
 	}
+	f.unpatched = f.unpatched || f.arrived() == 0 && f.takesFrames()
+	return f.askUntilWhole(ctx)
+}
 
+// land tells the download that the piece needs no more of the network, unless it turns out to be a bad copy.
+func (f *fetch) land() {
+	if !f.landed {
+		f.landed = true
+		f.assignment.end()
+		f.fetched.Add(1)
+		bytes := f.arrived()
+		if f.frames != nil {
+			bytes += int64(cap(*f.frames))
+		}
+		f.window.arrive(f.place, f.Piece, bytes, f.took)
+	}
+}
+
+// makeRoom lets f.data hold the whole piece, or its stack.
+func (f *fetch) makeRoom() {
+	size := int(f.length()) + bufferSlack
+	if cap(*f.data) == 0 {
+		f.data = pieceBuffers.get(size)
+	}
+	*f.data = slices.Grow(*f.data, max(size-len(*f.data), 0))
+}
+
+func (f *fetch) askUntilWhole(ctx context.Context) error {
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
 	for badCopies, excused := 0, false; ; {
@@ -107,6 +146,10 @@ func (f *fetch) run(ctx context.Context) error {
 		fail := f.attempt(ctx, n, &retry, f.request, f.receive)
 		if fail == nil {
 			f.pace.record(n, f.took)
+		}
+		if f.packed.isWhole() {
+			f.unpack(ctx)
+			retry.since = time.Now() // the wait for the writer is no outage
 		}
 		// A dropped link is not the node's fault, and any other node would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
@@ -121,7 +164,7 @@ func (f *fetch) run(ctx context.Context) error {
 			}
 			f.restart()
 			f.unpatched, fail = true, &failure{err: err, transient: true}
-		case errors.Is(fail.err, errMoved), fail.code == Forbidden && f.renewPath(ctx, path):
+		case errors.Is(fail.err, errMoved), errors.Is(fail.err, errStalled) && f.arrived() == had, fail.code == Forbidden && f.renewPath(ctx, path):
 			continue
 		case f.arrived() > had:
 			if retry, excused = f.client.newRetrier(), false; dropped {
@@ -182,6 +225,7 @@ func (f *fetch) takesPatches() bool {
 // restart discards what has arrived, so that the piece is fetched from its start.
 func (f *fetch) restart() {
 	*f.data, f.shape, f.unpatched = (*f.data)[:0], patch.Shape{}, f.unpatched || f.shape.Patched()
+	f.frames = nil
 }
 
 // finish applies any patches, and reports whether f.data is then the piece.
@@ -206,18 +250,17 @@ func (f *fetch) finish() (ok bool) {
 // attempt makes one request about the piece to n, and hands the answer to receive.
 // It returns nil if the answer ended cleanly.
 func (f *fetch) attempt(
-	ctx context.Context, n *node, retry *retrier, request func(context.Context, *node) *http.Request, receive func(http.Header, io.Reader) error,
+	ctx context.Context, n *node, retry *retrier, request func(context.Context, *node) *http.Request, receive func(http.Header, *watchedBody) error,
 ) *failure {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	sent := f.pace.bytesFrom(n)
-	body := &watchedBody{ctx: ctx, download: f.download, node: n, sent: sent}
-	interval, slow, absent := n.patience(retry.stretch(stallCheck)), f.pace.limit()<<min(f.detours, 6), f.absentHome(n)
+	body := &watchedBody{watched: &watched{ctx: ctx, download: f.download, node: n, sent: sent, asked: time.Now()}}
 	req := request(ctx, n)
-	go orCancel(cancel, func() { f.watch(ctx, cancel, n, body, uploadTime(req.ContentLength), interval, slow, absent) })
-	defer func(before int64) { f.crowdedOut = body.received == 0 && sent.Load() > before }(sent.Load())
+	limits := f.limitsOn(n, retry, req)
+	go orCancel(cancel, func() { f.watch(ctx, cancel, body.watched, limits) })
+	defer func(before int64) { f.crowdedOut = body.received.Load() == 0 && sent.Load() > before }(sent.Load())
 
-	start := time.Now()
 	f.asked.Store(true)
 	resp, fail := f.client.roundTrip(n, req)
 	if fail == nil {
@@ -229,16 +272,23 @@ func (f *fetch) attempt(
 		}
 		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
 		n.noteAnswer()
-		body.Reader = resp.Body
+		body.ReadCloser = resp.Body
+		f.link.addBodies(1)
+		body.end = sync.OnceFunc(func() { f.link.addBodies(-1) })
+		defer body.end()
 		err := receive(resp.Header, body)
 		if err == nil {
-			f.took = time.Since(start)
+			f.took = time.Since(body.asked)
 			return nil
 		}
 		fail = linkFailure(n, err)
 	}
 	if errors.Is(fail.err, errMoved) {
 		retry.failed = f.pace.slowNodes() // the node that it moves to may have failed it before
+	}
+	stalled := errors.Is(fail.err, errStalled)
+	if f.patient = (f.patient || stalled) && body.received.Load() == 0; stalled {
+		f.stalls++
 	}
 	if errors.Is(fail.err, errSlow) {
 		f.detours++
@@ -257,10 +307,7 @@ func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	if f.takesPatches() {
 		skip = 0
 	}
-	req := f.client.request(ctx, n, &call{
-		method: http.MethodGet, path: *f.path.Load(),
-		query: fmt.Sprintf("offset=%d&length=%d", f.Offset+skip, f.Bytes-skip),
-	})
+	req := f.client.request(ctx, n, &call{method: http.MethodGet, path: *f.path.Load(), query: f.query(skip)})
 	if f.takesPatches() {
 		req.Header.Set(patch.AcceptHeader, has.String())
 	} else {
@@ -275,33 +322,40 @@ func (f *fetch) request(ctx context.Context, n *node) *http.Request {
 	return req
 }
 
-// expect prepares for an answer, given the shape that the answer announces,
-// if any. The answer continues f.data only if the shapes are the same.
-func (f *fetch) expect(announced string) (err error) {
-	var shape patch.Shape
-	if announced != "" {
-		shape, err = patch.ParseShape(announced)
-		if err != nil || !f.takesPatches() || shape.Total > maxStackFactor*f.Bytes {
-			f.unpatched = true
-			return fmt.Errorf("a piece of %d bytes came with the unexpected shape %.100q", f.Bytes, announced)
-		}
-	}
-	if shape != f.shape {
-		f.restart()
-		*f.data, f.shape = slices.Grow(*f.data, int(shape.Total)+bufferSlack), shape
-	}
-	return nil
+// query names the piece, but for its first bytes.
+func (f *fetch) query(skip int64) string {
+	return fmt.Sprintf("offset=%d&length=%d", f.Offset+skip, f.Bytes-skip)
 }
 
-// receive appends a body to f.data, as much of it as can be used even if it is cut short.
-func (f *fetch) receive(answer http.Header, body io.Reader) (err error) {
-	if answer.Get(piece.ColumnsHeader) != "" {
-		return f.receiveColumns(answer, body)
+// shapeOf returns the shape that an answer announces, which is zero unless it holds a stack.
+func (f *fetch) shapeOf(answer http.Header) (shape patch.Shape, err error) {
+	if announced := answer.Get(patch.ShapeHeader); announced != "" {
+		if shape, err = patch.ParseShape(announced); err != nil || !f.mayBe(shape) {
+			f.unpatched = true
+			return shape, fmt.Errorf("a piece of %d bytes came with the unexpected shape %.100q", f.Bytes, announced)
+		}
 	}
-	f.packed.drop()
-	if err := f.expect(answer.Get(patch.ShapeHeader)); err != nil {
+	return shape, nil
+}
+
+func (f *fetch) mayBe(stack patch.Shape) bool {
+	return f.takesPatches() && stack.Total <= maxStackFactor*f.Bytes
+}
+
+// receive keeps as much of a body as can be used, even if it is cut short. It continues f.data only if it has the same shape.
+func (f *fetch) receive(answer http.Header, body *watchedBody) error {
+	shape, err := f.shapeOf(answer)
+	if err != nil {
 		return err
 	}
+	if answer.Get(piece.ColumnsHeader) != "" {
+		return f.receiveColumns(answer, shape, body)
+	}
+	if f.packed.drop(); shape != f.shape {
+		f.restart()
+		f.shape = shape
+	}
+	f.makeRoom()
 	if answer.Get("Content-Encoding") != "zstd" {
 		had := len(*f.data)
 		if *f.data, err = fill(*f.data, body); len(*f.data)-had >= maxBlockBytes {
@@ -312,11 +366,16 @@ func (f *fetch) receive(answer http.Header, body io.Reader) (err error) {
 	// Decoding in one go, straight into place, spares the copy that a streaming decoder makes.
 	missing := int(f.length()) - len(*f.data)
 	wire := wireBuffers.get(missing + missing/8 + 1024)
-	defer wireBuffers.put(wire)
 	*wire, err = fill(*wire, body)
+	body.end()
 
 	// Given a cut stream, DecodeAll returns the whole blocks along with its error.
 	data, decodeErr := decoder.DecodeAll(*wire, *f.data)
+	if f.zstd && len(*f.data) == 0 && !f.shape.Patched() && int64(len(data)) == f.Bytes && err == nil && decodeErr == nil {
+		f.frames = wire
+	} else {
+		defer wireBuffers.put(wire)
+	}
 	if len(data) > len(*f.data) {
 		*f.data, f.fruitless = data, 0
 	} else if len(*wire) > 0 {
@@ -340,13 +399,4 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 		}
 	}
 	return buf, errTooLong
-}
-
-func (f *fetch) writeTo(w io.Writer) error {
-	defer pieceBuffers.put(f.data)
-	n, err := w.Write(*f.data)
-	if err == nil && n < len(*f.data) {
-		return io.ErrShortWrite
-	}
-	return err
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
@@ -85,8 +86,9 @@ func (n *node) patience(nearby time.Duration) time.Duration {
 type nodeSet struct {
 	ctx       context.Context
 	transport http.RoundTripper
-	given     int  // how many URLs the caller named
-	plaintext bool // some given URL is http, so learned ones may be too
+	given     int          // how many URLs the caller named
+	plaintext bool         // some given URL is http, so learned ones may be too
+	nearest   atomic.Int64 // see [nodeSet.leastRoundTrip]
 
 	mu  sync.RWMutex
 	all []*node // append only; the given nodes come first
@@ -265,6 +267,9 @@ func (s *nodeSet) contacted() bool {
 func (s *nodeSet) healthy(n *node) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
 	defer cancel()
+	var connected atomic.Pointer[time.Time]
+	connected.Store(new(time.Now())) // a caller's transport may give no account
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(new(time.Now())) }})
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url.String()+"/healthz", nil)
 	if err != nil {
 		return false
@@ -275,12 +280,24 @@ func (s *nodeSet) healthy(n *node) bool {
 		return false
 	}
 	defer resp.Body.Close()
+	s.noteRoundTrip(time.Since(*connected.Load()))
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a body that was cut short fails isHealthy
 	healthy := resp.StatusCode == http.StatusOK && isHealthy(body)
 	if n.running.Store(healthy || resp.Header.Get(errorHeader) != ""); n.running.Load() {
 		n.noteAnswer()
 	}
 	return healthy
+}
+
+// leastRoundTrip returns the least time that any probe has taken once it had a connection, or 0 if none has been answered.
+func (s *nodeSet) leastRoundTrip() time.Duration { return time.Duration(s.nearest.Load()) }
+
+func (s *nodeSet) noteRoundTrip(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if least := s.leastRoundTrip(); least == 0 || took < least {
+		s.nearest.Store(int64(max(took, 1)))
+	}
 }
 
 // isHealthy reports whether a body is a node's answer to /healthz.

@@ -3,18 +3,39 @@ package client
 import (
 	"context"
 	"io"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// watch cancels an attempt in three cases: its node has stopped, it takes longer than slow while other nodes could be asked,
+// limits is how long one attempt may take over what.
+type limits struct {
+	upload time.Duration // to send the request, before any other time counts
+	probe  time.Duration // of silence before the node is probed, and then for the probe
+	stall  time.Duration // of silence before the connection is replaced
+	slow   time.Duration // for each piece, while other nodes could be asked
+	absent *node         // see [fetch.absentHome]
+}
+
+func (f *fetch) limitsOn(n *node, retry *retrier, req *http.Request) limits {
+	l := limits{
+		upload: uploadTime(req.ContentLength), probe: n.patience(retry.stretch(stallCheck)), stall: silenceLimit,
+		slow: f.pace.limit() << min(f.detours, 6), absent: f.absentHome(n),
+	}
+	if !f.patient {
+		l.stall = (stallTime + stallRoundTrips*f.client.nodes.leastRoundTrip()) << min(f.stalls, 6)
+	}
+	return l
+}
+
+// watch cancels an attempt in four cases: its node has stopped, its connection has stalled, it is slow while other nodes could be asked,
 // or its piece can go back to the node that it was meant for. A node that sends nothing but answers probes has not
 // stopped, since it may be rendering the piece or pacing its exports. Nor has one that may still be
-// receiving the request, for up to upload: on a thin uplink, probes wait behind that.
-func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, body *watchedBody, upload, interval, slow time.Duration, absent *node) {
-	start := time.Now()
-	heard := start.Add(upload)
+// receiving the request: on a thin uplink, probes wait behind that.
+func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, body *watched, l limits) {
+	n, start := body.node, body.asked.Add(l.upload)
+	heard := start
 	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -26,19 +47,21 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, n *no
 			heard = time.Now()
 		case time.Since(heard) > silenceLimit:
 			cancel(errSilent)
-		case time.Since(heard) > interval && n.silence() > interval:
+		case time.Since(heard) > l.stall:
+			cancel(errStalled)
+		case time.Since(heard) > l.probe && n.silence() > l.probe:
 			// Any sign of life from the node will do. A probe for each waiting piece would burden a busy node more than the pieces do.
-			if !f.client.nodes.answers(n, interval) && !body.moved.Load() {
+			if !f.client.nodes.answers(n, l.probe) && !body.moved.Load() {
 				cancel(errSilent)
 			}
 		}
-		switch waited := time.Since(start) - upload; {
-		case absent != nil && waited > slowFloor && f.client.nodes.usable(absent):
+		switch waited := time.Since(start) / time.Duration(1+f.others); {
+		case l.absent != nil && waited > slowFloor && f.client.nodes.usable(l.absent):
 			cancel(errMoved)
 		case f.limiter != nil:
 		case f.assignment.move(waited):
 			cancel(errMoved)
-		case waited > slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
+		case waited > l.slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
 			cancel(errSlow)
 		}
 	}
@@ -57,12 +80,19 @@ func (f *fetch) absentHome(n *node) *node {
 
 // watchedBody applies the rate limit to a body, and lets a watchdog see whether it moves.
 type watchedBody struct {
-	io.Reader
+	io.ReadCloser
+	*watched
+}
+
+// watched is what an attempt's bodies share with its watchdog.
+type watched struct {
 	ctx       context.Context
 	download  *download
 	node      *node
+	asked     time.Time
+	end       func()        // says that no more will be read
 	sent      *atomic.Int64 // by the node, for the whole download
-	received  int64
+	received  atomic.Int64
 	moved     atomic.Bool
 	throttled atomic.Bool
 }
@@ -72,10 +102,11 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 	if limiter != nil {
 		p = p[:min(len(p), limiter.Burst())]
 	}
-	n, err := b.Reader.Read(p)
+	n, err := b.ReadCloser.Read(p)
 	if n > 0 {
 		b.node.noteLife()
-		b.received += int64(n)
+		b.received.Add(int64(n))
+		b.download.link.received.Add(int64(n))
 		b.sent.Add(int64(n))
 		b.download.wire.Add(int64(n))
 	}

@@ -2,42 +2,73 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 )
 
 const (
-	// An adaptive window holds at least leastWindow pieces. It grows with the number of nodes, up to a limit in pieces and one in bytes.
+	// An adaptive window asks for at least leastWindow pieces at once, and grows with the number of nodes.
 	// Homes are drawn at random, so with only a few pieces for each, the unluckiest node keeps all the rest waiting.
-	leastWindow     = 4
-	piecesPerNode   = 8
-	leastNodes      = 4 // one URL may be a load balancer's, with any number of nodes behind it
-	maxWindowPieces = 256
-	maxWindowBytes  = 512 << 20
+	leastWindow   = 4
+	piecesPerNode = 12
+	leastNodes    = 3 // one URL may be a load balancer's, with any number of nodes behind it
+	maxAsked      = 256
+	// connectionsPerNode is within a node's limit on the downloads of one export.
+	connectionsPerNode = 96
 
-	// It grows while pieces take under quickPiece, and shrinks while they take over slowPiece. So it holds
+	// It grows while pieces take under quickPiece, and shrinks while they take over slowPiece. So it asks for
 	// a few seconds' worth, whether the link or the cluster sets the pace. A client cannot tell which does.
 	quickPiece, slowPiece = 2 * time.Second, 4 * time.Second
+
+	// While the writer has work, the window keeps in store what the writer takes in reserveTime, up to reserveBytes.
+	reserveTime  = 1500 * time.Millisecond
+	reserveBytes = 128 << 20
+	// While the writer waits for one piece, the others go on arriving, up to these limits.
+	maxWindowPieces = 4096
+	maxWindowBytes  = 512 << 20
+
+	// Pieces enter a third of the window at a time, so that those of one home can share a request.
+	groupsPerWindow = 3
+	// maxUnpacked is enough pieces to keep the cores busy that the quickest writer needs.
+	maxUnpacked = 16
 )
 
 // window bounds the pieces that have been asked for and not yet written.
 //
-// Each node sends only as fast as its live traffic allows, so a wide window is needed to keep them all at work.
-// But on a full link or a full cluster it only makes each piece take longer.
+// Each node sends only as fast as its live traffic allows, so many pieces must be asked for to keep them all at work.
+// But on a full link or a full cluster that only makes each piece take longer. Pieces that have arrived cost only memory,
+// and little of that, since they stay packed until the writer is near.
 type window struct {
-	fixed   bool
-	least   int
-	changed chan struct{} // for the one caller of enter
+	fixed    bool
+	least    int
+	unpacked int           // how many of the first pieces may be turned into text
+	changed  chan struct{} // for the one caller of awaitRoom
 
-	mu      sync.Mutex
-	limit   int
-	pieces  int
-	bytes   int64
-	holders map[string]bool
+	mu          sync.Mutex
+	limit       int // on asked, as the pieces' times set it
+	connections int // that the link needs, which overrides limit
+	places      []*place
+	asked       int     // places whose pieces have not arrived
+	lent        int     // connections that carry stripes
+	bytes       int64   // of all places
+	density     float64 // the memory that the last piece took, for each byte of its text
+	written     []time.Time
+	holders     map[string]bool
+}
+
+// place is a piece's place in a window.
+type place struct {
+	near    chan struct{} // is closed when the piece may be unpacked
+	bytes   int64         // of memory, which is an estimate until the piece arrives
+	arrived bool
 }
 
 func newWindow(opts DownloadOptions) *window {
-	w := &window{fixed: opts.Parallel > 0, least: leastWindow, changed: make(chan struct{}, 1), holders: map[string]bool{}}
+	w := &window{
+		fixed: opts.Parallel > 0, least: leastWindow, unpacked: min(runtime.GOMAXPROCS(0)+2, maxUnpacked),
+		changed: make(chan struct{}, 1), density: 1, holders: map[string]bool{},
+	}
 	switch {
 	case w.fixed:
 		w.least = opts.Parallel
@@ -48,44 +79,115 @@ func newWindow(opts DownloadOptions) *window {
 	return w
 }
 
-// enter waits for room for a piece.
-func (w *window) enter(ctx context.Context, p Piece) error {
-	for !w.tryEnter(p) {
+// awaitRoom returns how many pieces may enter, and how many of them may share a request.
+func (w *window) awaitRoom(ctx context.Context) (pieces, perRequest int, _ error) {
+	for {
+		if pieces, perRequest = w.room(time.Now()); pieces > 0 {
+			return pieces, perRequest, nil
+		}
 		select {
 		case <-w.changed:
 		case <-ctx.Done():
-			return ended(ctx)
+			return 0, 0, ended(ctx)
 		}
 	}
-	return nil
 }
 
-func (w *window) tryEnter(p Piece) bool {
+func (w *window) room(now time.Time) (pieces, perRequest int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.pieces >= w.limit || !w.fixed && w.bytes+p.Bytes > maxWindowBytes {
-		return false
+	if w.fixed {
+		return min(w.limit-len(w.places), 1), 1
 	}
-	if w.pieces, w.bytes = w.pieces+1, w.bytes+p.Bytes; len(w.holders) < maxWindowPieces {
+	for len(w.written) > 0 && now.Sub(w.written[0]) > reserveTime {
+		w.written = w.written[1:]
+	}
+	most, mostBytes := maxWindowPieces, int64(maxWindowBytes)
+	if len(w.places) > 0 && w.places[0].arrived {
+		most, mostBytes = max(len(w.written), w.least), reserveBytes
+	}
+	if w.bytes > 0 {
+		most = int(min(int64(most), mostBytes*int64(len(w.places))/w.bytes))
+	}
+	limit, group := max(w.limit, w.connections), 1
+	if perRequest = limit / max(w.connections, leastWindow); perRequest > 1 && len(w.places) > 0 {
+		group = max(min(limit, most)/groupsPerWindow, 1)
+	}
+	if min(limit-w.asked, most-len(w.places)) < group {
+		return 0, 0
+	}
+	return group, max(perRequest, 1)
+}
+
+// enter gives a place to the next piece.
+func (w *window) enter(p Piece) *place {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at := &place{near: make(chan struct{}), bytes: int64(w.density * float64(p.Bytes))}
+	if w.places = append(w.places, at); len(w.places) <= w.unpacked {
+		close(at.near)
+	}
+	if w.asked, w.bytes = w.asked+1, w.bytes+at.bytes; len(w.holders) < maxAsked {
 		w.holders[p.Node] = true
 	}
-	return true
+	return at
 }
 
-// leave makes room once a piece has been written. awaited says that the writer had to wait for the piece.
-func (w *window) leave(p Piece, took time.Duration, awaited bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.pieces, w.bytes = w.pieces-1, w.bytes-p.Bytes
+// arrive notes that a piece has come, some time after it was last asked for, and how much memory it takes.
+func (w *window) arrive(at *place, p Piece, bytes int64, took time.Duration) {
+	defer w.change()()
+	w.asked, w.bytes, w.density = w.asked-1, w.bytes+bytes-at.bytes, min(float64(bytes)/float64(p.Bytes), 1)
+	at.arrived, at.bytes = true, bytes
 	switch {
 	case w.fixed:
 	case took > slowPiece:
 		w.limit = max(w.limit-1, w.least)
-	case awaited && took < quickPiece:
-		w.limit = min(w.limit+1, piecesPerNode*max(len(w.holders), leastNodes), maxWindowPieces)
+	case took < quickPiece:
+		w.limit = min(w.limit+1, piecesPerNode*max(len(w.holders), leastNodes), maxAsked)
 	}
-	select {
-	case w.changed <- struct{}{}:
-	default:
+}
+
+// leave makes room once the first piece has been written.
+func (w *window) leave(now time.Time) {
+	defer w.change()()
+	if w.bytes, w.places = w.bytes-w.places[0].bytes, w.places[1:]; len(w.places) >= w.unpacked {
+		close(w.places[w.unpacked-1].near)
+	}
+	if !w.fixed {
+		w.written = append(w.written, now)
+	}
+}
+
+// need says how many connections it takes to fill the link.
+func (w *window) need(connections int) {
+	defer w.change()()
+	w.connections = min(connections, connectionsPerNode*len(w.holders), maxAsked)
+}
+
+// lend takes a connection for a stripe, if the pieces are too few to fill the link. The link's need is about twice the least that does.
+func (w *window) lend() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.fixed || w.asked+w.lent >= w.connections/2 {
+		return false
+	}
+	w.lent++
+	return true
+}
+
+func (w *window) takeBack() {
+	defer w.change()()
+	w.lent--
+}
+
+// change locks the window until done is called.
+func (w *window) change() (done func()) {
+	w.mu.Lock()
+	return func() {
+		w.mu.Unlock()
+		select {
+		case w.changed <- struct{}{}:
+		default:
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package export_test
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"io"
@@ -114,7 +115,11 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
 	// The client checks each piece against this, so every download of these tests checks the nodes' digests too.
-	if resp.StatusCode == http.StatusOK && resp.ContentLength != 0 && resp.Header.Get(digest.Header) == "" {
+	if resp.StatusCode == http.StatusOK && req.URL.Query().Has(piece.BatchParameter) {
+		if _, bad := piece.ReadTable(bufio.NewReader(bytes.NewReader(body))); bad != nil && err == nil {
+			p.table.t.Errorf("the answer to %s has no table of digests: %v", req.URL.RawQuery, bad)
+		}
+	} else if resp.StatusCode == http.StatusOK && resp.ContentLength != 0 && resp.Header.Get(digest.Header) == "" {
 		p.table.t.Errorf("the answer to %s has no digest", req.URL.RawQuery)
 	}
 
