@@ -49,6 +49,7 @@ const (
 	trustsLaggingMap      flaw = "a range that the map does not show yet skips the meta leader"
 	mapBeforeVersion      flaw = "a node takes in the map before the version"
 	keepsReplacedRow      flaw = "a reader keeps its row when it hears of a recovery"
+	anyGeneration         flaw = "a node that passes a read on asks voters that have since changed"
 	falseWord             flaw = "a node that was given up runs again"
 )
 
@@ -88,6 +89,7 @@ type state struct {
 
 type read struct {
 	begun, asked bool
+	ready        bool  // the leader has done its part, which need not come first if the read is passed on
 	generation   uint8 // whose voters it asks
 	agreed       nodeSet
 	news         news
@@ -295,9 +297,18 @@ func (m model) ask(s state, to step) {
 		next.begun = true
 		to("is sent the read", 0, next)
 	}
-	if !s.asked && (s.begun || m.flaw == joinsSentQuestion) && s.nodes[0].shown == 1 && (s.applied == s.committed || m.flaw == ignoresCommitted) {
-		s.asked, s.generation, s.agreed = true, s.applied, nodeSet(0).with(0)
-		to("asks", 0, s)
+	if !s.begun && m.flaw != joinsSentQuestion {
+		return
+	}
+	for generation := uint8(0); !s.asked && generation <= s.committed; generation++ {
+		next := s
+		next.asked, next.generation, next.agreed = true, generation, nodeSet(0).with(0)
+		to("has its followers asked", 0, next)
+	}
+	current := s.applied == s.committed || m.flaw == ignoresCommitted
+	if s.asked && s.nodes[0].shown == 1 && current && (s.generation == s.applied || m.flaw == anyGeneration) {
+		s.ready = true
+		to("takes itself to lead", 0, s)
 	}
 }
 
@@ -318,7 +329,7 @@ func (m model) answer(s state, n base.NodeID, to step) {
 
 // serves reports whether the read can be answered with node 0's row. It came through another node, which has heard nothing.
 func (m model) serves(s state) bool {
-	if !s.begun || !s.asked || !m.runs(s, 0) || !m.confirmed(s) || m.hasSplit(s.applied) {
+	if !s.begun || !s.ready || !m.runs(s, 0) || !m.confirmed(s) || m.hasSplit(s.applied) {
 		return false
 	}
 	told := max(s.news, s.nodes[0].news)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -58,8 +59,27 @@ func (r *Router) readOnce(ctx context.Context, key base.Key) found {
 }
 
 // fetch asks a key's range for its row. Several readers may be waiting for the same fetch.
+// It asks a follower while it asks the leader, which saves that a round trip of its own.
 func (r *Router) fetch(key base.Key) found {
-	c := newReadCall(actRead, key, nil)
+	entry, known := r.Map.Find(key)
+	if !known || entry.Leader == 0 || entry.Leader == r.host.Node {
+		return r.askLeader(key, nil)
+	}
+	confirmed := make(chan replica.Confirmation, 1)
+	r.book.Confirmer.TryFor(r.host, entry.Descriptor, replica.Leadership{Node: entry.Leader, Term: entry.Term}, replica.Into(confirmed))
+	got := r.askLeader(key, newTenure(entry))
+	if !got.provisional {
+		return got
+	}
+	if c, ok := <-confirmed; ok {
+		got.Revoked = max(got.Revoked, meta.CatalogVersion(c.Revoked))
+		return got
+	}
+	return r.askLeader(key, nil)
+}
+
+func (r *Router) askLeader(key base.Key, asked tenure) found {
+	c := newReadCall(actRead, key, asked)
 	body, err := r.do(context.Background(), c, readPatience)
 	if err != nil {
 		return found{err: err}

@@ -102,7 +102,7 @@ func TestEachRuleOfAReadIsNeeded(t *testing.T) {
 	for planted, in := range map[flaw]scenario{
 		joinsSentQuestion: three, votesBeforePublishing: three, unconfirmedAnswers: three, learnerAnswers: pair, oneSideOfJoint: move, oneOfFive: five,
 		ignoresCommitted: split, metaGroupOnly: three, plainMajority: three, answersUnbriefed: three, answerLacksVersion: three, replyLacksVersion: three,
-		trustsLaggingMap: move, mapBeforeVersion: move, keepsReplacedRow: recovered, falseWord: recovered,
+		trustsLaggingMap: move, mapBeforeVersion: move, keepsReplacedRow: recovered, falseWord: recovered, anyGeneration: growth,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			if len(in.generations[0].Replicas) > 3 {

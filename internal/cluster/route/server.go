@@ -90,7 +90,7 @@ func (r *Router) serve(req *request, respond func(response)) {
 	case actPreview:
 		rep.Preview(req.Body, done)
 	case actRead:
-		r.serveRead(rep, req.Key, func(got Reading, err error) { done(got.encode(), err) })
+		r.serveRead(rep, req.Key, req.Body, func(got Reading, err error) { done(got.encode(), err) })
 	case actPieces:
 		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
 	case actMembers:

@@ -33,13 +33,18 @@ type Reading struct {
 	// Revoked is a version of the catalog that has every revocation which was complete before the read began.
 	Revoked meta.CatalogVersion
 	Era     base.Era // of the range
+
+	provisional bool // it holds only if the followers confirm the [tenure] that the request named
 }
 
-const readingHeadBytes = 18
+const readingHeadBytes = 19
 
 func (r Reading) encode() []byte {
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, readingHeadBytes+len(r.Row)), uint64(r.TS))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(b, uint64(r.Revoked)), uint16(r.Era))
+	if b = append(b, 0); r.provisional {
+		b[readingHeadBytes-1] = 1
+	}
 	return append(b, r.Row...)
 }
 
@@ -48,11 +53,25 @@ func decodeReading(body []byte, leader base.NodeID) (Reading, error) {
 		return Reading{}, errors.New("the answer to a read is too short")
 	}
 	r := Reading{Leader: leader, Revoked: meta.CatalogVersion(binary.BigEndian.Uint64(body[8:])), Era: base.Era(binary.BigEndian.Uint16(body[16:]))}
+	r.provisional = body[readingHeadBytes-1] != 0
 	if r.TS = base.Timestamp(binary.BigEndian.Uint64(body)); r.TS != 0 {
 		r.Row = body[readingHeadBytes:]
 	}
 	return r, nil
 }
+
+// tenure is the body of a read whose sender is asking the followers itself. It names the term and the generation that it asks about.
+type tenure []byte
+
+func newTenure(of meta.Range) tenure {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, of.Term), of.Descriptor.Generation)
+}
+
+func (t tenure) isOf(rep *replica.Replica) bool {
+	return len(t) == 12 && rep.InOffice(binary.BigEndian.Uint64(t), t.generation())
+}
+
+func (t tenure) generation() uint32 { return binary.BigEndian.Uint32(t[8:]) }
 
 // errNotCached means that a row cannot be had without the disk.
 var errNotCached = errors.New("the row is not in memory")
@@ -99,30 +118,49 @@ func (r *Router) confirm(rep *replica.Replica) (replica.Confirmation, bool) {
 	return c, err == nil
 }
 
+// ReadHere reads a row without waiting, if this node seems to lead its range. If it reports true, it calls done once. That must not block.
+func (r *Router) ReadHere(key base.Key, done func(Reading, error)) bool {
+	rep := r.host.Holding(key)
+	if rep == nil || !rep.Leads() {
+		return false
+	}
+	r.serveRead(rep, key, nil, done)
+	return true
+}
+
 // serveRead does not block, and done must not. It needs a goroutine only if the row is long or on the disk, or the range is in trouble.
-func (r *Router) serveRead(rep *replica.Replica, key base.Key, done func(Reading, error)) {
+func (r *Router) serveRead(rep *replica.Replica, key base.Key, asked tenure, done func(Reading, error)) {
 	g := glance(rep, key)
-	r.book.Confirmer.Try(rep, func(c replica.Confirmation, confirmed bool) {
-		if confirmed {
-			got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, false) })
-			if !errors.Is(err, errNotCached) && len(got.Row) <= inlineBytes {
-				done(got, err)
-				return
-			}
-		}
-		go func() {
-			if !confirmed {
-				c, confirmed = r.confirm(rep)
-			}
-			// Reads of a range that lacks a majority must not hold the slots that other ranges need.
-			if !confirmed || !r.takeReadSlot() {
-				done(Reading{}, replica.ErrNotLeader)
-				return
-			}
-			defer r.reading.Release(1)
-			done(contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, true) }))
-		}()
+	if !g.Logged() || !asked.isOf(rep) {
+		r.book.Confirmer.Try(rep, func(c replica.Confirmation, confirmed bool) { r.finishRead(rep, key, g, c, confirmed, done) })
+		return
+	}
+	r.finishRead(rep, key, g, replica.Confirmation{Generation: asked.generation()}, true, func(got Reading, err error) {
+		got.provisional = true
+		done(got, err)
 	})
+}
+
+func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance, c replica.Confirmation, confirmed bool, done func(Reading, error)) {
+	if confirmed {
+		got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, false) })
+		if !errors.Is(err, errNotCached) && len(got.Row) <= inlineBytes {
+			done(got, err)
+			return
+		}
+	}
+	go func() {
+		if !confirmed {
+			c, confirmed = r.confirm(rep)
+		}
+		// Reads of a range that lacks a majority must not hold the slots that other ranges need.
+		if !confirmed || !r.takeReadSlot() {
+			done(Reading{}, replica.ErrNotLeader)
+			return
+		}
+		defer r.reading.Release(1)
+		done(contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, true) }))
+	}()
 }
 
 // takeReadSlot gives up soon, so that a busy leader's callers wait at their own nodes.

@@ -79,7 +79,8 @@ type Peers interface {
 // Confirmer confirms a node's leaders, and answers those of other nodes.
 type Confirmer struct {
 	peers       Peers
-	respondents sync.Map // a *respondent for each base.NodeID
+	looking     atomic.Bool // a look for slow nodes is due
+	respondents sync.Map    // a *respondent for each base.NodeID
 }
 
 // NewConfirmer returns a confirmer. It runs no goroutine of its own.
@@ -89,21 +90,43 @@ func NewConfirmer(peers Peers) *Confirmer { return &Confirmer{peers: peers} }
 // it returns, and perhaps on a connection's reader, so done must not block. After false, only Confirm can tell.
 func (cf *Confirmer) Try(r *Replica, done func(Confirmation, bool)) {
 	if o := r.office.Load(); o != nil && r.Progress() >= o.needs {
-		cf.newPoll(r, o.term, done).askQuickest()
+		cf.newPoll(r.descriptor.Load(), Leadership{r.host.Node, o.term}, done).askQuickest()
 	} else {
 		done(Confirmation{}, false)
 	}
 }
 
+// TryFor is the followers' half of [Confirmer.Try], for a node that passes a read on and asks them meanwhile. Its own replica may be one.
+// The leader's half is [Replica.InOffice], and either may come first.
+func (cf *Confirmer) TryFor(h *Host, d base.Descriptor, lead Leadership, done func(Confirmation, bool)) {
+	p := cf.newPoll(&d, lead, done)
+	if own, member := d.On(h.Node); member && h.isInTerm(d.ID, own.ID, lead.Term) {
+		p.agreed |= p.memberOn(h.Node)
+		p.asked, p.revoked = p.agreed, cf.peers.Revoked()
+	}
+	p.askQuickest()
+}
+
+// Into returns a callback for a try, which puts any confirmation in a channel that has room, and closes that.
+func Into(result chan<- Confirmation) func(Confirmation, bool) {
+	return func(c Confirmation, ok bool) {
+		if ok {
+			result <- c
+		}
+		close(result)
+	}
+}
+
+// InOffice reports whether the replica takes itself to lead in a term and a generation, and has applied all that a read needs.
+func (r *Replica) InOffice(term uint64, generation uint32) bool {
+	o := r.office.Load()
+	return o != nil && o.term == term && r.Progress() >= o.needs && r.Descriptor().Generation == generation
+}
+
 // Confirm returns once a replica has applied every command that was answered before the call, or has stopped leading.
 func (cf *Confirmer) Confirm(ctx context.Context, r *Replica) (Confirmation, error) {
 	first := make(chan Confirmation, 1)
-	cf.Try(r, func(c Confirmation, ok bool) {
-		if ok {
-			first <- c
-		}
-		close(first)
-	})
+	cf.Try(r, Into(first))
 	select {
 	case c, ok := <-first:
 		if ok {
@@ -136,7 +159,7 @@ func (cf *Confirmer) insist(ctx context.Context, r *Replica) (Confirmation, erro
 			return Confirmation{}, ErrNotLeader
 		}
 		if r.Progress() >= began.needs {
-			p := cf.newPoll(r, began.term, func(c Confirmation, _ bool) {
+			p := cf.newPoll(r.descriptor.Load(), Leadership{r.host.Node, began.term}, func(c Confirmation, _ bool) {
 				select {
 				case confirmed <- c:
 				default:
@@ -159,7 +182,6 @@ func (cf *Confirmer) insist(ctx context.Context, r *Replica) (Confirmation, erro
 // poll is one try at a confirmation.
 type poll struct {
 	confirmer  *Confirmer
-	replica    *Replica
 	term       uint64
 	descriptor *base.Descriptor
 	patient    bool // it never fails, and so may never end
@@ -174,9 +196,9 @@ type poll struct {
 // memberSet has a bit for each of a descriptor's replicas.
 type memberSet uint64
 
-func (cf *Confirmer) newPoll(r *Replica, term uint64, done func(Confirmation, bool)) *poll {
-	p := &poll{confirmer: cf, replica: r, term: term, descriptor: r.descriptor.Load(), done: done}
-	p.agreed = p.memberOn(r.host.Node)
+func (cf *Confirmer) newPoll(d *base.Descriptor, lead Leadership, done func(Confirmation, bool)) *poll {
+	p := &poll{confirmer: cf, term: lead.Term, descriptor: d, done: done}
+	p.agreed = p.memberOn(lead.Node)
 	p.asked = p.agreed
 	return p
 }

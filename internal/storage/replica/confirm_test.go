@@ -103,6 +103,27 @@ func TestAFloodOfReadsAtSilentFollowersEndsAndSendsFewQuestions(t *testing.T) {
 	})
 }
 
+func TestANodeThatPassesAReadOnCountsItsOwnReplicaOnlyInTheLeadersTerm(t *testing.T) {
+	withRig(t, 4, 3, func(t *testing.T, r *rig) {
+		old := r.leader("k", 1)
+		d, lead := old.Descriptor(), old.Leadership()
+		var questions atomic.Int32
+		state := func(via base.NodeID) []any {
+			confirmed := make(chan bool, 1)
+			NewConfirmer(port{r, via}).TryFor(r.host(via), d, lead, func(_ Confirmation, ok bool) { confirmed <- ok })
+			return []any{<-confirmed, int(questions.Swap(0))}
+		}
+		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && questions.Add(1) < 0 })
+		must.Equal(t, "through a follower", state(2), []any{true, 0})
+		must.Equal(t, "through another node", state(4), []any{true, 1})
+		must.Equal(t, "in office", []bool{old.InOffice(lead.Term, d.Generation), old.InOffice(lead.Term, d.Generation+1)}, []bool{true, false})
+		r.check(old.HandOver(t.Context(), 3))
+		r.check(propose(r.leader("k", 3), "k 1"))
+		time.Sleep(tick)
+		must.Equal(t, "after a handover", []any{state(2)[0], state(4)[0], old.InOffice(lead.Term, d.Generation)}, []any{false, false, false})
+	})
+}
+
 func TestACutOffLeaderServesNoStaleRead(t *testing.T) {
 	for name, idle := range map[string]time.Duration{"awake": 0, "asleep": 2 * idleTicks * tick} {
 		t.Run(name, func(t *testing.T) {

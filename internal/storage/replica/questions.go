@@ -30,8 +30,8 @@ const (
 
 // respondent is another node, as the leaders here question it.
 type respondent struct {
-	peers Peers
-	node  base.NodeID
+	confirmer *Confirmer
+	node      base.NodeID
 
 	mu        sync.Mutex
 	waiting   []item      // for a question that has yet to leave
@@ -39,8 +39,6 @@ type respondent struct {
 	usual     time.Duration
 	heardAt   time.Time
 	refusedAt time.Time
-	timer     *time.Timer
-	looking   bool // the timer is running
 }
 
 type item struct {
@@ -57,14 +55,14 @@ type question struct {
 func (cf *Confirmer) respondent(node base.NodeID) *respondent {
 	known, ok := cf.respondents.Load(node)
 	if !ok {
-		known, _ = cf.respondents.LoadOrStore(node, &respondent{peers: cf.peers, node: node})
+		known, _ = cf.respondents.LoadOrStore(node, &respondent{confirmer: cf, node: node})
 	}
 	return known.(*respondent)
 }
 
 // delay guesses how long the node would take to answer.
 func (r *respondent) delay(now time.Time) (d time.Duration) {
-	if !r.peers.Alive(r.node) {
+	if !r.confirmer.peers.Alive(r.node) {
 		return math.MaxInt64
 	}
 	r.mu.Lock()
@@ -94,16 +92,16 @@ func (r *respondent) sendAndUnlock() {
 	}
 	q := &question{items: r.waiting, left: time.Now()}
 	r.waiting, r.sent = nil, append(r.sent, q)
-	r.keepLooking()
 	r.mu.Unlock()
+	r.confirmer.keepLooking()
 
 	body := make([]byte, 0, itemBytes*len(q.items))
 	for _, it := range q.items {
-		for _, field := range [...]uint64{uint64(it.replica.rangeID), uint64(it.voter), it.term} {
+		for _, field := range [...]uint64{uint64(it.descriptor.ID), uint64(it.voter), it.term} {
 			body = binary.BigEndian.AppendUint64(body, field)
 		}
 	}
-	r.peers.Question(r.node, body, questionTime, func(answer []byte, err error) {
+	r.confirmer.peers.Question(r.node, body, questionTime, func(answer []byte, err error) {
 		if err != nil || len(answer) != revokedBytes+len(q.items) {
 			answer = make([]byte, revokedBytes+len(q.items))
 		}
@@ -142,15 +140,17 @@ func (q *question) settle(answer []byte) {
 	}
 }
 
-// keepLooking leaves a timer that is running alone, since setting one for each question would wake a thread each time. The caller holds r.mu.
-func (r *respondent) keepLooking() {
-	switch {
-	case r.timer == nil:
-		r.timer = time.AfterFunc(slowEvery, r.look)
-	case !r.looking:
-		r.timer.Reset(slowEvery)
+// keepLooking leaves a timer that is running alone, since setting one for each question would wake a thread each time.
+func (cf *Confirmer) keepLooking() {
+	if cf.looking.Load() || cf.looking.Swap(true) {
+		return
 	}
-	r.looking = true
+	time.AfterFunc(slowEvery, func() {
+		cf.looking.Store(false)
+		for _, r := range cf.respondents.Range {
+			r.(*respondent).look()
+		}
+	})
 }
 
 // look puts the reads that wait for a slow node to the other voters, and fails those that have waited far too long.
@@ -172,8 +172,8 @@ func (r *respondent) look() {
 			}
 		}
 	}
-	if r.looking = false; len(r.sent) > 0 {
-		r.keepLooking()
+	if len(r.sent) > 0 {
+		r.confirmer.keepLooking()
 	}
 	r.mu.Unlock()
 	for _, it := range slow {
@@ -188,11 +188,16 @@ func (r *respondent) look() {
 func (cf *Confirmer) Answer(h *Host, question []byte) []byte {
 	answer := binary.BigEndian.AppendUint64(make([]byte, 0, revokedBytes+len(question)/itemBytes), cf.peers.Revoked())
 	for ; len(question) >= itemBytes; question = question[itemBytes:] {
-		r, yes := h.Replica(base.RangeID(binary.BigEndian.Uint64(question))), byte(0)
-		if r != nil && uint64(r.id) == binary.BigEndian.Uint64(question[8:]) && r.Confirmed() && r.Leadership().Term == binary.BigEndian.Uint64(question[16:]) {
+		var yes byte
+		if h.isInTerm(base.RangeID(binary.BigEndian.Uint64(question)), base.ReplicaID(binary.BigEndian.Uint64(question[8:])), binary.BigEndian.Uint64(question[16:])) {
 			yes = 1
 		}
 		answer = append(answer, yes)
 	}
 	return answer
+}
+
+func (h *Host) isInTerm(of base.RangeID, id base.ReplicaID, term uint64) bool {
+	r := h.Replica(of)
+	return r != nil && r.id == id && r.Confirmed() && r.Leadership().Term == term
 }

@@ -1,0 +1,56 @@
+package whole
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+const counterRow = "/v1/tables/counter/row?id=1"
+
+func TestReadsGoOnWhileTheMetaGroupHasNoLeader(t *testing.T) {
+	Run(t, Options{Storage: 5, Export: 1}, func(c *Cluster) {
+		c.addCounter("counter")
+		two, _ := c.majorityOf("counter")
+		for _, m := range Without(c.Storage, two...) {
+			m.Pause()
+		}
+		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			for _, m := range slices.Concat(two, c.Export) {
+				began := time.Now()
+				if err := m.Call(http.MethodGet, counterRow, "", nil); err != nil || time.Since(began) > 50*time.Millisecond {
+					c.Fatalf("a read through %v took %v: %v", m, time.Since(began), err)
+				}
+			}
+		}
+	})
+}
+
+// The node's clocks stand still, so its view has not lapsed when it wakes. By then the meta group is down, and only the range can tell it.
+func TestAFrozenNodeHearsOfADeletionFromTheRangeThatItReads(t *testing.T) {
+	Run(t, Options{Storage: 5, Export: 1}, func(c *Cluster) {
+		c.addCounter("counter")
+		var key client.Key
+		c.Must(func(m *Machine) error {
+			return m.Call(http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`, &key)
+		})
+		two, _ := c.majorityOf("counter")
+		frozen := c.Export[0]
+		read := func() error {
+			return frozen.Call(http.MethodGet, counterRow, "", nil, "Authorization", "Bearer "+key.Key)
+		}
+		if err := read(); err != nil {
+			c.Fatalf("before the deletion: %v", err)
+		}
+		frozen.Suspend()
+		c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, "/v1/keys/doomed", "", nil) })
+		for _, m := range Without(c.Storage, two...) {
+			m.Pause()
+		}
+		frozen.Resume()
+		c.mustFail("a read with the deleted key", read(), "has not heard from the meta group")
+	})
+}
