@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/patch"
@@ -72,21 +73,18 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte)
 	if p.isHeader() {
 		return r, nil
 	}
-	var q delta.Question
+	c := comparison{file: f, piece: p, form: as}
 	if len(question) > 0 {
-		if _, err := q.UnmarshalMsg(question); err != nil {
+		c.question = new(delta.Question)
+		if _, err := c.question.UnmarshalMsg(question); err != nil {
 			return r, base.Errorf(base.BadRequest, "%v: %v", delta.ErrMalformed, err)
 		}
 	}
 	var refusal error // an error that a retry would only repeat
 	err = f.retry(ctx, func(round int) error {
-		return f.withText(ctx, p, as, round, func(text []byte, holds piece.Contents) {
-			if r.digest = holds.Digest; len(question) == 0 {
-				r.body, refusal = f.outline(text, holds.Tag.Bytes)
-			} else {
-				r.body, refusal = f.answer(ctx, text, q)
-			}
-			if int64(len(r.body)) > min(holds.Tag.Bytes, delta.MaxMessageBytes) {
+		return c.attempt(ctx, round, func(c comparison) {
+			r.digest = c.holds.Digest
+			if r.body, refusal = c.reply(ctx); int64(len(r.body)) > min(c.holds.Tag.Bytes, delta.MaxMessageBytes) {
 				r.body = nil
 			}
 		})
@@ -97,52 +95,92 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte)
 	return r, errors.Join(err, refusal)
 }
 
-// withText makes one attempt to call use with a piece's text. Only a few calls have a text in memory at once.
-func (f *File) withText(ctx context.Context, p filePiece, as form, round int, use func(text []byte, holds piece.Contents)) error {
-	s := f.service
+// comparison makes one reply. At a piece's home it needs only the index, and the block of columns to take rows from.
+// It decodes the text of a piece that is borrowed, or is not one block.
+type comparison struct {
+	file     *File
+	piece    filePiece
+	form     form
+	question *delta.Question // nil for an outline
+
+	holds   piece.Contents
+	summary delta.Summary // zero until it is known
+	frames  piece.Frames  // nil if the summary is enough
+	text    []byte        // nil unless it is needed
+}
+
+// attempt gathers what the reply needs, and then calls use. Only a few calls work on that at once.
+func (c comparison) attempt(ctx context.Context, round int, use func(comparison)) error {
+	f, s := c.file, c.file.service
 	b, err := f.pool().Get(ctx)
 	if err != nil {
 		return err
 	}
 	defer b.Release()
-	got, err := f.load(ctx, p, as, round, b, false)
+	got, err := f.load(ctx, c.piece, c.form, round, b, true)
 	if err != nil {
 		return err
+	}
+	if c.frames = b.Frames; got.Left() {
+		spare := new(piece.Buffer) // b may share its memory with the cache by now
+		defer spare.Recycle()
+		if index, ok := got.Index(ctx, spare); ok {
+			if summary, err := render.Summarize(c.piece.Span, spare.Index, index, c.piece.Totals.Rows); err == nil {
+				c.summary = summary
+			}
+		}
+		if c.question != nil || c.summary.Hashes == nil {
+			if got, err = f.load(ctx, c.piece, c.form, round, spare, false); err != nil {
+				return err
+			}
+		}
+		c.frames = spare.Frames
 	}
 	if err := s.comparisons.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.comparisons.Release(1)
-	shape := got.Holds.Shape
-	if err := s.pacer.Wait(ctx, pace.Unpacking, int(shape.Total)); err != nil {
-		return err
+	if c.holds = got.Holds; c.summary.Hashes == nil || c.question != nil && !render.IsOneBlock(c.frames) {
+		if c.text, err = c.decode(ctx); err != nil {
+			return err
+		}
+		defer piece.SpareFrames.Put(c.text)
 	}
-	text, err := s.codec.AppendText(piece.SpareFrames.Grow(nil, shape.Total), b.Frames, shape.Total, columns.NewDecoder(f.table, f.id.format))
-	if err == nil && shape.Patched() {
-		defer piece.SpareFrames.Put(text)
-		text, err = patch.Resolve(piece.SpareFrames.Grow(nil, 0), text, shape.Base)
-	}
-	if err != nil {
-		return err
-	}
-	defer piece.SpareFrames.Put(text)
-	use(text, got.Holds)
+	use(c)
 	return nil
 }
 
-func (f *File) outline(text []byte, wholeBytes int64) ([]byte, error) {
-	o, err := delta.NewOutline(f.table, f.id.format, text, wholeBytes)
-	if err != nil {
+func (c comparison) decode(ctx context.Context) ([]byte, error) {
+	f, s, shape := c.file, c.file.service, c.holds.Shape
+	if err := s.pacer.Wait(ctx, pace.Unpacking, int(shape.Total)); err != nil {
 		return nil, err
 	}
-	return o.MarshalMsg(nil)
+	text, err := s.codec.AppendText(piece.SpareFrames.Grow(nil, shape.Total), c.frames, shape.Total, columns.NewDecoder(f.table, f.id.format))
+	if err != nil || !shape.Patched() {
+		return text, err
+	}
+	defer piece.SpareFrames.Put(text)
+	return patch.Resolve(piece.SpareFrames.Grow(nil, 0), text, shape.Base)
 }
 
-// answer returns frames: the bitmaps as text, and then the rows as columns.
-func (f *File) answer(ctx context.Context, text []byte, q delta.Question) ([]byte, error) {
-	bitmaps, lines, err := delta.Answer(f.id.format, text, q)
-	if err != nil {
-		return nil, err
+// reply returns the outline, or else frames: the answer's bitmaps as text, and then its rows as columns.
+func (c comparison) reply(ctx context.Context) (_ []byte, err error) {
+	f, renderer := c.file, c.file.service.renderer
+	if c.summary.Hashes == nil {
+		if c.summary, err = delta.Summarize(f.table, f.id.format, c.text); err != nil {
+			return nil, err
+		}
 	}
-	return f.service.renderer.PackLines(ctx, f.table, f.id.format, bitmaps, lines)
+	if c.question == nil {
+		outline := c.summary.Outline(c.holds.Tag.Bytes)
+		return outline.MarshalMsg(nil)
+	}
+	bitmaps, rows, err := c.summary.Answer(*c.question)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.text != nil:
+		return renderer.PackLines(ctx, f.table, f.id.format, bitmaps, c.summary.Lines(c.text, rows))
+	}
+	return renderer.PackRows(ctx, f.table, f.id.format, bitmaps, c.frames, rows, c.summary.Len(rows))
 }

@@ -87,6 +87,18 @@ func TestASecondNightSendsWhatChanged(t *testing.T) {
 	}
 }
 
+func TestAHomeComparesAPieceWithoutMakingItsText(t *testing.T) {
+	t.Parallel()
+	n := newSecondNight(t, base.NDJSON, narrowRows(6000))
+	n.churnShare(0.1)
+	n.dropCaches()
+	at := n.pin(nil)
+	whole := n.wireBytes(at, client.DownloadOptions{})
+	if cost := n.cost(func() { n.wireBytes(at, n.withBase()) }); int64(cost["unpacked_bytes"]) > whole || 4*int64(cost["wire_bytes"]) > whole {
+		t.Errorf("it cost %v, where the columns have %d bytes", cost, whole)
+	}
+}
+
 func TestASecondNightShowsNoRowOfAnotherInstant(t *testing.T) {
 	t.Parallel()
 	o := narrowRows(2000)

@@ -108,11 +108,15 @@ func (c *Cache) Unpatched(ctx context.Context, req piece.Request, b *piece.Buffe
 	if e == nil || e.depth > 0 || e.holds.Shape.Patched() || !c.read(ctx, e, b) {
 		return index, false
 	}
+	return e.index, c.readIndex(ctx, e, b)
+}
+
+func (c *Cache) readIndex(ctx context.Context, e *Entry, b *piece.Buffer) bool {
 	var err error
 	if b.Index, err = e.file.read(ctx, piece.SpareIndexes.Grow(nil, e.index.Total), e.indexLayout, c.disk); err != nil {
 		c.dropUnreadable(ctx, e, err)
 	}
-	return e.index, err == nil
+	return err == nil
 }
 
 // nearest returns, of the piece's renderings that fit, the last at or before the request's instant,

@@ -2,6 +2,7 @@ package render
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -101,8 +102,36 @@ func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format ba
 	return r.out.Frames, err
 }
 
+// IsOneBlock reports whether some frames are a single block of columns.
+func IsOneBlock(frames piece.Frames) bool {
+	if len(frames) == 0 {
+		return false
+	}
+	block, _, rest := frames.Cut()
+	return len(rest) == 0 && block[0] == columns.Mark
+}
+
+// PackRows is [Renderer.PackLines] for some rows of frames that are one block. They are given by their numbers, and have textBytes.
+func (n *Renderer) PackRows(
+	ctx context.Context, table *schema.Table, format base.Format, preamble []byte, from piece.Frames, rows []int, textBytes int,
+) (piece.Frames, error) {
+	encoder := spareEncoders.Get().(*columns.Encoder)
+	defer spareEncoders.Put(encoder)
+	encoder.Reset(table)
+	r := job{codec: n.codec, pacer: n.pacer, table: table, req: piece.Request{Format: format}, out: new(piece.Buffer)}
+	if err := r.compress(ctx, preamble); err != nil || len(rows) == 0 {
+		return r.out.Frames, err
+	}
+	block, blockText, _ := from.Cut()
+	if err := errors.Join(n.pacer.Wait(ctx, pace.Unpacking, len(block)), encoder.Pick(block, int(blockText), rows)); err != nil {
+		return nil, err
+	}
+	err := r.packBlock(ctx, textBytes, nil, encoder.AppendBlock)
+	return r.out.Frames, err
+}
+
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
-// Text is shorter for a few rows of many columns, and where one column repeats another. sample is some of that text.
+// Text is shorter for a few rows of many columns, and where one column repeats another. sample is some of that text, or nil if columns are known to suit such rows.
 func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, block appendBlock) (err error) {
 	unpaced := 0
 	worked := func(bytes int) {
@@ -124,14 +153,11 @@ func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, block
 		}
 		return len(frames) - end
 	}
-	if 4*(end-start)*len(sample) > 3*compress(sample)*textBytes {
+	if sample == nil && textBytes <= piece.SliceBytes || 4*(end-start)*len(sample) > 3*compress(sample)*textBytes {
 		packed, _, _ := frames[start:].Cut()
 		text, failure := columns.NewDecoder(r.table, r.req.Format).AppendText(piece.SpareFrames.Grow(nil, 0), packed, textBytes)
 		defer piece.SpareFrames.Put(text)
-		if failure != nil {
-			return failure
-		}
-		if worked(len(text) / 4); compress(text) < end-start {
+		if worked(len(text) / 4); failure == nil && compress(text) < end-start {
 			frames = slices.Delete(frames, start, end)
 			end = len(frames)
 		}

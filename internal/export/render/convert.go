@@ -19,13 +19,10 @@ var errNotOneBlock = errors.New("the other format's rendering is not one block o
 // Convert answers a request for columns from the other format's frames and index, and needs no replica.
 // It decodes the block in one step of some milliseconds, so it is not for a node with live traffic.
 func (n *Renderer) Convert(ctx context.Context, req piece.Request, frames piece.Frames, index []byte, shape patch.Shape, b *piece.Buffer) (piece.Result, error) {
-	if len(frames) == 0 || req.Want.Size.Bytes > columnBlockBytes {
+	if !IsOneBlock(frames) || req.Want.Size.Bytes > columnBlockBytes {
 		return piece.Result{}, errNotOneBlock
 	}
-	block, _, rest := frames.Cut()
-	if len(rest) > 0 || block[0] != columns.Mark {
-		return piece.Result{}, errNotOneBlock
-	}
+	block, _, _ := frames.Cut()
 	table, err := n.tableOf(ctx, req)
 	if err != nil {
 		return piece.Result{}, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
@@ -15,17 +16,22 @@ import (
 // without the rendering itself, which is several times as long.
 // It has an entry for each row, in order:
 //
-//	key length | key | hash of the text (16) | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
+//	key length and flag | key | hash of the text (16) | [hash for comparing (4)] | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
 //
+// Only columns are compared with earlier copies, so only their entries have the flag, which is the lowest bit, and the second hash.
 // The other numbers are varints. Keys leave out what the whole piece has in common. The block's length, as
 // frames, is zero except on its last row. The index is patched along with the rendering, so it is a stack too.
 
 var errBadIndex = errors.New("a piece's index is damaged")
 
 // appendEntry adds a row that does not end a block.
-func appendEntry(index, key []byte, hash digest.Hash, size base.Size) []byte {
-	index = append(binary.AppendUvarint(index, uint64(len(key))), key...)
-	index = binary.AppendUvarint(append(index, hash[:]...), uint64(size.Bytes))
+func appendEntry(index, key, text []byte, size base.Size, compared bool) []byte {
+	head, hash := len(index), digest.OfRow(text)
+	if index = append(append(binary.AppendUvarint(index, uint64(len(key))<<1), key...), hash[:]...); compared {
+		index[head] |= 1
+		index = binary.LittleEndian.AppendUint32(index, delta.RowHash(text))
+	}
+	index = binary.AppendUvarint(index, uint64(size.Bytes))
 	index = binary.LittleEndian.AppendUint32(index, uint32(size.Checksum))
 	return append(binary.AppendUvarint(index, size.Checksum>>32), 0)
 }
@@ -63,7 +69,7 @@ func (c *indexCursor) rewind() { c.at = 0 }
 // key returns the next row's key, if there is one. It lasts until the cursor is closed.
 func (c *indexCursor) key() (key []byte, ok bool) {
 	keyLen, at := varint(c.entries, c.at)
-	if at > len(c.entries) || keyLen > uint64(len(c.entries)-at) {
+	if keyLen >>= 1; at > len(c.entries) || keyLen > uint64(len(c.entries)-at) {
 		return nil, false
 	}
 	return c.entries[at:][:keyLen], true
@@ -92,9 +98,9 @@ func (c *indexCursor) pass(stop until, key []byte) indexRun {
 	b, at := c.entries, c.at
 	var rows, textLens, checksums, blockLens uint64
 	for at < len(b) && (stop != untilRow || rows == 0) && (stop != untilBlock || blockLens == 0) {
-		keyLen, keyAt := varint(b, at)
-		keyEnd := keyAt + int(min(keyLen, uint64(len(b))))
-		textLen, lowAt := varint(b, keyEnd+digest.Size)
+		head, keyAt := varint(b, at)
+		keyEnd, hashesEnd := afterHead(b, head, keyAt)
+		textLen, lowAt := varint(b, hashesEnd)
 		high, blockAt := varint(b, lowAt+4)
 		blockLen, end := varint(b, blockAt)
 		if end > len(b) {
@@ -123,16 +129,28 @@ func DigestOf(stack []byte, baseLen int64) (_ digest.Hash, err error) {
 	}
 	var rows digest.Builder
 	for at := 0; at < len(entries); {
-		keyLen, keyAt := varint(entries, at)
-		hashAt := keyAt + int(min(keyLen, uint64(len(entries))))
-		_, lowAt := varint(entries, hashAt+digest.Size)
-		_, blockAt := varint(entries, lowAt+4)
-		if _, at = varint(entries, blockAt); at > len(entries) {
+		head, keyAt := varint(entries, at)
+		hashAt, hashesEnd := afterHead(entries, head, keyAt)
+		_, lowAt := varint(entries, hashesEnd)
+		if at = entryEnd(entries, lowAt); at > len(entries) {
 			return digest.Hash{}, errBadIndex
 		}
 		rows.Add(digest.Hash(entries[hashAt:]))
 	}
 	return rows.Digest(), nil
+}
+
+// afterHead returns where an entry's key and hashes end, given its first number.
+func afterHead(b []byte, head uint64, keyAt int) (keyEnd, hashesEnd int) {
+	keyEnd = keyAt + int(min(head>>1, uint64(len(b))))
+	return keyEnd, keyEnd + digest.Size + 4*int(head&1)
+}
+
+// entryEnd returns where an entry ends, given where its checksum begins.
+func entryEnd(b []byte, lowAt int) int {
+	_, blockAt := varint(b, lowAt+4)
+	_, end := varint(b, blockAt)
+	return end
 }
 
 // varint returns the number at an offset, and where it ends. That is past the end of b if the number is cut short.

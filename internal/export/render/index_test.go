@@ -5,7 +5,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -24,7 +23,7 @@ func FuzzIndex(f *testing.F) {
 		}
 		_, _, _ = decode(key)
 		size := base.Size{Bytes: int64(textLen), Checksum: checksum}
-		index := markBlockEnd(appendEntry(nil, key, digest.OfRow(key), size), int(blockLen))
+		index := markBlockEnd(appendEntry(nil, key, key, size, len(key)%2 == 0), int(blockLen))
 		first, all, err := decode(index)
 		must.Do(err)
 		must.Equal(t, "the key", string(first), string(key))
@@ -39,7 +38,7 @@ func BenchmarkPassIndex(b *testing.B) {
 	const rows = 10_000
 	var index []byte
 	for i := range uint64(rows) {
-		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, digest.Hash{}, base.Size{Bytes: 256, Checksum: i * 400_000})
+		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, nil, base.Size{Bytes: 256, Checksum: i * 400_000}, true)
 	}
 	shape := patch.Shape{Base: int64(len(index)), Total: int64(len(index)), Sum: piece.IndexSum(0, index)}
 	for b.Loop() {

@@ -16,7 +16,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
@@ -224,7 +223,7 @@ func (r *job) addRow(row schema.Row) {
 // noteRow adds a row to the index and the totals.
 func (r *job) noteRow(key, text []byte) {
 	size := base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}
-	r.out.Index = appendEntry(r.out.Index, key, digest.OfRow(text), size)
+	r.out.Index = appendEntry(r.out.Index, key, text, size, r.req.Columns)
 	r.done.Add(piece.Tally{Rows: 1, Size: size})
 	if r.done.Size.Bytes%giveWayBytes < size.Bytes {
 		r.pacer.GiveWay()

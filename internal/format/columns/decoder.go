@@ -27,6 +27,7 @@ type column struct {
 	schema.Column
 	printer schema.Printer
 	margins margins
+	raw     bool // its strings are wanted as they are stored, with no escapes
 }
 
 // NewDecoder returns a decoder for a table and a format.
@@ -35,7 +36,7 @@ func NewDecoder(table *schema.Table, format base.Format) *Decoder {
 	d := &Decoder{lineEnd: padded(lineEnd), leastBytes: len(lineEnd)}
 	for i, c := range table.Definition().Columns {
 		p := printers[i]
-		d.columns = append(d.columns, column{c, p, margins{padded(p.Before + p.Quote), padded(p.Quote)}})
+		d.columns = append(d.columns, column{Column: c, printer: p, margins: margins{padded(p.Before + p.Quote), padded(p.Quote)}})
 		d.leastBytes += len(p.Before)
 	}
 	return d
@@ -43,19 +44,30 @@ func NewDecoder(table *schema.Table, format base.Format) *Decoder {
 
 var spareReaders = sync.Pool{New: func() any { return new(reader) }}
 
-// AppendText appends the lines of a block, which should take textBytes. It may overwrite 32 bytes of the capacity after them.
-func (d *Decoder) AppendText(dst, block []byte, textBytes int) (text []byte, err error) {
+// read calls work with a reader of a block, and turns its panic into an error.
+func read(block []byte, textBytes int, work func(*reader)) (err error) {
 	r := spareReaders.Get().(*reader)
 	defer spareReaders.Put(r)
 	defer func() {
 		if failure := recover(); failure == (malformed{}) {
-			text, err = dst, ErrMalformed
+			err = ErrMalformed
 		} else if failure != nil {
-			text, err = dst, fmt.Errorf("%w: %v", ErrMalformed, failure)
+			err = fmt.Errorf("%w: %v", ErrMalformed, failure)
 		}
 	}()
 	require(0 <= textBytes && textBytes <= MaxTextBytes)
 	r.reset(block, textBytes)
+	work(r)
+	return nil
+}
+
+// AppendText appends the lines of a block, which should take textBytes. It may overwrite 32 bytes of the capacity after them.
+func (d *Decoder) AppendText(dst, block []byte, textBytes int) ([]byte, error) {
+	err := read(block, textBytes, func(r *reader) { dst = d.appendLines(dst, r, textBytes) })
+	return dst, err
+}
+
+func (d *Decoder) appendLines(dst []byte, r *reader, textBytes int) (text []byte) {
 	require(r.skip(Mark))
 	rows := r.count(textBytes / d.leastBytes)
 	r.printed = slices.Grow(r.printed[:0], len(d.columns))[:len(d.columns)]
@@ -75,7 +87,7 @@ func (d *Decoder) AppendText(dst, block []byte, textBytes int) (text []byte, err
 		at = putLines(text, at, r.printed, d.lineEnd)
 	}
 	require(at == end)
-	return text, nil
+	return text
 }
 
 // column returns the source of a column's cells, which is to print them into out.

@@ -93,12 +93,27 @@ func (p *packer) estimateHuffman(data []byte) int {
 	return len(p.plane) * len(data) / planeSample
 }
 
+// looksRandom reports whether two bytes of a sample are hardly more often equal than by chance, as in identifiers.
+// Huffman codes would then save under a hundredth, and building their table takes many times as long as this.
+func looksRandom(data []byte) bool {
+	const samples = 1 << 10
+	var seen [256]uint16
+	n, equal := 0, 0
+	for i, stride := 0, len(data)/samples|1; i < len(data); i, n = i+stride, n+1 {
+		equal += int(seen[data[i]])
+		seen[data[i]]++
+	}
+	return n >= samples/4 && 9*len(seen)*equal < 10*n*(n-1)/2
+}
+
 func (p *packer) appendHuffman(dst, data []byte) []byte {
 	p.huffman.Reuse = huff0.ReusePolicyNone
 	for step := range slices.Chunk(data, stepBytes) {
-		packed, _, err := huff0.Compress4X(step, &p.huffman)
-		if err != nil || len(packed) >= len(step) { // the errors say that it would gain nothing, or that there is one symbol
-			packed = step
+		packed := step
+		if !looksRandom(step) {
+			if codes, _, err := huff0.Compress4X(step, &p.huffman); err == nil && len(codes) < len(step) { // the errors say that it would gain nothing, or that there is one symbol
+				packed = codes
+			}
 		}
 		dst = append(appendCount(dst, len(packed)), packed...)
 		p.worked(len(step) / 4)

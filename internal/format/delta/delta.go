@@ -59,6 +59,9 @@ type Question struct {
 	Spare     []byte // in order, the hashes of the base's rows that are in no group that was found
 }
 
+// RowHash returns the hash by which a row's text is compared.
+func RowHash(text []byte) uint32 { return uint32(xxh3.Hash(text)) }
+
 // rows is some text, divided into rows.
 type rows struct {
 	text   []byte
@@ -71,7 +74,7 @@ func split(format base.Format, text []byte) rows {
 	r := rows{text: text, ends: appendRowEnds(nil, format, text)}
 	r.hashes = make([]uint32, len(r.ends))
 	for i := range r.hashes {
-		r.hashes[i] = uint32(xxh3.Hash(r.at(i)))
+		r.hashes[i] = RowHash(r.at(i))
 	}
 	return r
 }

@@ -30,11 +30,13 @@ func line(format base.Format, id int, note string) []byte {
 // fetch makes a piece as a client would, and returns how many rows it had to be sent.
 func fetch(t *testing.T, format base.Format, b *Base, piece []byte) (sent int) {
 	t.Helper()
-	o := must.Get(NewOutline(table, format, piece, int64(len(piece))))
+	summary := must.Get(Summarize(table, format, piece))
+	o := summary.Outline(int64(len(piece)))
 	plan := must.Get(NewPlan(format, o, int64(len(piece)), b.AppendRows(nil, o.FirstKey, o.LastKey, 1<<30)))
 	var answer []byte
 	if q, _ := plan.Question(); !plan.Complete() {
-		bitmaps, lines, err := Answer(format, piece, q)
+		bitmaps, lacking, err := summary.Answer(q)
+		lines := summary.Lines(piece, lacking)
 		must.Do(err)
 		answer, sent = slices.Concat(bitmaps, bytes.Join(lines, nil)), len(lines)
 	}
@@ -118,14 +120,16 @@ func FuzzMessages(f *testing.F) {
 	for id := range 40 {
 		old, piece = append(old, line(base.CSV, id, "a")...), append(piece, line(base.CSV, id, string(rune('a'+id/30)))...)
 	}
-	outline := must.Get(NewOutline(table, base.CSV, piece, 1000))
+	summary := must.Get(Summarize(table, base.CSV, piece))
+	outline := summary.Outline(1000)
 	question, _ := must.Get(NewPlan(base.CSV, outline, int64(len(piece)), old)).Question()
-	bitmaps, lines, _ := Answer(base.CSV, piece, question)
+	bitmaps, lacking, _ := summary.Answer(question)
+	lines := summary.Lines(piece, lacking)
 	f.Add(must.Get(outline.MarshalMsg(nil)), must.Get(question.MarshalMsg(nil)), slices.Concat(bitmaps, bytes.Join(lines, nil)))
 	f.Fuzz(func(t *testing.T, outline, question, answer []byte) {
 		var q Question
 		if _, err := q.UnmarshalMsg(question); err == nil {
-			_, _, _ = Answer(base.CSV, piece, q)
+			_, _, _ = summary.Answer(q)
 		}
 		var o Outline
 		if _, err := o.UnmarshalMsg(outline); err != nil {
