@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 // BenchmarkCleanupOutOfOrder ends 40 instants in random order, beside live writes: one, then ten, ten more, and the rest.
@@ -17,7 +16,6 @@ func BenchmarkCleanupOutOfOrder(b *testing.B) {
 	b.Run("apart", func(b *testing.B) { endOutOfOrder(b, 80_000_000, 1) })     // most by one
 }
 
-// Instants that end out of order leave holes in files, and the time to rewrite those grows with the history.
 func TestALargeReleaseOutOfOrderIsGoneWithinAMinute(t *testing.T) {
 	const variable = "TIDEMARK_CLEANUP_GB"
 	gigabytes, err := strconv.Atoi(os.Getenv(variable))
@@ -28,16 +26,19 @@ func TestALargeReleaseOutOfOrderIsGoneWithinAMinute(t *testing.T) {
 	stop := c.probe()
 	defer stop()
 	time.Sleep(10 * time.Second) // for the buffers to be saved
-	packing := c.historyFileBytes() / float64(c.status().HistoryBytes)
+	held := c.historyFileBytes()
+	packing := held / float64(c.status().HistoryBytes)
 	c.end(instants[:30]...)
-	time.Sleep(time.Minute)
-	known.Sometimes(t, "cleanup-out-of-order", func() error {
-		// Up to a quarter of the files may stay released.
-		if files, needed := c.historyFileBytes(), packing*float64(c.status().HistoryBytes); 0.75*files > needed {
-			return known.Broken("after a minute, the files have %.0f MB, where %.0f are needed", files/1e6, needed/1e6)
+	for began, last := time.Now(), held; time.Since(began) < time.Minute; time.Sleep(200 * time.Millisecond) {
+		if files := c.historyFileBytes(); files < last-held/100 {
+			t.Logf("after %.1f s, the files have %.0f MB of %.0f", time.Since(began).Seconds(), files/1e6, held/1e6)
+			last = files
 		}
-		return nil
-	})
+	}
+	// Up to a quarter of the files may stay released.
+	if files, needed := c.historyFileBytes(), packing*float64(c.status().HistoryBytes); 0.75*files > needed {
+		t.Errorf("after a minute, the files have %.0f MB, where %.0f are needed", files/1e6, needed/1e6)
+	}
 }
 
 // shuffledInstants has one node hold 40 instants of a table, and returns them in random order.

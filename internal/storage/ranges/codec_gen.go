@@ -387,8 +387,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -528,6 +528,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.OneShelf)
 	return
 }
 
@@ -892,6 +893,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OneShelf, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OneShelf")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -957,6 +966,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Findings.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -3159,8 +3169,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Lasting == nil {
 		zb0001Len--
@@ -3170,9 +3180,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Layered == false {
+	if z.OneShelf == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Layered == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3357,6 +3371,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "OneShelf"
+			o = append(o, 0xa8, 0x4f, 0x6e, 0x65, 0x53, 0x68, 0x65, 0x6c, 0x66)
+			o = msgp.AppendBool(o, z.OneShelf)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Layered"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Layered)
@@ -3678,6 +3697,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastSeal")
 				return
 			}
+		case "OneShelf":
+			z.OneShelf, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OneShelf")
+				return
+			}
 		case "Layered":
 			z.Layered, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3726,7 +3751,7 @@ func (z *State) Msgsize() (s int) {
 	for za0008 := range z.Buckets {
 		s += z.Buckets[za0008].Msgsize()
 	}
-	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 8 + msgp.BoolSize
+	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 9 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 

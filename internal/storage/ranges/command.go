@@ -41,6 +41,9 @@ type Command struct {
 
 	Findings *Findings
 
+	// OneShelf goes with Arm: see [State]. Entries of disk formats 1 to 3 lack it.
+	OneShelf bool
+
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }

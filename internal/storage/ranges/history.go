@@ -32,18 +32,16 @@ func (s *State) owns(shelf Shelf) bool {
 	return strings.HasSuffix(string(shelf), string(shelfOf(s.Descriptor.ID, s.Splits)))
 }
 
-// commonShelf is shared by all ranges. It is under the id of the meta group, which keeps no history. On it, the versions that
-// the same pins see lie together whatever their range. So they fill whole files, which can be deleted without being read.
-var commonShelf = shelfOf(base.MetaRange, 0)
+// commonShelf is shared by all ranges. On it, the versions that the same pins see
+// lie together whatever their range. So they fill whole files, which can be deleted without being read.
+var commonShelf = Shelf(strings.TrimPrefix(statemachine.CommonShelf, statemachine.HistorySpace))
 
-// fewPins is the most pins that a range may have and still put every new bucket on the common shelf. Each bucket
-// there needs a deletion of its own, and the number of buckets grows with the square of the number of pins.
+// fewPins is the most pins with which disk formats 2 and 3 put every new bucket on the common shelf.
 const fewPins = 8
 
-// shelfFor places a new bucket. With many pins, the common shelf still takes the versions that the oldest pin sees.
-// Those are most of the bytes, and add only one bucket for each pin.
+// shelfFor places a new bucket. Only a log of those formats still puts one on a shelf of the range's own.
 func (s *State) shelfFor(b Bucket) Shelf {
-	if len(s.Pins) <= fewPins || b.Oldest == s.Pins[0].TS {
+	if s.OneShelf || len(s.Pins) <= fewPins || b.Oldest == s.Pins[0].TS {
 		return commonShelf
 	}
 	return s.ownShelf(b.Newest)
@@ -116,7 +114,8 @@ func (r *Range) dropUnseenBuckets() {
 			open = ""
 		case !unseen:
 		case !r.state.owns(b.Shelf):
-			r.drop(b.prefix())
+			statemachine.Release(r.store, within(b.prefix(), r.span()))
+			r.save = true
 		case b.Shelf == open:
 			runs[len(runs)-1].End = within(b.prefix(), r.span()).End
 		default:

@@ -37,7 +37,7 @@ func (r *Range) pin(ts base.Timestamp) *Pin {
 	return nil
 }
 
-func (r *Range) arm(ts base.Timestamp, cuts bool) Result {
+func (r *Range) arm(ts base.Timestamp, cuts, oneShelf bool) Result {
 	if r.pin(ts) != nil {
 		return Result{}
 	}
@@ -45,7 +45,7 @@ func (r *Range) arm(ts base.Timestamp, cuts bool) Result {
 	if ts <= r.state.LastArmed || ts <= r.state.HighestWrite {
 		return Result{Status: Refused}
 	}
-	r.state.LastArmed = ts
+	r.state.LastArmed, r.state.OneShelf = ts, oneShelf
 	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
 	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: cuts})
 	r.pinsChanged()

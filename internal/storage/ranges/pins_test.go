@@ -190,6 +190,22 @@ func TestAScanCrosses100000DeletedKeys(t *testing.T) {
 }
 
 // The store can unlink a file unread only if all of its records are released.
+func TestEveryNewBucketIsOnTheCommonShelf(t *testing.T) {
+	const oldPins = fewPins + 2
+	r := newRig(t)
+	r.write(1, put(1, 0))
+	for n := 1; n <= 2*oldPins; n++ {
+		ts := base.Timestamp(100 * n)
+		r.expect(OK, Command{Arm: ts, Cuts: true, OneShelf: n > oldPins})
+		r.expect(OK, Command{Seal: ts})
+		r.write(ts+1, put(1, int64(n)))
+		bucket := r.state.Buckets[n-1]
+		prefix, _ := statemachine.BucketOf(bucket.prefix() + string(key(1)))
+		must.Equal(t, fmt.Sprint("the store knows bucket ", n), prefix == bucket.prefix(), n <= fewPins || n > oldPins)
+	}
+}
+
+// A log of disk format 3 must put its buckets where that format did.
 func TestWhatTheOldestOfManyPinsReleaseLiesBeforeAllThatStays(t *testing.T) {
 	const pins = 2 * fewPins
 	var shelves [pins][]Shelf // by newest pin

@@ -42,6 +42,7 @@ type State struct {
 	Splits    uint32 // with the range's id, it ends each [Shelf] that the range owns
 	LastArmed base.Timestamp
 	LastSeal  base.Timestamp
+	OneShelf  bool `msg:",omitempty"` // every new bucket goes on the common shelf
 
 	// Layered says that a [Settled] follows this in its encoding, with more pins and buckets. It is never set in memory.
 	Layered bool `msg:",omitempty"`

@@ -47,6 +47,7 @@ func (h *Host) load() error {
 	for _, r := range h.Replicas() {
 		r.start(0)
 	}
+	h.running.Go(func() { h.Store.Sweep(h.ctx, h.savedIntervals) })
 	if salvaged {
 		h.running.Go(h.resupply)
 	}

@@ -21,13 +21,22 @@ func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statem
 		return intervals
 	}
 	owned := []statemachine.Interval{wholeSpace(statemachine.StateSpace), wholeSpace(statemachine.TombstoneSpace)}
-	for id, rec := range h.records(0, math.MaxUint64) {
-		owned = append(owned, h.open(id, rec).machine.Intervals()...)
-	}
+	owned = slices.AppendSeq(owned, h.savedIntervals)
 	unowned, buffer := statemachine.Without(intervals, owned), h.Store.NewBuffer()
 	for _, in := range unowned {
 		buffer.DeleteRange(in.Start, in.End)
 	}
 	buffer.Commit()
 	return statemachine.Without(intervals, unowned)
+}
+
+// savedIntervals yields the parts of the store that the saved states own, whether or not their replicas run.
+func (h *Host) savedIntervals(yield func(statemachine.Interval) bool) {
+	for id, rec := range h.records(0, math.MaxUint64) {
+		for _, in := range h.open(id, rec).machine.Intervals() {
+			if !yield(in) {
+				return
+			}
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,24 +58,18 @@ func (s *Store) exciseIfEmpty(in statemachine.Interval) (excised bool) {
 
 // ifEmpty calls prepare if an interval has no records, and then act if it still has had none. No commit runs during act.
 func (s *Store) ifEmpty(in statemachine.Interval, prepare, act func()) (acted bool) {
-	w := &s.watch
-	w.importing.Lock()
-	defer w.importing.Unlock()
-	w.begin(in)
-	view := s.View()
-	empty := view.firstKey(in) == in.End
-	view.Close()
-	if empty {
-		prepare()
-	}
-
-	w.gate.Lock()
-	defer w.gate.Unlock()
-	if w.interval = (statemachine.Interval{}); !empty || w.written.Load() {
-		return false
-	}
-	act()
-	return true
+	s.watch.during(in, func() {
+		view := s.View()
+		acted = view.firstKey(in) == in.End
+		if view.Close(); acted {
+			prepare()
+		}
+	}, func(written func(statemachine.Interval) bool) {
+		if acted = acted && !written(in); acted {
+			act()
+		}
+	})
+	return acted
 }
 
 // watch notices commits to an interval while that is being searched, so that they need not wait for the search.
@@ -87,22 +80,44 @@ type watch struct {
 
 	gate     sync.RWMutex          // shared by commits
 	interval statemachine.Interval // changes only while the gate is held alone
-	written  atomic.Bool
+
+	mu      sync.Mutex // for commits
+	written []string   // keys in the interval
 }
 
-func (w *watch) begin(in statemachine.Interval) {
+// during calls search, and then act, which can ask what parts of an interval were written to meanwhile.
+// No import runs during either, and no commit during act.
+func (w *watch) during(in statemachine.Interval, search func(), act func(written func(statemachine.Interval) bool)) {
+	w.importing.Lock()
+	defer w.importing.Unlock()
+	w.gate.Lock()
+	w.interval = in
+	w.gate.Unlock()
+	search()
+
 	w.gate.Lock()
 	defer w.gate.Unlock()
-	w.interval = in
-	w.written.Store(false)
+	keys := w.written
+	w.interval, w.written = statemachine.Interval{}, nil
+	slices.Sort(keys)
+	act(func(part statemachine.Interval) bool {
+		i, _ := slices.BinarySearch(keys, part.Start)
+		return i < len(keys) && keys[i] < part.End
+	})
 }
 
 // commit calls add, which adds some writes to the database.
 func (w *watch) commit(writes []keyedWrite, add func()) {
 	w.gate.RLock()
 	defer w.gate.RUnlock()
-	if in := w.interval; in.End != "" && slices.ContainsFunc(writes, func(k keyedWrite) bool { return in.Start <= k.key && k.key < in.End }) {
-		w.written.Store(true)
+	if in := w.interval; in.End != "" {
+		w.mu.Lock()
+		for _, k := range writes {
+			if in.Start <= k.key && k.key < in.End {
+				w.written = append(w.written, k.key)
+			}
+		}
+		w.mu.Unlock()
 	}
 	add()
 }

@@ -26,6 +26,8 @@ type Buffer struct {
 	bytes   int
 	history int64 // the part of bytes that [unflushed] counts
 
+	released []int // the indexes of the cleared intervals that may be left to a sweep
+
 	admitted  int64   // the part of history for which room has been taken
 	claim     claim   // while it waits for room
 	packing   float64 // the part of its size that history takes in files
@@ -233,10 +235,17 @@ func (b *Buffer) Commit() {
 	}
 	b.withdraw()
 	b.admit()
-	for _, in := range b.cleared {
+	deleted, marked := b.deletions()
+	for _, in := range deleted {
 		s.check(batch.DeleteRange([]byte(in.Start), []byte(in.End), nil))
 	}
 	writes := b.sorted(func(string) bool { return true })
+	if b.history > 0 {
+		s.buckets.addWrites(writes)
+	}
+	for _, prefix := range marked {
+		writes = append(writes, keyedWrite{prefix, write{value: []byte{1}}})
+	}
 	for _, w := range writes {
 		if w.value == nil {
 			s.check(batch.Delete([]byte(w.key), nil))
@@ -245,14 +254,15 @@ func (b *Buffer) Commit() {
 		}
 	}
 	s.watch.commit(writes, func() { s.check(batch.Commit(pebble.NoSync)) })
-	s.committed(b.cleared, writes)
+	s.committed(deleted, writes)
 	s.written.Add(int64(b.bytes))
-	s.reclaimer.note(b.cleared)
+	s.reclaimer.note(deleted)
+	s.sweeper.note(marked)
 	if b.history > 0 {
 		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})
 	}
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.writes, b.cleared, b.bytes, b.history, b.admitted = map[string]write{}, nil, 0, 0, 0
+	b.writes, b.cleared, b.released, b.bytes, b.history, b.admitted = map[string]write{}, nil, nil, 0, 0, 0
 }

@@ -124,6 +124,10 @@ func (im *Import) set(key, value []byte) error {
 		if im.lastRow = append(im.lastRow[:0], key...); im.firstRow == nil {
 			im.firstRow = bytes.Clone(key)
 		}
+	case statemachine.HistorySpace:
+		if prefix, shelved := statemachine.BucketOf(string(key)); shelved {
+			im.store.buckets.add(prefix, int64(len(value)))
+		}
 	case statemachine.RepeatSpace:
 		im.outcomes = append(im.outcomes, im.store.repeats.hash(string(key)))
 	}

@@ -35,7 +35,7 @@ func unitBytes(cfg Config) int64 {
 	return int64(min(max(disk.TotalBytes/128, minMemTableBytes), mostUnitBytes))
 }
 
-func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
+func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
 		FS:                          yieldingFS{steppingFS{patientFS{rereadingFS{cfg.FS, cfg.importDir()}, cfg.Dir, pacer, cfg.Logger}}, pacer},
@@ -83,12 +83,11 @@ func options(cfg Config, unit int64, pacer *pacer) *pebble.Options {
 	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	setReadahead(o.Local.ReadaheadConfig, false)
 	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
-	// No file mixes kinds of record, so that history goes by deleting files, not by rewriting rows.
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {
 			return pebble.SpanPolicy{}, nil, nil
 		}
-		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+		return pebble.SpanPolicy{}, []byte(buckets.fileEnd(string(start))), nil
 	}
 	o.EnsureDefaults()
 	return o

@@ -247,6 +247,6 @@ func (b *Buffer) CommitReleases(key string, value []byte) (committed bool) {
 	b.store.unflushed.bytes.Add(history - b.history)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.writes, b.cleared, b.bytes, b.history = writes, others, bytes, history
+	b.writes, b.cleared, b.released, b.bytes, b.history = writes, others, nil, bytes, history
 	return true
 }

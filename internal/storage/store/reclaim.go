@@ -79,6 +79,7 @@ func (r *reclaimer) run(ctx context.Context) {
 		select {
 		case <-r.wake:
 			r.round(ctx)
+			r.store.forgetEmptyBuckets()
 		case <-ctx.Done():
 		}
 	}
@@ -96,9 +97,10 @@ func (r *reclaimer) note(deleted []statemachine.Interval) {
 
 // outstanding returns the deletions whose room may not have been given back: those that are being freed, and those that are left for later.
 func (r *reclaimer) outstanding() (freeing, left []deletion) {
+	marked, _ := r.store.sweeper.pending()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return append(unmeasured(r.fresh), r.taken...), slices.Clone(r.left)
+	return slices.Concat(unmeasured(marked), unmeasured(r.fresh), r.taken), slices.Clone(r.left)
 }
 
 // publish sets what [reclaimer.outstanding] says of the deletions that the loop has.

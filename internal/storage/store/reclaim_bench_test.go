@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 const mb = 1e6
@@ -107,62 +109,47 @@ func (scaledFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 128 * minMemTableBytes, AvailBytes: 1 << 40}, nil
 }
 
-// fortyLayout gives the keys of a bucket, and the prefix of the one deletion that takes it when instants end oldest first.
-type fortyLayout func(rangeNo, oldest, newest int) (prefix, dropped string)
-
-func commonShelf(rangeNo, oldest, newest int) (prefix, dropped string) {
-	prefix = fmt.Sprintf("h0%02d%02d%05d", newest, oldest, 3*rangeNo)
-	return prefix, prefix
-}
-
-// unlessCommon keeps on the common shelf the buckets that were made with few pins, and those that the oldest instant sees.
-func unlessCommon(format string) fortyLayout {
-	return func(rangeNo, oldest, newest int) (prefix, dropped string) {
-		if newest < 8 || oldest == 0 {
-			return commonShelf(rangeNo, oldest, newest)
-		}
-		dropped = fmt.Sprintf(format, 3*rangeNo, newest)
-		return fmt.Sprintf("%s%02d", dropped, oldest), dropped
-	}
-}
-
-// BenchmarkReleaseOfForty reports what it costs to end 40 instants ten at a time, oldest first, with each order of history's
-// keys. The night has 1.08 writes a row, and the store is scaled down: 3 million rows stand for a production node. Run it with -benchtime 1x.
+// BenchmarkReleaseOfForty reports what it costs to end 30 of 40 instants, chosen at random, and then the rest. The night has 1.08 or 10 writes a row,
+// and the store is scaled down: 3 million rows stand for a production node. Run it with -benchtime 1x.
 func BenchmarkReleaseOfForty(b *testing.B) {
-	layouts := map[string]fortyLayout{"range-first": unlessCommon("h1%05d%02d"), "newest-first": unlessCommon("h1%02[2]d%05[1]d"), "common": commonShelf}
-	for _, rows := range []int{250_000, 1_000_000, 3_000_000} {
-		for _, spread := range []float64{0.2, 1.08} { // the writes a row during which the instants are taken
-			for _, layout := range []string{"range-first", "newest-first", "common"} {
-				b.Run(fmt.Sprint("rows=", rows, "/spread=", spread, "/", layout), func(b *testing.B) { measureForty(b, rows, spread, layouts[layout]) })
-			}
-		}
+	for _, night := range []struct {
+		rows   int
+		writes float64
+	}{{100_000, 10}, {1_000_000, 1.08}, {3_000_000, 1.08}} {
+		b.Run(fmt.Sprint("rows=", night.rows, "/writes=", night.writes), func(b *testing.B) { measureForty(b, night.rows, int(night.writes*float64(night.rows))) })
 	}
 }
 
-func measureForty(b *testing.B, rows int, spread float64, layout fortyLayout) {
+func measureForty(b *testing.B, rows, writes int) {
 	const instants, rowsPerRange = 40, 3200
+	type bucket struct{ oldest, newest int }
 	r, ranges := newReleaseRig(b, scaledFS{vfs.Default}), rows/rowsPerRange
-	firstSeer := make([]int, rows) // of each row's current version
-	for write := range int(1.08 * float64(rows)) {
-		row, newest := int(r.random.Uint64()%uint64(rows)), min(int(float64(write)/float64(rows)/spread*instants), instants-1)
-		if firstSeer[row] <= newest {
-			prefix, _ := layout(row%ranges, firstSeer[row], newest)
-			r.keep(prefix)
+	r.background.Go(func() { r.Sweep(r.running, savedParts(r.Store)) })
+	part := func(of bucket, rangeNo int) statemachine.Interval {
+		return partOf(of.newest*instants+of.oldest, 3*rangeNo)
+	}
+	firstSeer, held := make([]int, rows), make([][]bucket, ranges) // of each row's current version; by each range
+	for write := range writes {
+		row, newest := int(r.random.Uint64()%uint64(rows)), write*instants/writes
+		if in, rangeNo := (bucket{firstSeer[row], newest}), row%ranges; in.oldest <= newest {
+			if !slices.Contains(held[rangeNo], in) {
+				held[rangeNo] = append(held[rangeNo], in)
+				own(r.buffer, part(in, rangeNo))
+			}
+			r.keep(part(in, rangeNo).Start)
 		}
 		firstSeer[row] = newest + 1
 	}
 	r.finishFilling()
-	for left := 10; left <= instants; left += 10 { // the oldest instant that is left
-		r.release(fmt.Sprint("to", left), ranges, func(rangeNo int) {
-			dropped := map[string]bool{}
-			for newest := left - 10; newest < left; newest++ {
-				for oldest := range newest + 1 {
-					if _, prefix := layout(rangeNo, oldest, newest); !dropped[prefix] {
-						dropped[prefix] = true
-						r.drop(prefix)
-					}
+	for _, left := range [][]int{rand.New(r.random).Perm(instants)[:10], nil} {
+		r.release(fmt.Sprint("to", len(left)), ranges, func(rangeNo int) {
+			held[rangeNo] = slices.DeleteFunc(held[rangeNo], func(in bucket) bool {
+				seen := slices.ContainsFunc(left, func(instant int) bool { return in.oldest <= instant && instant <= in.newest })
+				if !seen {
+					disown(r.buffer, part(in, rangeNo))
 				}
-			}
+				return !seen
+			})
 		})
 	}
 }

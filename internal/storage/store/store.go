@@ -54,6 +54,8 @@ type Store struct {
 	fresh     *freshness
 	repeats   *repeatFilter
 	reclaimer *reclaimer
+	sweeper   *sweeper
+	buckets   bucketSizes
 	pacer     pacer
 	watch     watch
 	written   atomic.Int64
@@ -109,9 +111,10 @@ func (s *Store) openDatabase() (err error) {
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader()}
+	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader(), sweeper: newSweeper()}
+	s.buckets.least, s.buckets.written = unit/largeBucketPart, map[string]int64{}
 	s.pacer.lineup.memory = cfg.Memory
-	s.options = options(cfg, unit, &s.pacer)
+	s.options = options(cfg, unit, &s.pacer, &s.buckets)
 	s.reclaimer = newReclaimer(s, unit)
 	s.quota.limit.Store(cfg.HistoryBytes)
 	s.fresh = newFreshness(s.options.MemTableSize)
@@ -137,6 +140,7 @@ func Open(cfg Config) (*Store, error) {
 	if rows := spaceOf(statemachine.RowSpace[0]); s.estimate(rows) > 0 {
 		s.preloader.add(rows)
 	}
+	s.measureBuckets()
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { s.reclaimer.run(s.running) })
 	s.background.Go(func() { s.repeats.run(s.running, s) })

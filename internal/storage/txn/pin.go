@@ -12,7 +12,7 @@ import (
 
 // Arm tells every range of some tables of an instant that the oracle has not reached yet.
 func Arm(ctx context.Context, cluster Cluster, ts base.Timestamp, tables []base.TableID) error {
-	return Broadcast(ctx, cluster, tableSpans(tables), ranges.Command{Arm: ts, Cuts: true}, nil)
+	return Broadcast(ctx, cluster, tableSpans(tables), ranges.Command{Arm: ts, Cuts: true, OneShelf: true}, nil)
 }
 
 // Seal completes an instant that the oracle has passed, and returns each table's sections.
