@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -20,7 +19,7 @@ const (
 	gatherQuiet = 150 * time.Millisecond
 	gatherMost  = 1200 * time.Millisecond
 	// pinTime is how long an attempt may go without an answer from any range.
-	// Instants are pinned one at a time, so a table with a range that is known to be down is not tried.
+	// A table with a range that is known to be down is not tried.
 	pinTime    = 8 * time.Second
 	maxWaiting = 4096
 	// outageEvery is how often a request, or a pin that is under way, looks for such a range.
@@ -35,13 +34,15 @@ type pinner struct {
 
 	mu      sync.Mutex
 	waiting []*pinRequest
-	needs   map[base.TableID]time.Duration // how long a pin may need to stall, for each table whose last one did
+	slow    []base.TableID // whose last pin stalled
+	aside   []*attempt     // that are under way beside the queue, oldest first
 }
 
 type pinRequest struct {
 	claim  meta.Claim
 	tables []base.TableID
 	came   time.Time
+	passed int // how often the oracle has passed its instant too soon
 	answer chan meta.Result
 }
 
@@ -178,14 +179,17 @@ func (p *pinner) add(w *pinRequest) bool {
 	return true
 }
 
-// due returns the tables of the oldest request, and how much longer to wait for others like it.
+// due returns the tables of the oldest request that no attempt holds up, and how much longer to wait for others like it.
 func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.waiting) == 0 {
+	i := slices.IndexFunc(p.waiting, func(w *pinRequest) bool {
+		return !slices.ContainsFunc(p.aside, func(a *attempt) bool { return len(among(a.slow, w.tables)) > 0 })
+	})
+	if i < 0 {
 		return nil, time.Hour
 	}
-	first, last := p.waiting[0], p.waiting[len(p.waiting)-1]
+	first, last := p.waiting[i], p.waiting[len(p.waiting)-1]
 	return first.tables, min(gatherQuiet-time.Since(last.came), gatherMost-time.Since(first.came))
 }
 
@@ -214,116 +218,15 @@ func (p *pinner) refuse(taken []*pinRequest, tables []base.TableID, refusal *bas
 		}
 		return needsAll
 	})
+	p.putBack(innocent)
+}
+
+// putBack returns requests to the head of the queue.
+func (p *pinner) putBack(requests []*pinRequest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.waiting = append(innocent, p.waiting...)
-}
-
-func (l *Leader) pinLoop() {
-	for l.ctx.Err() == nil {
-		tables, left := l.pinner.due()
-		if left <= 0 {
-			l.pinFor(tables)
-			continue
-		}
-		select {
-		case <-l.ctx.Done():
-		case <-l.pinner.wake:
-		case <-time.After(left):
-		}
-	}
-}
-
-// pinFor pins some tables, and answers the requests that were waiting for them.
-func (l *Leader) pinFor(tables []base.TableID) {
-	ctx, giveUp := context.WithCancelCause(l.ctx)
-	defer giveUp(nil)
-	a := &attempt{Cluster: l.Cluster, tables: tables, moved: time.Now()}
-	go every(ctx, outageEvery, func() {
-		if stalled, _ := a.stalls(); stalled > pinTime || l.outageIn(tables) != nil {
-			giveUp(errStalled)
-		} else if l.pinner.mustGiveWay(a) {
-			giveUp(errGaveWay)
-		}
-	})
-
-	ts, err := l.arm(ctx, a)
-	// A request that arrives before the cut may share the instant, because the instant is later than every write that its client has seen.
-	pinRequests := l.pinner.take(tables)
-	a.takeOn(pinRequests)
-	var results []meta.Result
-	if err == nil {
-		results, err = l.complete(ctx, ts, a, pinRequests)
-	}
-	if stalled, longest := a.stalls(); err == nil {
-		l.pinner.noteSuccess(tables, longest)
-	} else if l.pinner.noteStall(tables, max(stalled, longest)); errors.Is(context.Cause(ctx), errGaveWay) {
-		pinRequests, err = l.pinner.postpone(a, pinRequests), errGaveWay
-	} else if errors.Is(err, context.Canceled) {
-		err = context.Cause(ctx)
-	}
-	if err != nil {
-		if !l.abandonPin() {
-			return // the requests go to the next leader
-		}
-		l.Logger.Warn("could not pin an instant", "error", err)
-		refusal := base.AsError(err)
-		if refusal.Code == base.Unavailable {
-			refusal = cmp.Or(l.outageIn(tables), base.Errorf(base.Unavailable, "could not pin an instant: %v", err))
-		}
-		l.pinner.refuse(pinRequests, tables, refusal)
-		return
-	}
-	for i, w := range pinRequests {
-		w.answer <- results[i]
-	}
-}
-
-// abandonPin reports false if the term ends first.
-func (l *Leader) abandonPin() bool {
-	for {
-		if _, err := l.propose(l.ctx, &meta.Command{RaiseCeiling: true}); err == nil {
-			return true
-		}
-		if wait.For(l.ctx, searchPause) != nil {
-			return false
-		}
-	}
-}
-
-func (l *Leader) arm(ctx context.Context, a *attempt) (base.Timestamp, error) {
-	begun, err := l.mustApply(ctx, &meta.Command{BeginPin: a.tables})
-	if err != nil {
-		return 0, err
-	}
-	return begun.TS, txn.Arm(ctx, l.inWaves(a), begun.TS, a.tables)
-}
-
-func (l *Leader) complete(ctx context.Context, ts base.Timestamp, a *attempt, pinRequests []*pinRequest) ([]meta.Result, error) {
-	if _, err := l.mustApply(ctx, &meta.Command{Cut: ts}); err != nil {
-		return nil, err
-	}
-	takenAt, agreed := l.wallClock()
-	if !agreed {
-		takenAt = time.Now()
-	}
-	sections, err := txn.Seal(ctx, l.inWaves(a), ts, a.tables)
-	if err != nil {
-		return nil, err
-	}
-	// From here on the ranges have answered, so the attempt can no longer stall.
-	finish := &meta.FinishPin{TS: ts}
-	if finish.Sections, err = l.logSections(ts, a.tables, sections); err != nil {
-		return nil, err
-	}
-	for _, w := range pinRequests {
-		claim := w.claim
-		claim.WallTime, claim.TakenAt = claim.WallTime.Add(time.Since(w.came)), takenAt
-		finish.Claims = append(finish.Claims, claim)
-	}
-	result, err := l.mustApply(l.ctx, &meta.Command{FinishPin: finish})
-	l.requestHeartbeats()
-	return result.Claims, err
+	p.waiting = slices.Concat(requests, p.waiting)
+	wait.Signal(p.wake)
 }
 
 // mustApply is propose for a command whose refusal is an error.

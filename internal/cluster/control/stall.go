@@ -1,9 +1,7 @@
 package control
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,118 +9,121 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// A range can be stuck although its nodes send heartbeats. A pin that has stalled on one gives way to the requests for other tables.
+// A range can be slow or stuck although its nodes send heartbeats, and the two look alike.
+// So pins take turns, but one that waits for such a table does that aside, while others go on.
 
-// leastStall is how long a pin may go without an answer from any range before it gives way. It outlasts an election.
-const leastStall = 1500 * time.Millisecond
-
-var (
-	errGaveWay = errors.New("a range of the table does not answer")
-	errStalled = errors.New("a range of the table has not answered for a long time")
+const (
+	// leastStall is how long a pin may go without an answer from any range before its tables count as slow. It outlasts an election.
+	leastStall = 1500 * time.Millisecond
+	// asideLead is how many pins may be cut while one is armed aside. It doubles for a request whose instant they have passed.
+	asideLead, mostDoublings = 32, 4
 )
 
-// attempt is one try at a pin. As a [txn.Cluster], it notes when a range last did its part.
-type attempt struct {
+// progress is the [txn.Cluster] of one broadcast. It notes when a range last did its part, and which tables have yet to.
+type progress struct {
 	txn.Cluster
-	tables []base.TableID
 
-	mu      sync.Mutex
-	moved   time.Time
-	longest time.Duration // of the stalls that have ended
-	taken   []*pinRequest
+	mu     sync.Mutex
+	moved  time.Time
+	undone map[base.Key]bool // of the commands that have been sent
 }
 
-func (a *attempt) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
-	replies := a.Cluster.Send(ctx, patience, commands...)
-	if slices.ContainsFunc(replies, func(r txn.Reply) bool { return r.Err == nil && r.Status == ranges.OK }) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.moved, a.longest = time.Now(), max(a.longest, time.Since(a.moved))
+// Send sends each table's commands apart, so that a table's answers do not wait for another's.
+func (p *progress) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
+	replies := make([]txn.Reply, len(commands))
+	var sending sync.WaitGroup
+	for first, end := 0, 0; first < len(commands); first = end {
+		for end < len(commands) && commands[end].Key.Table() == commands[first].Key.Table() {
+			end++
+		}
+		part, answers := commands[first:end], replies[first:end]
+		sending.Go(func() {
+			p.note(part, nil)
+			copy(answers, p.Cluster.Send(ctx, patience, part...))
+			p.note(part, answers)
+		})
 	}
+	sending.Wait()
 	return replies
 }
 
-// stalls returns the length of the present stall, and of the longest earlier one.
-func (a *attempt) stalls() (present, longest time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return time.Since(a.moved), a.longest
-}
-
-// takeOn records the requests that have left the queue for this attempt.
-func (a *attempt) takeOn(requests []*pinRequest) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.taken = slices.Clone(requests)
-}
-
-// mayHoldUp reports whether a request might succeed where the attempt cannot.
-func (a *attempt) mayHoldUp(w *pinRequest) bool { return !covers(w.tables, a.tables) }
-
-// mustGiveWay reports whether an attempt has stalled for longer than a request that it holds up is likely to.
-// So a healthy table waits for leastStall whatever other tables have done, while the tables of a slow cluster allow each other more and more.
-func (p *pinner) mustGiveWay(a *attempt) bool {
-	a.mu.Lock()
-	stalled, taken := time.Since(a.moved), a.taken
-	a.mu.Unlock()
+// note takes commands, with their replies if those have come.
+func (p *progress) note(commands []ranges.Command, replies []txn.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	quicker := func(w *pinRequest) bool { return a.mayHoldUp(w) && p.needOf(w) < stalled }
-	return stalled > leastStall && (slices.ContainsFunc(taken, quicker) || slices.ContainsFunc(p.waiting, quicker))
-}
-
-// needOf returns how long a pin for a request may need to stall. The caller holds p.mu.
-func (p *pinner) needOf(w *pinRequest) (need time.Duration) {
-	for _, t := range w.tables {
-		need = max(need, p.needs[t])
-	}
-	return need
-}
-
-// noteStall records that an attempt on some tables has stalled for so long. The next may need twice that.
-func (p *pinner) noteStall(tables []base.TableID, stalled time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.needs == nil {
-		p.needs = map[base.TableID]time.Duration{}
-	}
-	for _, t := range tables {
-		p.needs[t] = 2 * stalled
-	}
-}
-
-// noteSuccess takes the longest stall of an attempt that has succeeded. A short one shows that the cluster is not slow.
-func (p *pinner) noteSuccess(tables []base.TableID, longest time.Duration) {
-	if 2*longest > leastStall {
-		p.noteStall(tables, longest)
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for t, need := range p.needs {
-		if p.needs[t] = min(need, leastStall); slices.Contains(tables, t) {
-			delete(p.needs, t)
+	for i, c := range commands {
+		if p.undone[c.Key] = true; replies != nil && replies[i].Err == nil && replies[i].Status == ranges.OK {
+			p.moved = time.Now()
+			delete(p.undone, c.Key)
 		}
 	}
 }
 
-// postpone moves the requests of an attempt that gave way to the end of the queue, and those whose tables have not stalled to its head.
-// It returns the attempt's other requests: those that it may have held up, and those that have waited for as long as an attempt may take.
-func (p *pinner) postpone(a *attempt, taken []*pinRequest) []*pinRequest {
+// stall returns for how long no range has answered, and the tables that are being waited for.
+func (p *progress) stall() (_ time.Duration, tables []base.TableID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	slices.SortStableFunc(p.waiting, func(v, w *pinRequest) int { return cmp.Compare(min(p.needOf(v), 1), min(p.needOf(w), 1)) })
-	return slices.DeleteFunc(taken, func(w *pinRequest) bool {
-		again := !a.mayHoldUp(w) && time.Since(w.came) < pinTime
-		if again {
-			p.waiting = append(p.waiting, w)
+	for key := range p.undone {
+		if !slices.Contains(tables, key.Table()) {
+			tables = append(tables, key.Table())
 		}
-		return again
-	})
+	}
+	return time.Since(p.moved), tables
+}
+
+// plan says which of an attempt's tables are slow. If any is, the attempt goes aside, with a lead.
+func (p *pinner) plan(a *attempt) (lead int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a.slow = among(p.slow, a.tables); len(a.slow) == 0 {
+		return 0
+	}
+	a.earlier, p.aside, lead = slices.Clone(p.aside), append(p.aside, a), asideLead
+	for _, w := range p.waiting {
+		if covers(a.tables, w.tables) {
+			lead = max(lead, asideLead<<min(w.passed, mostDoublings))
+		}
+	}
+	return lead
+}
+
+// holdsUp reports whether a request that needs none of some tables is waiting, in the queue or among those taken from it.
+func (p *pinner) holdsUp(stalled []base.TableID, taken []*pinRequest) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	innocent := func(w *pinRequest) bool { return len(among(stalled, w.tables)) == 0 }
+	return len(p.aside) > 0 || slices.ContainsFunc(p.waiting, innocent) || slices.ContainsFunc(taken, innocent)
+}
+
+// stepAside records that an attempt waits for some tables. No other attempt on those begins until it ends.
+func (p *pinner) stepAside(a *attempt, stalled []base.TableID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a.slow, p.slow = append(without(a.slow, stalled), stalled...), append(without(p.slow, stalled), stalled...)
+	if !slices.Contains(p.aside, a) {
+		p.aside = append(p.aside, a)
+	}
+}
+
+// finish ends an attempt. quick are the tables that it has shown not to be slow.
+func (p *pinner) finish(a *attempt, quick []base.TableID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.slow, p.aside = without(p.slow, quick), slices.DeleteFunc(p.aside, func(other *attempt) bool { return other == a })
+	wait.Signal(p.wake)
 }
 
 func covers(all, some []base.TableID) bool {
 	return !slices.ContainsFunc(some, func(t base.TableID) bool { return !slices.Contains(all, t) })
+}
+
+func without(tables, others []base.TableID) []base.TableID {
+	return slices.DeleteFunc(slices.Clone(tables), func(t base.TableID) bool { return slices.Contains(others, t) })
+}
+
+func among(tables, others []base.TableID) []base.TableID {
+	return without(tables, without(tables, others))
 }

@@ -2,15 +2,17 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -64,7 +66,7 @@ func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
 			t.Cleanup(asking.Wait)
 			first := <-tried
 			must.Equal(t, "the other table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
-			must.Equal(t, "what ended the attempt on the stuck table", context.Cause(first), errGaveWay)
+			must.Equal(t, "what ended the step on the stuck table", context.Cause(first), map[string]error{"arm": errGaveWay, "seal": nil}[step])
 			close(mended)
 			asking.Wait()
 			must.Equal(t, "the stuck table's export, once it answers", late.Export != nil, true)
@@ -74,28 +76,38 @@ func TestAStuckRangeHoldsUpNoExportOfAnotherTable(t *testing.T) {
 
 func TestTablesThatAreStuckTogetherStillGiveWay(t *testing.T) {
 	t.Parallel()
-	r, tried := rigWithStuckTables(t, 2, func(r *leaderRig) { r.pinner.noteStall([]base.TableID{1, 2}, pinTime) })
-	wantOnlyWaitFor(<-tried, t, r, tried)
+	r, tried := rigWithStuckTables(t, 2, func(r *leaderRig) { r.pinner.slow = []base.TableID{1, 2} })
+	first, second := <-tried, <-tried
+	must.Equal(t, "the live table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
+	must.Equal(t, "what ended the attempts on the stuck tables meanwhile", errors.Join(first.Err(), second.Err()), nil)
 }
 
 func TestATableThatGetsStuckBesideOthersGivesWay(t *testing.T) {
 	t.Parallel()
-	const stuck = 4 // enough for them to allow each other all of pinTime
-	r, tried := rigWithStuckTables(t, stuck, func(*leaderRig) {})
-	for range stuck - 1 {
-		<-tried
+	const stuck = 4
+	for _, later := range []time.Duration{0, leastStall, pinTime / 2, pinTime} {
+		synctest.Test(t, func(t *testing.T) {
+			r, tried := rigWithStuckTables(t, stuck, func(*leaderRig) {})
+			for range 2*stuck - 1 { // all but the last have gone aside
+				<-tried
+			}
+			time.Sleep(later)
+			began := time.Now()
+			must.Equal(t, "the live table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
+			if waited := time.Since(began); waited > leastStall+outageEvery {
+				t.Errorf("it waited for %v, which is more than one table's stall", waited)
+			}
+		})
 	}
-	wantOnlyWaitFor(<-tried, t, r, tried)
 }
 
 // rigWithStuckTables has a table named live, and a request for each of some others that never answer.
-// The channel gets the context of each attempt on those, and nil for each command to the live table.
+// The channel gets the context of each attempt on those.
 func rigWithStuckTables(t *testing.T, stuck int, prepare func(*leaderRig)) (*leaderRig, chan context.Context) {
 	r, tried := newLeaderRig(t), make(chan context.Context, 64)
 	var seen sync.Map
 	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
 		if int(c.Key.Table()) > stuck {
-			tried <- nil
 			return nil
 		}
 		if _, again := seen.LoadOrStore(ctx, true); !again {
@@ -119,22 +131,17 @@ func rigWithStuckTables(t *testing.T, stuck int, prepare func(*leaderRig)) (*lea
 	return r, tried
 }
 
-// wantOnlyWaitFor checks that an attempt gives way to an export of the live table, and that no other comes between them.
-func wantOnlyWaitFor(attempt context.Context, t *testing.T, r *leaderRig, tried chan context.Context) {
-	t.Helper()
-	must.Equal(t, "the live table's export", codeOf(r.ask(exportOf("b", "live", ""))), "")
-	must.Equal(t, "what ended the attempt on the stuck table", context.Cause(attempt), errGaveWay)
-	must.Equal(t, "the live table came next", <-tried == nil, true)
-}
-
 func TestATableThatHasRecoveredWaitsNoLongerThanOthers(t *testing.T) {
-	var p pinner
-	p.noteStall([]base.TableID{1}, pinTime)
-	p.waiting = []*pinRequest{{tables: []base.TableID{1}}}
-	stuck := &attempt{tables: []base.TableID{2}, moved: time.Now().Add(-leastStall - outageEvery)}
-	must.Equal(t, "an attempt gives way while the cluster may be slow", p.mustGiveWay(stuck), false)
-	p.noteSuccess([]base.TableID{3}, time.Millisecond)
-	must.Equal(t, "it does once a pin has been quick", p.mustGiveWay(stuck), true)
+	r := newLeaderRig(t)
+	r.addTable("t", 1)
+	r.pinner.slow = []base.TableID{1}
+	r.startPinning()
+	var instants []base.Timestamp
+	for _, id := range []meta.ExportID{"a", "b"} {
+		instants = append(instants, r.ask(exportOf(id, "t", "")).Export.TS)
+	}
+	window := r.machine.Window()
+	must.Equal(t, "how far the second instant is from the first, if it took its turn", instants[1]-instants[0], window.Ceiling-window.Floor)
 }
 
 func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
@@ -174,31 +181,50 @@ func TestAPinIsGivenUpOnlyWhenItsRangesStopAnswering(t *testing.T) {
 
 func TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted(t *testing.T) {
 	t.Parallel()
-	r := newLeaderRig(t)
-	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
-		if c.Key.Table() != 1 || c.Arm == 0 {
-			return nil
-		}
-		return wait.For(ctx, 2*leastStall)
-	}}
-	r.addTable("slow", 1)
-	r.addTable("live", 1)
-	r.startPinning()
-	ctx, stop := context.WithCancel(r.ctx)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer stop()
-	asking.Go(func() {
-		count := exportOf("count", "live", "")
-		count.Export.CountOnly = true
-		for ctx.Err() == nil {
-			_, _ = r.claim(ctx, count)
-		}
-	})
-	known.Sometimes(t, "slow-table-always-gives-way", func() error {
-		if code := codeOf(r.ask(exportOf("a", "slow", ""))); code != "" {
-			return known.Broken("an export of a table whose ranges all answer got %s", code)
-		}
-		return nil
-	})
+	both := meta.Claim{Snapshot: &meta.SnapshotSpec{Name: "s", Tables: []string{"slow", "live"}, Lease: time.Hour}}
+	for name, c := range map[string]struct {
+		claim     meta.Claim
+		arm, seal time.Duration
+	}{
+		"slow to arm":                 {exportOf("a", "slow", ""), 2 * leastStall, 0},
+		"slow to seal":                {exportOf("a", "slow", ""), 0, 2 * leastStall},
+		"slower than its first lead":  {exportOf("a", "slow", ""), pinTime * 3 / 4, 0},
+		"together with the other one": {both, 2 * leastStall, 2 * leastStall},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newLeaderRig(t)
+				var lastArmed [3]atomic.Uint64
+				r.Cluster = slowRanges{r.tables, func(ctx context.Context, command ranges.Command) error {
+					table, takes := command.Key.Table(), c.seal
+					if ts := uint64(command.Arm); ts != 0 {
+						if takes = c.arm; lastArmed[table].Swap(ts) > ts {
+							t.Errorf("table %d was armed out of order, which a range would refuse", table)
+						}
+					}
+					if table != 1 {
+						return nil
+					}
+					return wait.For(ctx, takes)
+				}}
+				r.addTable("slow", 1)
+				r.addTable("live", 1)
+				r.startPinning()
+				ctx, stop := context.WithCancel(r.ctx)
+				var asking sync.WaitGroup
+				defer asking.Wait()
+				defer stop()
+				asking.Go(func() {
+					count := exportOf("count", "live", "")
+					count.Export.CountOnly = true
+					for began := time.Now(); ctx.Err() == nil; began = time.Now() {
+						if result, err := r.claim(ctx, count); err == nil && (result.Err != nil || time.Since(began) > leastStall+time.Second/2) {
+							t.Errorf("the other table got %q after %v", codeOf(result), time.Since(began))
+						}
+					}
+				})
+				must.Equal(t, "the answer", codeOf(r.ask(c.claim)), "")
+			})
+		})
+	}
 }

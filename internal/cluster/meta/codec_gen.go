@@ -1322,8 +1322,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(56)
-	var zb0001Mask uint64 /* 56 bits */
+	zb0001Len := uint32(58)
+	var zb0001Mask uint64 /* 58 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1361,145 +1361,149 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.OpenPin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.Sections == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x8000
 	}
 	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x10000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x40000
 	}
 	if z.Claim == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x80000
 	}
 	if z.Measurement == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x100000
 	}
 	if z.EndExport == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x200000
 	}
 	if z.Confirm == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x400000
 	}
 	if z.Sent == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x800000
 	}
 	if z.DeleteSnapshot == "" {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x1000000
 	}
 	if z.CreateSchedule == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x2000000
 	}
 	if z.DeleteSchedule == "" {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.CreateTable == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.DeleteTable == "" {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.CreateKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.DeleteKey == "" {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x100000000
 	}
 	if z.ChangeKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x200000000
 	}
 	if z.RotateKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x400000000
 	}
 	if z.Answering == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x800000000
 	}
 	if z.BeginLoad == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask |= 0x1000000000
 	}
 	if z.RenewLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x800000000
+		zb0001Mask |= 0x2000000000
 	}
 	if z.FinishLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000
+		zb0001Mask |= 0x4000000000
 	}
 	if z.AbandonLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000
+		zb0001Mask |= 0x8000000000
 	}
 	if z.Hearing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000
+		zb0001Mask |= 0x10000000000
 	}
 	if z.Verdict == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000
+		zb0001Mask |= 0x20000000000
 	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000
+		zb0001Mask |= 0x80000000000
 	}
 	if z.Cordon == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000
+		zb0001Mask |= 0x200000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x400000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x800000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask |= 0x4000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x10000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000000
+		zb0001Mask |= 0x80000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000000
+		zb0001Mask |= 0x100000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000000
+		zb0001Mask |= 0x200000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1638,6 +1642,50 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "OpenPin"
+			o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x50, 0x69, 0x6e)
+			if z.OpenPin == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0004Len := uint32(2)
+				var zb0004Mask uint8 /* 2 bits */
+				_ = zb0004Mask
+				if z.OpenPin.Lead == 0 {
+					zb0004Len--
+					zb0004Mask |= 0x2
+				}
+				// variable map header, size zb0004Len
+				o = append(o, 0x80|uint8(zb0004Len))
+
+				// skip if no fields are to be emitted
+				if zb0004Len != 0 {
+					// string "Tables"
+					o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+					o = msgp.AppendArrayHeader(o, uint32(len(z.OpenPin.Tables)))
+					for za0003 := range z.OpenPin.Tables {
+						o, err = z.OpenPin.Tables[za0003].MarshalMsg(o)
+						if err != nil {
+							err = msgp.WrapError(err, "OpenPin", "Tables", za0003)
+							return
+						}
+					}
+					if (zb0004Mask & 0x2) == 0 { // if not omitted
+						// string "Lead"
+						o = append(o, 0xa4, 0x4c, 0x65, 0x61, 0x64)
+						o = msgp.AppendInt(o, z.OpenPin.Lead)
+					}
+				}
+			}
+		}
+		// string "AbandonPin"
+		o = append(o, 0xaa, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x50, 0x69, 0x6e)
+		o, err = z.AbandonPin.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AbandonPin")
+			return
+		}
 		// string "Cut"
 		o = append(o, 0xa3, 0x43, 0x75, 0x74)
 		o, err = z.Cut.MarshalMsg(o)
@@ -1645,7 +1693,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1658,7 +1706,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1678,7 +1726,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -1697,7 +1745,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -1710,7 +1758,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Measurement"
 			o = append(o, 0xab, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			if z.Measurement == nil {
@@ -1723,7 +1771,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1736,7 +1784,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1751,24 +1799,24 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
-			for za0003 := range z.Sent {
-				o, err = z.Sent[za0003].MarshalMsg(o)
+			for za0004 := range z.Sent {
+				o, err = z.Sent[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0003)
+					err = msgp.WrapError(err, "Sent", za0004)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1781,12 +1829,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1799,12 +1847,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1816,7 +1864,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1829,12 +1877,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "ChangeKey"
 			o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
 			if z.ChangeKey == nil {
@@ -1847,7 +1895,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "RotateKey"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.RotateKey == nil {
@@ -1860,7 +1908,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1873,7 +1921,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1886,22 +1934,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Hearing"
 			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
 			if z.Hearing == nil {
@@ -1914,7 +1962,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1934,12 +1982,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0004 := range z.Complete {
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0004]))
+			for za0005 := range z.Complete {
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0005]))
 			}
 		}
 		// string "RaiseVersion"
@@ -1949,7 +1997,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -1968,19 +2016,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
-			for za0005 := range z.Recover {
-				o, err = z.Recover[za0005].MarshalMsg(o)
+			for za0006 := range z.Recover {
+				o, err = z.Recover[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0005)
+					err = msgp.WrapError(err, "Recover", za0006)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2007,7 +2055,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2027,7 +2075,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2039,7 +2087,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2058,48 +2106,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0006 := range z.Ranges {
-				o, err = z.Ranges[za0006].MarshalMsg(o)
+			for za0007 := range z.Ranges {
+				o, err = z.Ranges[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0006)
+					err = msgp.WrapError(err, "Ranges", za0007)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
-			for za0007 := range z.Expel {
+			for za0008 := range z.Expel {
 				// map header, size 2
 				// string "Out"
 				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
-				o, err = z.Expel[za0007].Out.MarshalMsg(o)
+				o, err = z.Expel[za0008].Out.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0007, "Out")
+					err = msgp.WrapError(err, "Expel", za0008, "Out")
 					return
 				}
 				// string "Survivor"
 				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
-				o, err = z.Expel[za0007].Survivor.MarshalMsg(o)
+				o, err = z.Expel[za0008].Survivor.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0007, "Survivor")
+					err = msgp.WrapError(err, "Expel", za0008, "Survivor")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
-			for za0008 := range z.ForgetExpulsions {
-				o, err = z.ForgetExpulsions[za0008].MarshalMsg(o)
+			for za0009 := range z.ForgetExpulsions {
+				o, err = z.ForgetExpulsions[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0008)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0009)
 					return
 				}
 			}
@@ -2318,6 +2366,71 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OpenPin":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.OpenPin = nil
+			} else {
+				if z.OpenPin == nil {
+					z.OpenPin = new(OpenPin)
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OpenPin")
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OpenPin")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Tables":
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "OpenPin", "Tables")
+							return
+						}
+						if cap(z.OpenPin.Tables) >= int(zb0009) {
+							z.OpenPin.Tables = (z.OpenPin.Tables)[:zb0009]
+						} else {
+							z.OpenPin.Tables = make([]base.TableID, zb0009)
+						}
+						for za0003 := range z.OpenPin.Tables {
+							bts, err = z.OpenPin.Tables[za0003].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "OpenPin", "Tables", za0003)
+								return
+							}
+						}
+					case "Lead":
+						z.OpenPin.Lead, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "OpenPin", "Lead")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "OpenPin")
+							return
+						}
+					}
+				}
+			}
+		case "AbandonPin":
+			bts, err = z.AbandonPin.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbandonPin")
+				return
+			}
 		case "Cut":
 			bts, err = z.Cut.UnmarshalMsg(bts)
 			if err != nil {
@@ -2375,14 +2488,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -2472,14 +2585,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -2488,13 +2601,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0010 string
-							zb0010, bts, err = msgp.ReadStringBytes(bts)
+							var zb0012 string
+							zb0012, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0010)
+							z.Confirm.ID = ExportID(zb0012)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -2512,21 +2625,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0011) {
-				z.Sent = (z.Sent)[:zb0011]
+			if cap(z.Sent) >= int(zb0013) {
+				z.Sent = (z.Sent)[:zb0013]
 			} else {
-				z.Sent = make([]Sent, zb0011)
+				z.Sent = make([]Sent, zb0013)
 			}
-			for za0003 := range z.Sent {
-				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Sent {
+				bts, err = z.Sent[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0003)
+					err = msgp.WrapError(err, "Sent", za0004)
 					return
 				}
 			}
@@ -2687,33 +2800,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0012 string
-				zb0012, bts, err = msgp.ReadStringBytes(bts)
+				var zb0014 string
+				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0012)
+				z.RenewLoad = LoadID(zb0014)
 			}
 		case "FinishLoad":
 			{
-				var zb0013 string
-				zb0013, bts, err = msgp.ReadStringBytes(bts)
+				var zb0015 string
+				zb0015, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishLoad")
 					return
 				}
-				z.FinishLoad = LoadID(zb0013)
+				z.FinishLoad = LoadID(zb0015)
 			}
 		case "AbandonLoad":
 			{
-				var zb0014 string
-				zb0014, bts, err = msgp.ReadStringBytes(bts)
+				var zb0016 string
+				zb0016, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0014)
+				z.AbandonLoad = LoadID(zb0016)
 			}
 		case "Hearing":
 			if msgp.IsNil(bts) {
@@ -2756,26 +2869,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Complete":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if cap(z.Complete) >= int(zb0015) {
-				z.Complete = (z.Complete)[:zb0015]
+			if cap(z.Complete) >= int(zb0017) {
+				z.Complete = (z.Complete)[:zb0017]
 			} else {
-				z.Complete = make([]CatalogVersion, zb0015)
+				z.Complete = make([]CatalogVersion, zb0017)
 			}
-			for za0004 := range z.Complete {
+			for za0005 := range z.Complete {
 				{
-					var zb0016 uint64
-					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0018 uint64
+					zb0018, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0004)
+						err = msgp.WrapError(err, "Complete", za0005)
 						return
 					}
-					z.Complete[za0004] = CatalogVersion(zb0016)
+					z.Complete[za0005] = CatalogVersion(zb0018)
 				}
 			}
 		case "RaiseVersion":
@@ -2795,14 +2908,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cordon == nil {
 					z.Cordon = new(Cordon)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cordon")
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cordon")
@@ -2831,21 +2944,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Recover":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0018) {
-				z.Recover = (z.Recover)[:zb0018]
+			if cap(z.Recover) >= int(zb0020) {
+				z.Recover = (z.Recover)[:zb0020]
 			} else {
-				z.Recover = make([]Recovery, zb0018)
+				z.Recover = make([]Recovery, zb0020)
 			}
-			for za0005 := range z.Recover {
-				bts, err = z.Recover[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Recover {
+				bts, err = z.Recover[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0005)
+					err = msgp.WrapError(err, "Recover", za0006)
 					return
 				}
 			}
@@ -2860,14 +2973,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -2960,88 +3073,88 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0020) {
-				z.Ranges = (z.Ranges)[:zb0020]
+			if cap(z.Ranges) >= int(zb0022) {
+				z.Ranges = (z.Ranges)[:zb0022]
 			} else {
-				z.Ranges = make([]Range, zb0020)
+				z.Ranges = make([]Range, zb0022)
 			}
-			for za0006 := range z.Ranges {
-				bts, err = z.Ranges[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Ranges {
+				bts, err = z.Ranges[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0006)
+					err = msgp.WrapError(err, "Ranges", za0007)
 					return
 				}
 			}
 		case "Expel":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0021) {
-				z.Expel = (z.Expel)[:zb0021]
+			if cap(z.Expel) >= int(zb0023) {
+				z.Expel = (z.Expel)[:zb0023]
 			} else {
-				z.Expel = make([]Expel, zb0021)
+				z.Expel = make([]Expel, zb0023)
 			}
-			for za0007 := range z.Expel {
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.Expel {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0007)
+					err = msgp.WrapError(err, "Expel", za0008)
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Expel", za0007)
+						err = msgp.WrapError(err, "Expel", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Out":
-						bts, err = z.Expel[za0007].Out.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0008].Out.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0007, "Out")
+							err = msgp.WrapError(err, "Expel", za0008, "Out")
 							return
 						}
 					case "Survivor":
-						bts, err = z.Expel[za0007].Survivor.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0008].Survivor.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0007, "Survivor")
+							err = msgp.WrapError(err, "Expel", za0008, "Survivor")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0007)
+							err = msgp.WrapError(err, "Expel", za0008)
 							return
 						}
 					}
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0023) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0023]
+			if cap(z.ForgetExpulsions) >= int(zb0025) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0025]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0023)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0025)
 			}
-			for za0008 := range z.ForgetExpulsions {
-				bts, err = z.ForgetExpulsions[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.ForgetExpulsions {
+				bts, err = z.ForgetExpulsions[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0008)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0009)
 					return
 				}
 			}
@@ -3079,7 +3192,17 @@ func (z *Command) Msgsize() (s int) {
 	for za0002 := range z.BeginPin {
 		s += z.BeginPin[za0002].Msgsize()
 	}
-	s += 4 + z.Cut.Msgsize() + 9
+	s += 8
+	if z.OpenPin == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.ArrayHeaderSize
+		for za0003 := range z.OpenPin.Tables {
+			s += z.OpenPin.Tables[za0003].Msgsize()
+		}
+		s += 5 + msgp.IntSize
+	}
+	s += 11 + z.AbandonPin.Msgsize() + 4 + z.Cut.Msgsize() + 9
 	if z.Sections == nil {
 		s += msgp.NilSize
 	} else {
@@ -3122,8 +3245,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Confirm.ID)) + 7 + msgp.Int64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Sent {
-		s += z.Sent[za0003].Msgsize()
+	for za0004 := range z.Sent {
+		s += z.Sent[za0004].Msgsize()
 	}
 	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
 	if z.CreateSchedule == nil {
@@ -3186,8 +3309,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 5 + z.Cordon.Node.Msgsize() + 4 + msgp.DurationSize
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Recover {
-		s += z.Recover[za0005].Msgsize()
+	for za0006 := range z.Recover {
+		s += z.Recover[za0006].Msgsize()
 	}
 	s += 15
 	if z.FinishRecovery == nil {
@@ -3207,16 +3330,16 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + z.GiveUp.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0006 := range z.Ranges {
-		s += z.Ranges[za0006].Msgsize()
+	for za0007 := range z.Ranges {
+		s += z.Ranges[za0007].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Expel {
-		s += 1 + 4 + z.Expel[za0007].Out.Msgsize() + 9 + z.Expel[za0007].Survivor.Msgsize()
+	for za0008 := range z.Expel {
+		s += 1 + 4 + z.Expel[za0008].Out.Msgsize() + 9 + z.Expel[za0008].Survivor.Msgsize()
 	}
 	s += 17 + msgp.ArrayHeaderSize
-	for za0008 := range z.ForgetExpulsions {
-		s += z.ForgetExpulsions[za0008].Msgsize()
+	for za0009 := range z.ForgetExpulsions {
+		s += z.ForgetExpulsions[za0009].Msgsize()
 	}
 	return
 }
@@ -8327,6 +8450,106 @@ func (z *OldSecret) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OldSecret) Msgsize() (s int) {
 	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OpenPin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Lead == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o, err = z.Tables[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Lead"
+			o = append(o, 0xa4, 0x4c, 0x65, 0x61, 0x64)
+			o = msgp.AppendInt(o, z.Lead)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OpenPin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Tables":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0002) {
+				z.Tables = (z.Tables)[:zb0002]
+			} else {
+				z.Tables = make([]base.TableID, zb0002)
+			}
+			for za0001 := range z.Tables {
+				bts, err = z.Tables[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Lead":
+			z.Lead, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lead")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OpenPin) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += z.Tables[za0001].Msgsize()
+	}
+	s += 5 + msgp.IntSize
 	return
 }
 

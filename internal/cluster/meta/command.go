@@ -30,7 +30,9 @@ type Command struct {
 	// RaiseCeiling opens a new window of timestamps, and abandons any pin that is not ready.
 	RaiseCeiling bool           `msg:",omitempty"`
 	Skip         base.Timestamp `msg:",omitempty"` // goes with RaiseCeiling: see [TermSkip]
-	BeginPin     []base.TableID `msg:",omitempty"`
+	BeginPin     []base.TableID `msg:",omitempty"` // only in formats 1 to 3
+	OpenPin      *OpenPin       `msg:",omitempty"`
+	AbandonPin   base.Timestamp `msg:",omitempty"`
 	// Cut lets the oracle pass a pin that every range has armed.
 	Cut       base.Timestamp `msg:",omitempty"`
 	Sections  *SectionsPage  `msg:",omitempty"`

@@ -179,6 +179,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		m.raiseCeiling(term)
 	case c.BeginPin != nil:
 		return m.beginPin(term, c.BeginPin)
+	case c.OpenPin != nil:
+		return m.openPin(*c.OpenPin)
+	case c.AbandonPin != 0:
+		m.abandonPin(term, c.AbandonPin)
 	case c.Cut != 0:
 		return m.cut(term, c.Cut)
 	case c.Sections != nil:

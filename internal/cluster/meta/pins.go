@@ -94,38 +94,91 @@ func (m *Machine) unreadyPin(ts base.Timestamp) *Pin {
 	return find(m.Catalog.Pins, func(p Pin) bool { return p.TS == ts && !p.Ready })
 }
 
-// abandonPins drops a pin that was begun and not finished, and reports whether there was one.
-// The ceiling must then be raised, so that its timestamp is never used again.
-func (m *Machine) abandonPins() bool {
-	before := len(m.Catalog.Pins)
+// dropPins drops some of the pins that were begun and not finished, and reports whether there were any.
+// It moves the ceiling up to the last of them. The caller must then raise it, so that no timestamp of theirs is used again.
+func (m *Machine) dropPins(which func(base.Timestamp) bool) bool {
+	before, ceiling := len(m.Catalog.Pins), m.Catalog.Ceiling
 	m.Catalog.Pins = slices.DeleteFunc(m.Catalog.Pins, func(p Pin) bool {
-		for i := 0; !p.Ready && i < len(p.Tables); i++ {
-			m.dropPages(p.TS, p.Tables[i])
+		if p.Ready || !which(p.TS) {
+			return false
 		}
-		return !p.Ready
+		for _, t := range p.Tables {
+			m.dropPages(p.TS, t)
+		}
+		ceiling = max(ceiling, p.TS)
+		return true
 	})
+	m.Catalog.Ceiling = ceiling
 	return len(m.Catalog.Pins) < before
 }
 
-// beginPin picks the present ceiling as the instant. The ceiling is above every timestamp so far,
-// and below every one after the cut. So ranges can be told of the instant before it happens.
+// abandonPins is [Machine.dropPins] for all of them.
+func (m *Machine) abandonPins() bool { return m.dropPins(func(base.Timestamp) bool { return true }) }
+
+// pass lets the oracle go beyond an instant. Any earlier pin that has not been cut is abandoned, since some range may not have it yet.
+func (m *Machine) pass(term uint64, ts base.Timestamp) {
+	m.dropPins(func(other base.Timestamp) bool { return m.Catalog.Ceiling <= other && other < ts })
+	m.Catalog.Ceiling = ts
+	m.raiseCeiling(term)
+}
+
+// OpenPin begins a pin, beside any that are under way.
+type OpenPin struct {
+	Tables []base.TableID
+	// Lead is how many pins that begin later may be cut before this one.
+	Lead int `msg:",omitempty"`
+}
+
+// beginPin is how disk formats 1 to 3 began a pin, which was the only one under way.
 func (m *Machine) beginPin(term uint64, tables []base.TableID) Result {
-	if slices.ContainsFunc(tables, m.Catalog.Deleted) {
-		return failure(base.TableNotFound, "the table has just been deleted")
-	}
-	if slices.ContainsFunc(tables, m.isRecovering) {
-		return failure(base.Unavailable, "a range of the table is being recovered")
-	}
-	if m.abandonPins() {
+	if m.cannotPin(tables) == nil && m.abandonPins() {
 		m.raiseCeiling(term)
 	}
-	pin := Pin{TS: m.Catalog.Ceiling}
-	for _, id := range tables {
+	return m.openPin(OpenPin{Tables: tables})
+}
+
+func (m *Machine) cannotPin(tables []base.TableID) *base.Error {
+	if slices.ContainsFunc(tables, m.Catalog.Deleted) {
+		return base.Errorf(base.TableNotFound, "the table has just been deleted")
+	}
+	if slices.ContainsFunc(tables, m.isRecovering) {
+		return base.Errorf(base.Unavailable, "a range of the table is being recovered")
+	}
+	return nil
+}
+
+// openPin picks the present ceiling as the instant, or with a lead, a later ceiling than any pin has. A ceiling is above
+// every timestamp so far, and below every one after its cut. So ranges can be told of the instant before it happens.
+func (m *Machine) openPin(o OpenPin) Result {
+	if refusal := m.cannotPin(o.Tables); refusal != nil {
+		return Result{Err: refusal}
+	}
+	pin, place := Pin{TS: m.Catalog.Ceiling + base.Timestamp(o.Lead)*windowSize}, 0
+	for _, other := range m.Catalog.Pins {
+		if other.TS <= pin.TS || o.Lead > 0 {
+			if place++; other.TS >= pin.TS {
+				pin.TS = other.TS + windowSize
+			}
+		}
+	}
+	for _, id := range o.Tables {
 		pin.Tables = append(pin.Tables, PinnedTable{Table: id, From: base.TableSpan(id).Start})
 	}
-	m.Catalog.Pins = append(m.Catalog.Pins, pin)
+	m.Catalog.Pins = slices.Insert(m.Catalog.Pins, place, pin)
 	m.changed()
 	return Result{TS: pin.TS}
+}
+
+// abandonPin drops one pin that is not ready. The oracle passes it, since only then do its ranges count it as ended.
+func (m *Machine) abandonPin(term uint64, ts base.Timestamp) {
+	if m.unreadyPin(ts) == nil {
+		return
+	}
+	if m.Catalog.Ceiling <= ts {
+		m.pass(term, ts)
+	}
+	m.dropPins(func(other base.Timestamp) bool { return other == ts })
+	m.changed()
 }
 
 func abandoned() Result {
@@ -133,10 +186,10 @@ func abandoned() Result {
 }
 
 func (m *Machine) cut(term uint64, ts base.Timestamp) Result {
-	if m.unreadyPin(ts) == nil || m.Catalog.Ceiling != ts {
+	if m.unreadyPin(ts) == nil || ts < m.Catalog.Ceiling {
 		return abandoned()
 	}
-	m.raiseCeiling(term)
+	m.pass(term, ts)
 	return Result{}
 }
 

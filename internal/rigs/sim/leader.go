@@ -120,7 +120,7 @@ func (l *metaLeader) run() {
 
 func (l *metaLeader) pin() error {
 	tables := l.someTables()
-	begun, err := l.propose(meta.Command{BeginPin: tables})
+	begun, err := l.propose(meta.Command{OpenPin: &meta.OpenPin{Tables: tables, Lead: l.rand.IntN(4) / 3}})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,269 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+var (
+	errGaveWay = errors.New("a range of the table does not answer")
+	errStalled = errors.New("a range of the table has not answered for a long time")
+	errPassed  = errors.New("the table's ranges took too long to hear of it")
+)
+
+// attempt is one try at a pin. It begins, cuts or abandons its pin only in its turn, so no pin passes one that is being armed in turn.
+type attempt struct {
+	*Leader
+	tables  []base.TableID
+	ts      base.Timestamp
+	refused bool // the meta group would not begin it
+	taken   []*pinRequest
+
+	turn    chan struct{} // is full while some attempt has the turn
+	hasTurn bool
+
+	slow    []base.TableID // those that it waits for aside; changed under the pinner's lock
+	earlier []*attempt     // that were aside when it went there, and whose instants it must not pass
+	behind  chan struct{}  // closed once the oracle has passed its instant
+	stalled bool           // at some time, for longer than leastStall
+}
+
+func (l *Leader) pinLoop() {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	for turn := make(chan struct{}, 1); l.ctx.Err() == nil; {
+		a := &attempt{Leader: l, turn: turn, behind: make(chan struct{})}
+		a.takeTurn()
+		var left time.Duration
+		if a.tables, left = l.pinner.due(); left <= 0 {
+			attempts.Go(a.run)
+			continue
+		}
+		a.leaveTurn()
+		select {
+		case <-l.ctx.Done():
+		case <-l.pinner.wake:
+		case <-time.After(left):
+		}
+	}
+}
+
+func (a *attempt) takeTurn() {
+	if a.hasTurn {
+		return
+	}
+	for _, other := range a.earlier {
+		<-other.behind
+	}
+	a.turn <- struct{}{}
+	a.hasTurn, a.earlier = true, nil
+}
+
+func (a *attempt) leaveTurn() {
+	if a.hasTurn {
+		a.hasTurn = false
+		<-a.turn
+	}
+}
+
+// run pins the tables, and answers the requests that were waiting for them.
+func (a *attempt) run() {
+	passed := sync.OnceFunc(func() { close(a.behind) })
+	var quick []base.TableID
+	defer func() {
+		passed()
+		a.pinner.finish(a, quick)
+		a.leaveTurn()
+	}()
+	err := a.arm()
+	// A request that arrives before the cut may share the instant, because the instant is later than every write that its client has seen.
+	a.taken = a.pinner.take(a.tables)
+	if err == nil {
+		err = a.cut()
+	}
+	var results []meta.Result
+	if err == nil {
+		passed()
+		results, err = a.complete()
+	}
+	if err != nil {
+		a.fail(err)
+		return
+	}
+	if !a.stalled {
+		quick = a.tables
+	}
+	for i, w := range a.taken {
+		w.answer <- results[i]
+	}
+}
+
+// arm tells the slow tables first, out of turn. A range takes instants only in rising order, so the others stay free for earlier pins until then.
+func (a *attempt) arm() error {
+	begun, err := a.mustApply(a.ctx, &meta.Command{OpenPin: &meta.OpenPin{Tables: a.tables, Lead: a.pinner.plan(a)}})
+	if a.ts, a.refused = begun.TS, begun.Err != nil; err != nil {
+		return err
+	}
+	tell := func(tables []base.TableID) error {
+		return a.broadcast(func(ctx context.Context, c txn.Cluster) error { return txn.Arm(ctx, c, a.ts, tables) }, errGaveWay)
+	}
+	if len(a.slow) > 0 {
+		a.leaveTurn()
+		if err := tell(a.slow); err != nil {
+			return err
+		}
+		if a.takeTurn(); !a.isOpen() {
+			return errPassed
+		}
+	}
+	return tell(without(a.tables, a.slow))
+}
+
+func (a *attempt) cut() error {
+	result, err := a.propose(a.ctx, &meta.Command{Cut: a.ts})
+	if result.Err != nil {
+		return errPassed
+	}
+	return err
+}
+
+func (a *attempt) complete() ([]meta.Result, error) {
+	takenAt, agreed := a.wallClock()
+	if !agreed {
+		takenAt = time.Now()
+	}
+	if len(a.slow) > 0 {
+		a.leaveTurn()
+	}
+	var sections [][]base.Extent
+	err := a.broadcast(func(ctx context.Context, c txn.Cluster) (err error) {
+		sections, err = txn.Seal(ctx, c, a.ts, a.tables)
+		return err
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	finish := &meta.FinishPin{TS: a.ts}
+	if finish.Sections, err = a.logSections(a.ts, a.tables, sections); err != nil {
+		return nil, err
+	}
+	for _, w := range a.taken {
+		claim := w.claim
+		claim.WallTime, claim.TakenAt = claim.WallTime.Add(time.Since(w.came)), takenAt
+		finish.Claims = append(finish.Claims, claim)
+	}
+	result, err := a.mustApply(a.ctx, &meta.Command{FinishPin: finish})
+	a.requestHeartbeats()
+	return result.Claims, err
+}
+
+// broadcast runs one step of the pin, until it ends or no range has answered for pinTime. If it stalls while others wait, it fails with
+// giveWay, or goes on aside if that is nil. A pin that is armed in turn cannot go on, since the next cut would pass its instant.
+func (a *attempt) broadcast(step func(context.Context, txn.Cluster) error, giveWay error) error {
+	ctx, giveUp := context.WithCancelCause(a.ctx)
+	defer giveUp(nil)
+	p, done := &progress{Cluster: a.Cluster, moved: time.Now(), undone: map[base.Key]bool{}}, make(chan error, 1)
+	go func() { done <- step(ctx, a.inWaves(p)) }()
+	for tick := time.Tick(outageEvery); ; {
+		select {
+		case err := <-done:
+			if err != nil {
+				return cmp.Or(context.Cause(ctx), err)
+			}
+			return nil
+		case <-tick:
+		}
+		switch stall, tables := p.stall(); {
+		case stall > pinTime || a.outageIn(a.tables) != nil:
+			giveUp(errStalled)
+		case !a.isOpen():
+			giveUp(errPassed)
+		case stall > leastStall:
+			if a.stalled = true; !a.pinner.holdsUp(tables, a.taken) {
+				continue
+			}
+			if a.pinner.stepAside(a, tables); a.hasTurn && giveWay != nil {
+				giveUp(giveWay)
+			} else {
+				a.leaveTurn()
+				a.dismiss(tables)
+			}
+		}
+	}
+}
+
+// isOpen reports whether the meta group still has the pin.
+func (a *attempt) isOpen() (open bool) {
+	a.inspect(func(m *meta.Machine) { open = m.Catalog.Pinned(a.ts, a.tables[0]) != nil })
+	return open
+}
+
+// dismiss puts back the requests that need none of some tables.
+func (a *attempt) dismiss(stalled []base.TableID) {
+	var kept, innocent []*pinRequest
+	for _, w := range a.taken {
+		if len(among(stalled, w.tables)) > 0 {
+			kept = append(kept, w)
+		} else {
+			innocent = append(innocent, w)
+		}
+	}
+	a.taken = kept
+	a.pinner.putBack(innocent)
+}
+
+// fail answers the requests or has them tried again, and abandons the pin. If the term has ended, they go to the next leader.
+func (a *attempt) fail(err error) {
+	if a.ctx.Err() != nil || a.hasTurn && !a.abandon() {
+		return
+	}
+	a.Logger.Warn("could not pin an instant", "error", err)
+	var again, refused []*pinRequest
+	for _, w := range a.taken {
+		if errors.Is(err, errPassed) {
+			w.passed++
+		}
+		if errors.Is(err, errGaveWay) || errors.Is(err, errPassed) && time.Since(w.came) < 2*pinTime {
+			again = append(again, w)
+		} else {
+			refused = append(refused, w)
+		}
+	}
+	refusal := base.AsError(err)
+	if refusal.Code == base.Unavailable {
+		refusal = cmp.Or(a.outageIn(a.tables), base.Errorf(base.Unavailable, "could not pin an instant: %v", err))
+	}
+	a.pinner.putBack(again)
+	a.pinner.refuse(refused, a.tables, refusal)
+	if !a.hasTurn && a.isOpen() { // the requests do not wait for this
+		a.takeTurn()
+		a.abandon()
+	}
+}
+
+// abandon reports false if the term ends first.
+func (a *attempt) abandon() bool {
+	if a.refused {
+		return true
+	}
+	c := meta.Command{AbandonPin: a.ts}
+	if a.ts == 0 { // it may have begun, at an instant that nobody knows
+		c = meta.Command{RaiseCeiling: true}
+	}
+	for {
+		if _, err := a.propose(a.ctx, new(c)); err == nil {
+			return true
+		}
+		if wait.For(a.ctx, searchPause) != nil {
+			return false
+		}
+	}
+}
