@@ -48,3 +48,18 @@ So any fix has to choose which exports to put at risk. We kept equal shares, and
 **Hot keys.** The same report had writes of hot keys that waited 41 s, past the Go client's 30 s. That was on [starved cores](overload.md#hot-keys), and was not looked at again.
 
 **Test.** `control.TestAdmittedDownloadsFinishThoughThePaceFalls`, which is expected to fail.
+
+## What no rule can save
+
+Three promises bind here: an instant is held no longer than its lease, live traffic comes first, and an export is admitted at once or refused. The pace that is left for exports depends on later live traffic, on other programs and on faults, of which the cluster knows nothing at admission.
+
+**No rule of admission is enough.** Suppose that a rule admits an export of B bytes with a lease of L after some history. Let the pace then fall below B/L, and stay there.
+The history up to the admission is the same, so the export is still admitted, and fewer than B bytes can be sent before it must end. So a rule under which no admitted export expires admits only what the least possible pace delivers.
+That pace is zero, since a partner's link or a range's majority can be down for the whole lease. Even without a fault, the governor's floor is a limit on what exports may take, and no promise that busy cores and disks give it.
+
+**No order of service is safe either.** Let two downloads share the pace, with deadlines D1 < D2, and let equal shares leave the first one short at D1. A rule that saves it has sent the second x > 0 bytes fewer by then.
+Let the pace after D1 deliver exactly what equal shares would have left of the second. Equal shares then finish it, and under the rule it is x short. The rule cannot tell this future from a better one, since they agree up to D1.
+If the deadlines are equal, take the first moment at which the rule has left one of two unequal downloads behind its equal share. If that is the shorter one, a pace that just finishes it under equal shares now needs the rule to favour it in turn, and the pace can stop before it has.
+If the rule only ever favours the one with less work left, it does lose nothing. But it must then know each one's remaining work, which depends on caches, formats and partners that pause. Guessing that is what made the fix above end an export that would have finished.
+
+So the first claim holds without condition: some admitted exports can expire under any rule. The second says only that saving more of them puts others at risk, and we leave that choice to the operator.

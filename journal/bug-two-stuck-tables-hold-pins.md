@@ -1,5 +1,7 @@
 # Two stuck tables held up a healthy table's exports
 
+Its fix was replaced by [pins that go on aside](bug-slow-table-always-gives-way.md).
+
 **Found by** a model-run test of the fix that lets a stuck pin give way.
 
 **How it showed.** With two tables whose ranges did not answer, and a client asking for an export of each, an export of a healthy table took 13 s. With four it took 25 s, or got 504.
