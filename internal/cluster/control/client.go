@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +37,7 @@ type Client struct {
 
 	pleas, inquiries batcher
 
-	mu       sync.Mutex
-	next     *batch // gathers callers while a request for timestamps is under way
-	fetching bool
+	timestamps batcher
 }
 
 // NewClient returns a client that searches among the given addresses, of which there is at least one.

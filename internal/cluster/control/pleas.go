@@ -41,14 +41,23 @@ type sharedRequest struct {
 
 // share has add put a caller's part in a request that has yet to be sent, and returns the answer to all.
 func (c *Client) share(ctx context.Context, b *batcher, add func(*Request)) (*Response, error) {
+	return c.join(b, add).await(ctx)
+}
+
+// join is [Client.share] that does not wait.
+func (c *Client) join(b *batcher, add func(*Request)) *sharedRequest {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.next == nil {
 		b.next = &sharedRequest{done: make(chan struct{})}
 	}
 	shared := b.next
 	add(&shared.Request)
 	c.flush(b)
-	b.mu.Unlock()
+	return shared
+}
+
+func (shared *sharedRequest) await(ctx context.Context) (*Response, error) {
 	select {
 	case <-shared.done:
 		return &shared.resp, shared.err
@@ -124,7 +133,9 @@ func (c *Client) Inquire(ctx context.Context, attempts []ranges.TxnID) (*ranges.
 }
 
 // concernsVerdicts reports whether a request is answered by the log or by any replica's state, so that its leader need not be confirmed.
-func (r *Request) concernsVerdicts() bool { return r.Pleas != nil || r.Finished != nil || r.Inquiry != nil }
+func (r *Request) concernsVerdicts() bool {
+	return r.Pleas != nil || r.Finished != nil || r.Inquiry != nil
+}
 
 // hear logs the verdicts on a batch of pleas. It proposes under the oracle's lock, so that they are in the order of their timestamps.
 func (l *Leader) hear(ctx context.Context, req *Request) (meta.Result, error) {

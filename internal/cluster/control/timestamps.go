@@ -40,14 +40,6 @@ func batchGap(nodes int) time.Duration {
 	return max(min(all/easyBatches, easyGap), all/mostBatches)
 }
 
-// batch is the callers that share one request, for timestamps or only for [Response.Revoked].
-type batch struct {
-	size  int
-	done  chan struct{}
-	first base.Timestamp
-	err   error
-}
-
 // LastTimestamp returns the last timestamp that this node was given, or zero.
 func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.Load()) }
 
@@ -59,60 +51,23 @@ func (c *Client) Logged() base.Time { return base.Time(c.logged.Load()) }
 
 // AskTimestamp asks for a timestamp above all that were issued before the call. It does the work of [Client.AskRevocations] too.
 func (c *Client) AskTimestamp() txn.PendingTimestamp {
-	b, place := c.joinBatch(1)
+	var place int
+	shared := c.join(&c.timestamps, func(r *Request) { place, r.Timestamps = r.Timestamps, r.Timestamps+1 })
 	return func(ctx context.Context) (base.Timestamp, error) {
-		if err := b.await(ctx); err != nil {
+		resp, err := shared.await(ctx)
+		if err != nil {
 			return 0, fmt.Errorf("wait for a timestamp: %w", err)
 		}
-		return b.first + base.Timestamp(place), nil
+		return resp.Result.TS + base.Timestamp(place), nil
 	}
 }
 
 // AskRevocations returns a wait, after which [Client.Revoked] covers every deletion that was made before the call.
 func (c *Client) AskRevocations() func(context.Context) error {
-	b, _ := c.joinBatch(0)
-	return b.await
-}
-
-// joinBatch adds a caller to a request that has not been sent yet, so that the answer is later than the call.
-func (c *Client) joinBatch(timestamps int) (_ *batch, place int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.next == nil {
-		c.next = &batch{done: make(chan struct{})}
-	}
-	place = c.next.size
-	c.next.size += timestamps
-	if !c.fetching {
-		c.fetching = true
-		go c.fetchTimestamps()
-	}
-	return c.next, place
-}
-
-func (b *batch) await(ctx context.Context) error {
-	select {
-	case <-b.done:
-		return b.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (c *Client) fetchTimestamps() {
-	for {
-		c.mu.Lock()
-		b := c.next
-		c.next, c.fetching = nil, b != nil
-		c.mu.Unlock()
-		if b == nil {
-			return
-		}
-		next := time.Now().Add(time.Duration(c.batchEvery.Load()))
-		resp, err := c.callForBatch(&Request{Timestamps: b.size, Revocations: b.size == 0})
-		b.first, b.err = resp.Result.TS, err
-		close(b.done)
-		time.Sleep(time.Until(next))
+	shared := c.join(&c.timestamps, func(r *Request) { r.Revocations = true })
+	return func(ctx context.Context) error {
+		_, err := shared.await(ctx)
+		return err
 	}
 }
 
