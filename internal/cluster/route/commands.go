@@ -2,10 +2,12 @@ package route
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -19,7 +21,13 @@ const commandTime = 5 * time.Second
 const timePerByte = time.Microsecond
 
 func newCommandCall(c *ranges.Command) call {
-	body, begins := statemachine.Encode(nil, c), c.Prepare != nil || c.OnePhase != nil
+	encoded := scratch.Get().(*[]byte) // the encoder asks for several times the room that a small command takes
+	defer recycle(encoded)
+	*encoded = statemachine.Encode(*encoded, c)
+	body, begins := *encoded, c.Prepare != nil || c.OnePhase != nil
+	if cap(body) <= transport.HeavyBytes {
+		body = slices.Clone(body)
+	}
 	action, weight := actCommand, weigh(c, body)
 	switch {
 	case begins && weight >= bulkBytes:
@@ -37,9 +45,20 @@ func newCommandCall(c *ranges.Command) call {
 	}
 }
 
-// answer is what became of one of several commands.
-type answer struct {
-	index int
+// errand is some commands that go side by side.
+type errand struct {
+	router   *Router
+	ctx      context.Context
+	patience time.Duration
+	began    time.Time
+	parts    []errandPart
+	open     atomic.Int64 // parts
+	complete func(*errand)
+}
+
+type errandPart struct {
+	call
+	ended atomic.Bool // after which the next two are set
 	body  []byte
 	err   error
 }
@@ -47,66 +66,70 @@ type answer struct {
 // Send delivers commands side by side, as [txn.Cluster] describes.
 func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
 	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
-	r.book.Transport.Plug().Hold()
-	answers := r.start(ctx, now, patience, commands, func(chan answer) { close(complete) })
-	r.book.Transport.Plug().Release()
+	e := &errand{router: r, ctx: ctx, patience: patience, complete: func(*errand) { close(complete) }}
+	func() {
+		r.book.Transport.Plug().Hold()
+		defer r.book.Transport.Plug().Release()
+		e.start(now, commands)
+	}()
 	select {
 	case <-complete:
 	case <-ctx.Done():
 	}
-	return repliesSoFar(answers)
+	return e.repliesSoFar()
 }
 
 // SendThen is [Router.Send] that does not wait. It gives the replies to done, which must not block.
 func (r *Router) SendThen(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
-	r.start(ctx, now, patience, commands, func(answers chan answer) { done(repliesSoFar(answers)) })
+	e := &errand{router: r, ctx: ctx, patience: patience, complete: func(e *errand) { done(e.repliesSoFar()) }}
+	e.start(now, commands)
 }
 
-// start sends commands, and calls complete once the channel that it returns has an answer to each.
-func (r *Router) start(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command, complete func(chan answer)) chan answer {
-	answers := make(chan answer, len(commands))
-	var count atomic.Int64
-	calls, began := make([]call, len(commands)), time.Now()
-	deliver := func(a answer) {
-		r.noteOutcome(&calls[a.index], began, a.err)
-		if answers <- a; count.Add(1) == int64(cap(answers)) {
-			complete(answers)
-		}
-	}
-	if len(commands) == 0 {
-		complete(answers)
+// start sends the commands, and calls complete once each has an answer.
+func (e *errand) start(now base.Time, commands []ranges.Command) {
+	e.parts, e.began = make([]errandPart, len(commands)), time.Now()
+	if e.open.Store(int64(len(commands))); len(commands) == 0 {
+		e.complete(e)
 	}
 	for i := range commands {
+		p := &e.parts[i]
 		commands[i].Now = now
-		calls[i] = newCommandCall(&commands[i])
+		p.call = newCommandCall(&commands[i])
 		// The first try nearly always works, and needs no goroutine.
-		r.ask(r.pick(&calls[i]), &calls[i], func(resp response) {
-			if body, final, err := calls[i].outcome(resp); final {
-				deliver(answer{i, body, err})
+		e.router.ask(e.router.pick(&p.call), &p.call, func(resp response) {
+			if body, final, err := p.outcome(resp); final {
+				e.end(p, body, err)
 				return
 			}
-			if calls[i].Action == actUnhurried { // the range has a new leader, whose readers may be waiting for this
-				calls[i].Action = actCommand
+			if p.Action == actUnhurried { // the range has a new leader, whose readers may be waiting for this
+				p.Action = actCommand
 			}
 			go func() {
-				body, err := r.do(ctx, &calls[i], patience)
-				deliver(answer{i, body, err})
+				body, err := e.router.do(e.ctx, &p.call, e.patience)
+				e.end(p, body, err)
 			}()
 		})
 	}
-	return answers
 }
 
-func repliesSoFar(answers chan answer) []txn.Reply {
-	replies := make([]txn.Reply, cap(answers))
-	for i := range replies {
-		replies[i].Err = context.DeadlineExceeded // unless it is answered
+func (e *errand) end(p *errandPart, body []byte, err error) {
+	e.router.noteOutcome(&p.call, e.began, err)
+	p.body, p.err = body, err
+	if p.ended.Store(true); e.open.Add(-1) == 0 {
+		e.complete(e)
 	}
-	for range len(answers) {
-		a := <-answers
-		reply := &replies[a.index]
-		if reply.Err = a.err; a.err == nil {
-			_, reply.Err = reply.UnmarshalMsg(a.body)
+}
+
+func (e *errand) repliesSoFar() []txn.Reply {
+	replies := make([]txn.Reply, len(e.parts))
+	for i := range replies {
+		switch p, reply := &e.parts[i], &replies[i]; {
+		case !p.ended.Load():
+			reply.Err = context.DeadlineExceeded
+		case p.err != nil:
+			reply.Err = p.err
+		default:
+			_, reply.Err = reply.UnmarshalMsg(p.body)
 		}
 	}
 	return replies
