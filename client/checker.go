@@ -9,10 +9,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/inorder"
 )
 
 // digestsAtOnce is how many digests a [Checker] asks for ahead of the bytes. A node may have to render a piece for each.
 const digestsAtOnce = 16
+
+// hashedAtOnce is how many pieces a [Checker] holds, so that it hashes them as quickly as one core can read them.
+const hashedAtOnce = 6
 
 // Checker compares a copy of an active export, however it was downloaded, with the digests of the export's pieces.
 // Write the whole copy to it, in order. [Client.Download] makes the same comparison by itself.
@@ -24,11 +28,11 @@ type Checker struct {
 	queue  <-chan *expected
 	stop   func()
 
-	offset   int64
-	next     *expected // the first piece that ends after offset, once it is known
-	text     []byte    // of that piece, so far
-	checked  int64
-	mismatch error
+	offset  int64
+	next    *expected              // the first piece that ends after offset, once it is known
+	text    *[]byte                // of that piece, so far
+	hashing *inorder.Queue[[]byte] // fails at the first mismatch
+	checked int64
 }
 
 // expected is a piece whose digest has been asked for.
@@ -69,7 +73,8 @@ func (c *Client) NewChecker(ctx context.Context, export Export) *Checker {
 		}
 		group.Wait()
 	}
-	return &Checker{format: formatOf(export), queue: queue, stop: stop}
+	hashing := inorder.New[[]byte](hashedAtOnce)
+	return &Checker{format: formatOf(export), queue: queue, stop: stop, hashing: hashing, text: hashing.Reserve()}
 }
 
 // fetchDigest asks a piece's home for one byte of it, since that answer has the digest too.
@@ -87,7 +92,7 @@ func (c *Client) fetchDigest(ctx context.Context, path string, e *expected) erro
 
 // Write takes the copy's next bytes. It fails only if the cluster cannot be asked.
 func (c *Checker) Write(p []byte) (int, error) {
-	for rest := p; len(rest) > 0 && c.mismatch == nil; {
+	for rest := p; len(rest) > 0 && c.hashing.Err() == nil; {
 		if c.next == nil {
 			if c.next = <-c.queue; c.next == nil {
 				break
@@ -103,7 +108,7 @@ func (c *Checker) Write(p []byte) (int, error) {
 		end := c.next.Offset + c.next.Bytes
 		skip := min(max(c.next.Offset-c.offset, 0), int64(len(rest)))
 		take := min(end-c.offset, int64(len(rest)))
-		c.text, c.offset, rest = append(c.text, rest[skip:take]...), c.offset+take, rest[take:]
+		*c.text, c.offset, rest = append(*c.text, rest[skip:take]...), c.offset+take, rest[take:]
 		if c.offset == end {
 			c.endPiece()
 		}
@@ -112,14 +117,19 @@ func (c *Checker) Write(p []byte) (int, error) {
 }
 
 func (c *Checker) endPiece() {
-	if digest.OfPiece(c.format, c.text).String() != c.next.digest {
-		c.mismatch = fmt.Errorf("the %d bytes at %d do not match their digest", c.next.Bytes, c.next.Offset)
-	}
-	c.checked, c.text, c.next = c.checked+c.next.Bytes, c.text[:0], nil
+	p, text := c.next, c.text
+	_ = c.hashing.Start(text, func() error {
+		if digest.OfPiece(c.format, *text).String() != p.digest {
+			return fmt.Errorf("the %d bytes at %d do not match their digest", p.Bytes, p.Offset)
+		}
+		return nil
+	}, nil)
+	c.checked, c.text, c.next = c.checked+p.Bytes, c.hashing.Reserve(), nil
+	*c.text = (*c.text)[:0]
 }
 
 // Mismatch describes the first piece that differed, or returns nil.
-func (c *Checker) Mismatch() error { return c.mismatch }
+func (c *Checker) Mismatch() error { return c.hashing.Wait() }
 
 // Checked returns how many bytes have been compared with a digest.
 func (c *Checker) Checked() int64 { return c.checked }

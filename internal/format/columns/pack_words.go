@@ -1,10 +1,10 @@
 package columns
 
 import (
-	"slices"
-	"math"
 	"encoding/binary"
+	"math"
 	"math/bits"
+	"slices"
 )
 
 // A word is some letters, with the spaces and punctuation on one side of them. The bytes of ASCII's

@@ -4,9 +4,9 @@ package parquetfile
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"hash/crc32"
+	"io"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -17,21 +17,19 @@ import (
 var errPage = errors.New("the Parquet file is damaged: a page's header does not describe its page")
 
 // checkPages fails unless every page has the header that a [Writer] gives it. The footer must have been checked.
-func checkPages(ctx context.Context, file *parquet.File) error {
+func checkPages(file io.ReaderAt, group *format.RowGroup) error {
 	var stored []byte
-	for _, group := range file.Metadata().RowGroups {
-		at := group.FileOffset
-		for i := range group.Columns {
-			chunk := &group.Columns[i].MetaData
-			stored = slices.Grow(stored[:0], int(chunk.TotalCompressedSize))[:chunk.TotalCompressedSize]
-			if _, err := file.ReadAt(stored, at); err != nil {
-				return err
-			}
-			if err := errors.Join(context.Cause(ctx), checkChunk(chunk, stored)); err != nil {
-				return err
-			}
-			at += chunk.TotalCompressedSize
+	at := group.FileOffset
+	for i := range group.Columns {
+		chunk := &group.Columns[i].MetaData
+		stored = slices.Grow(stored[:0], int(chunk.TotalCompressedSize))[:chunk.TotalCompressedSize]
+		if _, err := file.ReadAt(stored, at); err != nil {
+			return err
 		}
+		if err := checkChunk(chunk, stored); err != nil {
+			return err
+		}
+		at += chunk.TotalCompressedSize
 	}
 	return nil
 }

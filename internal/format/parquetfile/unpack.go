@@ -1,37 +1,32 @@
 package parquetfile
 
 import (
-	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math/big"
+	"math"
+	"runtime"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/inorder"
 )
 
-const textBufferBytes = 128 << 10
-
-var twosComplement = new(big.Int).Lsh(big.NewInt(1), 8*fixedBytes)
+// textPerPageByte is about how much longer a row group's text is than its pages are before they are compressed.
+const textPerPageByte = 3
 
 // Unpack writes the NDJSON export that a Parquet file was made from, and returns the file's labels.
 // It goes by the names, types and values that any reader of the file would see. Other readers also
 // trust the footer's counts and statistics, so it fails unless the footer and the pages' headers are those that a [Writer] gives those rows.
 func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (labels map[string]string, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // the library panics on some damaged footers
-			err = fmt.Errorf("the Parquet file is damaged: %v", cause)
-		}
-	}()
+	defer blameFile(&err)
 	opened, err := parquet.OpenFile(file, size)
 	if err != nil {
 		return nil, err
@@ -44,51 +39,51 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (lab
 	if labels, err = checkFooter(opened, lines.columns); err != nil {
 		return nil, err
 	}
-	if err := checkPages(ctx, opened); err != nil {
-		return nil, err
-	}
-	return labels, writeLines(ctx, w, opened, lines)
+	return labels, writeGroups(ctx, w, opened, lines)
 }
 
-func writeLines(ctx context.Context, w io.Writer, opened *parquet.File, lines *renderer) error {
-	reader := parquet.NewReader(opened)
-	defer reader.Close()
-	text := bufio.NewWriterSize(w, textBufferBytes)
-	for rows := make([]parquet.Row, 64); ctx.Err() == nil; {
-		n, readErr := reader.ReadRows(rows)
-		for _, row := range rows[:n] {
-			line, err := lines.render(row)
-			if err != nil {
-				return err
+// blameFile must be deferred. The library panics on some damaged files.
+func blameFile(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the Parquet file is damaged: %v", cause)
+	}
+}
+
+// writeGroups checks and renders several row groups at once.
+func writeGroups(ctx context.Context, w io.Writer, file *parquet.File, lines *renderer) error {
+	entries, largest := file.Metadata().RowGroups, int64(groupBytes)
+	for _, entry := range entries {
+		largest = max(largest, textPerPageByte*entry.TotalByteSize)
+	}
+	queue := inorder.New[[]byte](1 + min(runtime.GOMAXPROCS(0), int(convertingBytes/largest)))
+	for i, group := range file.RowGroups() {
+		text := queue.Reserve()
+		err := queue.Start(text, func() (err error) {
+			defer blameFile(&err)
+			if err = checkPages(file, &entries[i]); err == nil {
+				*text, err = lines.appendGroup(ctx, (*text)[:0], group)
 			}
-			if _, err := text.Write(line); err != nil {
-				return err
-			}
-		}
-		if errors.Is(readErr, io.EOF) {
-			return text.Flush()
-		} else if readErr != nil {
-			return readErr
+			return err
+		}, func() error {
+			_, err := w.Write(*text)
+			return err
+		})
+		if err != nil {
+			break
 		}
 	}
-	return context.Cause(ctx)
+	return queue.Wait()
 }
 
 // renderer turns Parquet rows into an export's lines, with the code that the cluster uses.
-//
-// That code wants a primary key, which the file does not name and the lines do not depend on.
-// Any column will do that could be a key in every row, as each column of the real key could.
 type renderer struct {
-	columns []schema.Column
-	key     int // the column that stands in for the key
-	table   *schema.Table
-	builder *schema.Builder
-
-	text, row, line []byte // kept for their room
+	columns  []schema.Column
+	printers []schema.Printer
+	lineEnd  string
 }
 
-func newRenderer(fields []parquet.Field) (*renderer, error) {
-	r := &renderer{key: -1}
+func newRenderer(fields []parquet.Field) (_ *renderer, err error) {
+	r := new(renderer)
 	for _, field := range fields {
 		column, ok := columnOf(field)
 		if !ok {
@@ -96,7 +91,15 @@ func newRenderer(fields []parquet.Field) (*renderer, error) {
 		}
 		r.columns = append(r.columns, column)
 	}
-	return r, r.nextKey()
+	// A table needs a primary key, which the file does not name and the lines do not depend on. Any column will do that could be one.
+	for _, key := range r.columns {
+		var table *schema.Table
+		if table, err = schema.Compile(schema.Definition{Name: "copy", Columns: r.columns, PrimaryKey: []string{key.Name}}); err == nil {
+			r.printers, r.lineEnd = table.Printers(base.NDJSON)
+			return r, nil
+		}
+	}
+	return nil, errors.Join(errors.New("no table could hold these rows"), err)
 }
 
 // columnOf is the inverse of [parquetType].
@@ -118,64 +121,61 @@ func columnOf(field parquet.Field) (schema.Column, bool) {
 	return schema.Column{}, false
 }
 
-func (r *renderer) nextKey() (err error) {
-	for r.key++; r.key < len(r.columns); r.key++ {
-		r.table, err = schema.Compile(schema.Definition{Name: "copy", Columns: r.columns, PrimaryKey: []string{r.columns[r.key].Name}})
-		if err == nil {
-			r.builder = r.table.NewBuilder()
-			return nil
+func (r *renderer) appendGroup(ctx context.Context, text []byte, group parquet.RowGroup) ([]byte, error) {
+	reader := group.Rows()
+	defer reader.Close()
+	for rows, first := make([]parquet.Row, 64), true; ctx.Err() == nil; first = false {
+		n, err := reader.ReadRows(rows)
+		for _, row := range rows[:n] {
+			for _, v := range row {
+				if text = r.appendCell(text, v); text == nil {
+					return nil, fmt.Errorf("column %q has a value that no table could hold", r.columns[v.Column()].Name)
+				}
+			}
+			text = append(text, r.lineEnd...)
 		}
-	}
-	return errors.Join(errors.New("no table could hold these rows"), err)
-}
-
-// render returns a line that is good until the next call.
-func (r *renderer) render(values parquet.Row) ([]byte, error) {
-	r.builder.Reset()
-	for _, v := range values {
-		if v.IsNull() {
-			continue
-		}
-		r.text = appendText(r.text[:0], r.columns[v.Column()], v)
-		if err := r.builder.Set(v.Column(), r.text); err != nil {
+		if errors.Is(err, io.EOF) {
+			return text, nil
+		} else if err != nil {
 			return nil, err
 		}
+		if likely := min(int64(len(text)/len(rows))*group.NumRows(), convertingBytes); first && likely > int64(cap(text)) {
+			text = slices.Grow(text, int(likely+likely/4))
+		}
 	}
-	row, err := r.builder.AppendRow(r.row[:0])
-	if base.CodeOf(err) == base.TooLarge && r.nextKey() == nil {
-		return r.render(values)
-	} else if err != nil {
-		return nil, err
-	}
-	r.row, r.line = row, r.table.AppendLine(r.line[:0], base.NDJSON, row)
-	return r.line, nil
+	return nil, context.Cause(ctx)
 }
 
-// appendText writes a value as [schema.Builder.Set] takes it.
-func appendText(dst []byte, c schema.Column, v parquet.Value) []byte {
-	switch c.Type {
-	case schema.Int64:
-		return strconv.AppendInt(dst, v.Int64(), 10)
-	case schema.Float64:
-		return strconv.AppendFloat(dst, v.Double(), 'g', -1, 64)
-	case schema.Bool:
-		return strconv.AppendBool(dst, v.Boolean())
-	case schema.Timestamp:
-		return time.UnixMicro(v.Int64()).UTC().AppendFormat(dst, time.RFC3339Nano)
-	case schema.Date:
-		return time.Unix(0, 0).UTC().AddDate(0, 0, int(v.Int32())).AppendFormat(dst, time.DateOnly)
-	case schema.UUID:
-		return schema.AppendUUID(dst, v.ByteArray())
-	case schema.Bytes:
-		return schema.AppendCSVBytes(dst, v.ByteArray())
-	case schema.Decimal:
-		n := new(big.Int).SetBytes(v.ByteArray())
-		if n.BitLen() == 8*fixedBytes {
-			n.Sub(n, twosComplement)
+// appendCell returns nil if the column's type has no such value.
+func (r *renderer) appendCell(dst []byte, v parquet.Value) []byte {
+	p := &r.printers[v.Column()]
+	switch dst = append(dst, p.Before...); {
+	case v.IsNull():
+		return append(dst, p.Null...)
+	case v.Kind() != parquet.ByteArray:
+		if dst = p.AppendNumber(append(dst, p.Quote...), numberOf(v)); dst == nil {
+			return nil
 		}
-		unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(*c.Scale)), nil)
-		return append(dst, new(big.Rat).SetFrac(n, unit).FloatString(*c.Scale)...)
 	default:
-		return append(dst, v.ByteArray()...)
+		if special := p.AppendSpecial(dst, v.ByteArray()); len(special) > len(dst) {
+			return special
+		}
+		dst = append(append(dst, p.Quote...), v.ByteArray()...)
 	}
+	return append(dst, p.Quote...)
+}
+
+// numberOf returns a value of a fixed size as [schema.Value.Number] has it.
+func numberOf(v parquet.Value) schema.Number {
+	n := v.Int64() // which is 0 or 1 for a boolean
+	switch v.Kind() {
+	case parquet.FixedLenByteArray:
+		return schema.Number{Hi: int64(binary.BigEndian.Uint64(v.ByteArray())), Lo: binary.BigEndian.Uint64(v.ByteArray()[fixedBytes/2:])}
+	case parquet.Double:
+		n = int64(math.Float64bits(v.Double()))
+	case parquet.Int32:
+		n = int64(v.Int32())
+	default:
+	}
+	return schema.Number{Hi: n >> 63, Lo: uint64(n)}
 }

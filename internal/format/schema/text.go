@@ -1,9 +1,9 @@
 package schema
 
 import (
-	"math/bits"
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 )
 
 // flags say which formats cannot take a string as it is.

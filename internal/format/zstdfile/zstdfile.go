@@ -83,7 +83,7 @@ func parseSkippable(start []byte) (_ Head, length int) {
 }
 
 // NewReader returns the text of any zstd stream. It fails with [io.ErrUnexpectedEOF] where less text follows a head than that promises.
-// It starts no goroutine, and needs no closing.
+// It needs no closing. Reading uses one core, and [io.Copy] several if the frames are short.
 func NewReader(stored io.Reader) (io.Reader, error) {
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
 	return &reader{frames: frames{source: bufio.NewReader(stored)}, decoder: decoder}, err
@@ -104,11 +104,8 @@ func (r *reader) Read(p []byte) (int, error) {
 			}
 		}
 		n, err := r.decoder.Read(p)
-		if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-			err = errLongWindow
-		}
 		if r.owed -= int64(n); !errors.Is(err, io.EOF) {
-			return n, err
+			return n, explain(err)
 		}
 		// More text than promised is that of another program's frames, which were joined to the file.
 		if r.owed > 0 {
@@ -121,6 +118,13 @@ func (r *reader) Read(p []byte) (int, error) {
 			return n, nil
 		}
 	}
+}
+
+func explain(err error) error {
+	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		return errLongWindow
+	}
+	return err
 }
 
 // beginRun reads a head, if one comes next, and starts to decode the frames after it.
@@ -147,10 +151,14 @@ type frames struct {
 	left     int64 // of the present header or block
 	inFrame  bool  // a block comes after that
 	checksum int64 // the bytes after the frame's last block
+	blocks   int   // that have begun
 	failure  error
 }
 
 func (f *frames) Read(p []byte) (int, error) {
+	if f.failure != nil {
+		return 0, f.failure
+	}
 	n, err := f.read(p)
 	if err != nil && !errors.Is(err, io.EOF) {
 		f.failure = err
@@ -186,7 +194,7 @@ func (f *frames) measure() error {
 		if kind == repeatedByteBlock {
 			size = 1
 		}
-		if f.left = blockHeaderBytes + size; last {
+		if f.left, f.blocks = blockHeaderBytes+size, f.blocks+1; last {
 			f.left, f.inFrame = f.left+f.checksum, false
 		}
 		return nil

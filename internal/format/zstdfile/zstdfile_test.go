@@ -3,6 +3,7 @@ package zstdfile
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -25,6 +26,10 @@ func fileOf(texts ...string) []byte {
 
 func read(file []byte) (string, error) {
 	text, err := io.ReadAll(must.Get(NewReader(iotest.OneByteReader(bytes.NewReader(file)))))
+	var copied bytes.Buffer // on several cores
+	if _, copyErr := io.Copy(&copied, must.Get(NewReader(bytes.NewReader(file)))); (copyErr == nil) != (err == nil) || err == nil && !bytes.Equal(copied.Bytes(), text) {
+		panic(fmt.Sprintf("reading gives %d bytes (%v), but copying %d (%v)", len(text), err, copied.Len(), copyErr))
+	}
 	return string(text), err
 }
 
@@ -60,4 +65,23 @@ func TestWholeFilesAreReadAsAnyDecoderReadsThem(t *testing.T) {
 			t.Errorf("%s: %d of %d bytes, %v", name, len(got), len(want), err)
 		}
 	}
+}
+
+func TestManyFramesAreReadInOrderAndAllChecked(t *testing.T) {
+	var texts []string
+	for i := range 100 {
+		texts = append(texts, fmt.Sprintln("frame", i))
+	}
+	whole, want := fileOf(texts...), strings.Join(texts, "")
+	for at := len(Head{Table: "ledger"}.Bytes()); at < len(whole); at += 7 {
+		if _, err := read(whole[:at]); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("%d of %d bytes: %v", at, len(whole), err)
+		}
+	}
+	if _, err := read(bytes.Replace(whole, []byte("frame 40"), []byte("frame 41"), 1)); !errors.Is(err, zstd.ErrCRCMismatch) {
+		t.Errorf("a changed byte gives %v", err)
+	}
+	long := strings.Repeat("long\n", 2<<20)
+	got, err := read(slices.Concat(fileOf(slices.Concat(texts, []string{long}, texts)...), whole))
+	must.Equal(t, fmt.Sprint("whether the text is right, with the error ", err), got == want+long+want+want && err == nil, true)
 }

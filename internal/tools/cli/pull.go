@@ -30,6 +30,7 @@ type pullCommand struct {
 	command   string
 	base      string
 	zstd      bool
+	noSHA256  bool
 	parallel  int
 	wait      time.Duration
 	limitRate byteSize
@@ -78,6 +79,10 @@ run (the next run starts a new export).`,
 	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file` or folder; only rows that differ from it are fetched")
 	flags.DurationVar(&p.wait, "wait", 0, "wait this long for a --snapshot that a schedule has yet to take")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
+	// Without the SHA-256 a pull takes a third less CPU, and is no longer held to the 1.3 to 1.7 GB/s that one core can hash. It is off by
+	// default because that hash is the only proof of a copy once its export has ended. Use it on a link of over 2 Gbit/s, for a copy that
+	// nobody will verify later. journal/pull-speed.md has the numbers.
+	flags.BoolVar(&p.noSHA256, "no-sha256", false, "leave out the copy's SHA-256, which is quicker; each piece is still checked, but verify --export cannot check the copy later")
 	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
 	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
 	return cmd
@@ -159,7 +164,7 @@ func formOf(output, format string, zstd bool) (string, pull.Container) {
 
 // job checks the flags and turns them into a job that still lacks its client and callbacks.
 func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
-	job := pull.Job{Base: p.base, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
+	job := pull.Job{Base: p.base, SkipSHA256: p.noSHA256, Parallel: p.parallel, BytesPerSecond: int64(p.limitRate)}
 	if p.output == "" && strings.TrimSpace(p.command) == "" {
 		return job, usageErrorf("say where to write: -o FILE, -o - for stdout, or --exec COMMAND")
 	}

@@ -112,7 +112,7 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer done()
-	got, err := pull.Measure(cmd.Context(), in, text)
+	got, err := pull.Measure(cmd.Context(), in, text, pull.Wanted{File: v.json || want.sha256.File != "", Export: want.sha256.Export != ""})
 	if err != nil {
 		return fmt.Errorf("checking %s: %w", args[0], err)
 	}

@@ -32,13 +32,13 @@ func (j Job) ToCommand(ctx context.Context, c Command) (Result, error) {
 	export, err := j.createForStream(ctx)
 	if err != nil {
 		if export.ID != "" {
-			j.release(ctx, &export, "")
+			j.release(ctx, &export, nil)
 		}
 		return Result{}, err
 	}
 	ours, theirs, err := socketWithAByteUnread()
 	if err != nil {
-		j.release(ctx, &export, "")
+		j.release(ctx, &export, nil)
 		return Result{}, fmt.Errorf("cannot make the command's input: %w", err)
 	}
 	defer ours.Close()

@@ -8,7 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -20,15 +23,21 @@ import (
 //  2. The old manifest goes before the first file is replaced, and the new one comes after the last.
 //  3. The exports end only after that. A later run goes on only if all of them are still active.
 
+// A small export takes several round trips and little else, so up to tablesAtOnce are fetched together.
+// One with more than smallExportBytes can fill a link by itself, and those take turns.
+const tablesAtOnce, smallExportBytes = 8, 32 << 20
+
 // folderRun is one call of [ToFolder].
 type folderRun struct {
 	dir      string
 	manifest *run
 	tables   []*run
+	turn     sync.Mutex // is held while an export that is not small is fetched
 }
 
 // ToFolder pulls the tables of some jobs, at one instant, into a folder that it creates if need be, and whose name ends with a slash.
-// It goes on from wherever an earlier run stopped. The jobs run one after another. They may differ only in their tables, slices, bases and callbacks.
+// It goes on from wherever an earlier run stopped. The jobs may differ only in their tables, slices, bases and callbacks,
+// and those of different jobs may be called at the same time.
 func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err error) {
 	f := &folderRun{dir: dir}
 	if f.manifest, err = f.claim(jobs[0], ManifestName); err != nil {
@@ -135,7 +144,7 @@ func (f *folderRun) discard(ctx context.Context) error {
 			return err
 		}
 		if s, err := loadState(p.state); err == nil && s.IdempotencyKey == m.state.IdempotencyKey {
-			m.release(ctx, s.Export, "")
+			m.release(ctx, s.Export, nil)
 			if err := errors.Join(removeIfThere(p.part), removeIfThere(p.state)); err != nil {
 				return err
 			}
@@ -170,11 +179,23 @@ func (f *folderRun) complete(ctx context.Context) (Manifest, error) {
 	if err != nil {
 		return Manifest{}, err
 	}
-	for _, r := range f.tables {
-		_, failure := r.finish(ctx, 0)
-		err = errors.Join(err, failure)
-	}
+	err = f.eachTable(func(_ int, r *run) error {
+		_, err := r.finish(ctx, 0)
+		return err
+	})
 	return manifest, errors.Join(err, removeIfThere(m.paths.part), removeIfThere(m.paths.state))
+}
+
+// eachTable does some work for every table, for several at once, and returns the first error.
+func (f *folderRun) eachTable(work func(i int, r *run) error) error {
+	var group errgroup.Group
+	if group.SetLimit(tablesAtOnce); f.manifest.BytesPerSecond > 0 || f.manifest.Parallel > 0 { // those limits are on the whole pull
+		group.SetLimit(1)
+	}
+	for i, r := range f.tables {
+		group.Go(func() error { return work(i, r) })
+	}
+	return group.Wait()
 }
 
 // join gives a table's run the state that an earlier run left for the same export, or else a fresh one.
@@ -193,23 +214,37 @@ func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]*fini
 	}
 	files := make([]*finished, len(exports))
 	manifest := Manifest{SnapshotTS: exports[0].SnapshotTS, SnapshotTime: exports[0].SnapshotTime, Snapshot: exports[0].Snapshot}
-	for i, r := range f.tables {
-		if err := r.adopt(ctx, exports[i]); err != nil {
-			return nil, manifest, err
-		}
+	manifest.Tables = make([]TableCopy, len(exports))
+	ctx, fail := context.WithCancel(ctx)
+	defer fail()
+	var first sync.Once
+	err := f.eachTable(func(i int, r *run) (cause error) {
 		resumedFrom := r.state.Mark.Offset
-		delivered, err := r.delivered(ctx)
-		if err == nil && !delivered {
-			files[i] = new(finished)
-			*files[i], err = r.fetch(ctx)
-		}
+		file, err := f.fetchTable(ctx, r, exports[i])
 		if err != nil {
-			return nil, manifest, err
+			first.Do(func() { cause = err; fail() })
+			return cause
 		}
 		stored[i].Store(true)
-		manifest.Tables = append(manifest.Tables, r.describe(resumedFrom))
+		files[i], manifest.Tables[i] = file, r.describe(resumedFrom)
+		return nil
+	})
+	return files, manifest, err
+}
+
+func (f *folderRun) fetchTable(ctx context.Context, r *run, export client.Export) (*finished, error) {
+	if err := r.adopt(ctx, export); err != nil {
+		return nil, err
 	}
-	return files, manifest, nil
+	if r.state.Export.Bytes > smallExportBytes {
+		f.turn.Lock()
+		defer f.turn.Unlock()
+	}
+	if delivered, err := r.delivered(ctx); err != nil || delivered {
+		return nil, err
+	}
+	file, err := r.fetch(ctx)
+	return &file, err
 }
 
 // attend keeps an export from going idle while others are downloaded, and lets the cluster free its history once it is stored.
@@ -220,7 +255,7 @@ func (r *run) attend(ctx context.Context, id string, stored *atomic.Bool) (stop 
 		if err != nil || e.State != "active" {
 			return
 		}
-		if _, err = r.Client.Pieces(ctx, id, e.Bytes); err == nil && stored.Load() && e.ConfirmedBytes < e.Bytes {
+		if _, err = r.Client.Pieces(ctx, id, e.Bytes); err == nil && stored != nil && stored.Load() && e.ConfirmedBytes < e.Bytes {
 			_ = r.Client.ConfirmProgress(ctx, id, e.Bytes)
 		}
 	})

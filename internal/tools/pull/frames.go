@@ -3,9 +3,10 @@ package pull
 import (
 	"io"
 	"runtime"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/system/inorder"
 )
 
 // maxCompressors bounds memory, since each compressor takes a few megabytes.
@@ -17,70 +18,51 @@ const maxCompressors = 16
 type frameWriter struct {
 	w       io.Writer
 	encoder *zstd.Encoder
-	spare   chan *frame
-	last    chan struct{} // is closed when all that has been given so far is done
-	failure atomic.Pointer[error]
+	queue   *inorder.Queue[frame]
 }
 
 type frame struct{ text, packed []byte }
 
 func newFrameWriter(w io.Writer) (*frameWriter, error) {
 	compressors := min(runtime.GOMAXPROCS(0), maxCompressors)
-	encoder, err := zstd.NewWriter(nil, zstd.WithWindowSize(zstdWindowBytes), zstd.WithZeroFrames(true), zstd.WithEncoderConcurrency(compressors))
-	f := &frameWriter{w: w, encoder: encoder, spare: make(chan *frame, 2*compressors), last: make(chan struct{})}
-	for range cap(f.spare) {
-		f.spare <- new(frame)
-	}
-	close(f.last)
-	return f, err
+	encoder, err := zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindowBytes), zstd.WithZeroFrames(true), zstd.WithEncoderConcurrency(compressors))
+	return &frameWriter{w: w, encoder: encoder, queue: inorder.New[frame](3 * compressors)}, err
 }
 
-func (f *frameWriter) Write(p []byte) (int, error) {
+func (f *frameWriter) Write(p []byte) (_ int, err error) {
 	count := 1 + len(p)/(zstdWindowBytes+1)
-	for i := range count {
-		next := <-f.spare
+	for i := 0; i < count && err == nil; i++ {
+		next := f.queue.Reserve()
 		next.text = append(next.text[:0], p[len(p)*i/count:len(p)*(i+1)/count]...)
-		before, done := f.nextTurn()
-		go func() {
-			defer close(done)
+		err = f.queue.Start(next, func() error {
 			next.packed = f.encoder.EncodeAll(next.text, next.packed[:0])
-			if <-before; f.err() == nil {
-				if _, err := f.w.Write(next.packed); err != nil {
-					f.failure.Store(&err)
-				}
-			}
-			f.spare <- next
-		}()
+			return nil
+		}, func() error { return writeAll(f.w, next.packed) })
 	}
-	return len(p), f.err()
+	return len(p), err
+}
+
+// Keep stores frames that have been made elsewhere.
+func (f *frameWriter) Keep(frames []byte) error {
+	if err := f.Flush(); err != nil {
+		return err
+	}
+	return writeAll(f.w, frames)
 }
 
 // Mark arranges for stored to be called, on another goroutine, once the writes so far have been stored and no later one has.
 func (f *frameWriter) Mark(stored func()) error {
-	before, done := f.nextTurn()
-	go func() {
-		defer close(done)
-		if <-before; f.err() == nil {
-			stored()
-		}
-	}()
-	return f.err()
+	return f.queue.Then(func() error { stored(); return nil })
 }
 
 // Flush waits until all has been stored. It must be called even after a failure.
-func (f *frameWriter) Flush() error {
-	<-f.last
-	return f.err()
-}
+func (f *frameWriter) Flush() error { return f.queue.Wait() }
 
-func (f *frameWriter) nextTurn() (before <-chan struct{}, done chan<- struct{}) {
-	before, f.last = f.last, make(chan struct{})
-	return before, f.last
-}
-
-func (f *frameWriter) err() error {
-	if err := f.failure.Load(); err != nil {
-		return *err
+func writeAll(w io.Writer, p []byte) error {
+	n, err := w.Write(p)
+	if err == nil && n < len(p) {
+		return io.ErrShortWrite
 	}
-	return nil
+	return err
 }

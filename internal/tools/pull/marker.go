@@ -80,7 +80,7 @@ func (j Job) markerFor(w io.Writer) marker {
 
 // Spoil writes the stream of a pull that failed before [Job.ToWriter] could be called. It needs only the job's format and container.
 func (j Job) Spoil(w io.Writer) {
-	s := &stream{Job: j, hashes: newHashes(j.Container), marker: j.markerFor(w)}
+	s := &stream{Job: j, hashes: j.newHashes(), marker: j.markerFor(w)}
 	_ = s.write(context.Background(), w, client.Export{}, cmp.Or(s.open(w), errors.New("the pull has not begun")))
 }
 

@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"os"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
@@ -24,36 +27,62 @@ type Measurement struct {
 	SnapshotTS string
 }
 
-// Measure reads a copy, and writes the export that it holds to text. The copy may be plain or in zstd,
+// Wanted says which of a copy's [Sums] to compute. Each limits the speed to what one core can hash.
+type Wanted struct{ File, Export bool }
+
+// Measure reads a copy, and writes the export that it holds to text, from another goroutine. The copy may be plain or in zstd,
 // or Parquet if it is a file that can be read at any offset.
-func Measure(ctx context.Context, stored io.Reader, text io.Writer) (m Measurement, err error) {
-	buffered := bufio.NewReaderSize(base.ContextReader(ctx, stored), copyBufferBytes)
+func Measure(ctx context.Context, stored io.Reader, text io.Writer, wanted Wanted) (m Measurement, err error) {
+	buffered := bufio.NewReader(base.ContextReader(ctx, stored))
 	start, err := buffered.Peek(zstd.HeaderMaxSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return m, err
 	}
-	container, unpack := Plain, func(w io.Writer, stored io.Reader) error {
-		_, err := io.CopyBuffer(w, stored, make([]byte, copyBufferBytes))
-		return err
-	}
-	if new(zstd.Header).Decode(start) == nil {
-		container, unpack = Zstd, unpackZstd
-	} else if file, size := asParquet(stored); file != nil {
-		container, unpack = Parquet, func(w io.Writer, stored io.Reader) error {
-			if _, err := io.Copy(io.Discard, stored); err != nil { // for the file's own hash
-				return err
-			}
-			labels, err := parquetfile.Unpack(ctx, w, file, size)
-			m.SnapshotTS = cmp.Or(labels[snapshotLabel], "none")
-			return err
-		}
+	isZstd := new(zstd.Header).Decode(start) == nil
+	parquet, parquetBytes := asParquet(stored)
+	ofFile, ofExport := newOptionalHash(wanted.File), newOptionalHash(wanted.Export)
+	if !isZstd && parquet == nil {
+		ofExport = newOptionalHash(wanted.File || wanted.Export)
+		ofFile = ofExport
 	}
 	var checksum schema.Summer
 	var length counter
-	hashes := newHashes(container)
-	err = unpack(hashes.ofExport(io.MultiWriter(&checksum, &length, text)), io.TeeReader(buffered, hashes.ofFile(io.Discard)))
-	m.Size, m.SHA256 = base.Size{Bytes: int64(length), Checksum: checksum.Sum64()}, hashes.sums()
+	export := newFanOut(ofExport, io.MultiWriter(&checksum, &length), text)
+	switch {
+	case isZstd:
+		err = unpackZstd(export, buffered, ofFile)
+	case parquet != nil:
+		var hashing errgroup.Group
+		if wanted.File {
+			hashing.Go(func() error { return copyAll(ofFile, buffered) })
+		}
+		labels, failure := parquetfile.Unpack(ctx, export, parquet, parquetBytes)
+		m.SnapshotTS, err = cmp.Or(labels[snapshotLabel], "none"), cmp.Or(failure, hashing.Wait())
+	default:
+		err = copyAll(export, buffered)
+	}
+	err = cmp.Or(err, export.Flush())
+	m.Size, m.SHA256 = base.Size{Bytes: int64(length), Checksum: checksum.Sum64()}, Sums{File: hexSum(ofFile.hash), Export: hexSum(ofExport.hash)}
 	return m, err
+}
+
+// optionalHash discards what it is given unless it has a hash.
+type optionalHash struct {
+	io.Writer
+	hash hash.Hash
+}
+
+func newOptionalHash(wanted bool) optionalHash {
+	if !wanted {
+		return optionalHash{Writer: io.Discard}
+	}
+	h := sha256.New()
+	return optionalHash{h, h}
+}
+
+func copyAll(w io.Writer, r io.Reader) error {
+	_, err := io.CopyBuffer(w, struct{ io.Reader }{r}, make([]byte, copyBufferBytes)) // r's own WriteTo may use a short buffer
+	return err
 }
 
 // sumsOf reads a file back, for a run that does not know its sums.
@@ -63,16 +92,18 @@ func sumsOf(ctx context.Context, path string) (Sums, error) {
 		return Sums{}, err
 	}
 	defer f.Close()
-	m, err := Measure(ctx, f, io.Discard)
+	m, err := Measure(ctx, f, io.Discard, Wanted{File: true, Export: true})
 	return m.SHA256, err
 }
 
-func unpackZstd(w io.Writer, stored io.Reader) error {
-	text, err := zstdfile.NewReader(stored)
+// unpackZstd writes the stored bytes to one writer, and their text to another.
+func unpackZstd(text io.Writer, stored io.Reader, asStored io.Writer) error {
+	file := newFanOut(asStored)
+	r, err := zstdfile.NewReader(bufio.NewReaderSize(io.TeeReader(stored, file), copyBufferBytes))
 	if err == nil {
-		_, err = io.CopyBuffer(w, text, make([]byte, copyBufferBytes))
+		_, err = io.Copy(text, r)
 	}
-	return err
+	return cmp.Or(err, file.Flush())
 }
 
 type counter int64

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +28,7 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 	if info, err := os.Stat(r.paths.part); start.File.Size > 0 && (errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() < start.File.Size)) {
 		return finished{}, Sums{}, damaged
 	}
-	f, err := r.open(r.paths.part, os.O_WRONLY|os.O_CREATE)
+	f, err := r.openPart(ctx)
 	if err != nil {
 		return finished{}, Sums{}, err
 	}
@@ -40,10 +41,10 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 		return finished{}, Sums{}, err
 	}
 
-	p := &part{run: r, file: f, content: start.File, hashes: newHashes(r.Container), saved: &start}
-	p.hashed = start.File.Size == 0 || p.hashes.restore(start.Hashes)
+	p := &part{run: r, file: f, content: start.File, hashes: r.newHashes(), saved: &start}
+	p.hashed = start.File.Size == 0 || r.SkipSHA256 || p.hashes.restore(start.Hashes)
 	p.latest.Store(&start)
-	p.transfer = &transfer{Job: r.Job, export: *r.state.Export, from: start.Position, written: p.advance}
+	p.transfer = &transfer{Job: r.Job, export: *r.state.Export, from: start.Position, hash: p.hashes.export, takesFrames: r.state.Writers.LockedUnder != ""}
 	p.transfer.Request = r.state.Request
 	p.transfer.safe.Store(start.Offset)
 
@@ -87,6 +88,8 @@ type part struct {
 	hashed   bool                 // the hashes cover what earlier runs wrote
 	latest   atomic.Pointer[mark] // written, but perhaps not synced
 	saved    *mark
+	varied   bool       // see [part.vary]
+	saving   sync.Mutex // guards the run's state
 }
 
 // Write overwrites any bytes that an earlier run wrote and did not count. It does not cut them off, because
@@ -100,13 +103,30 @@ func (p *part) Write(b []byte) (int, error) {
 	return io.MultiWriter(p.file, &p.content).Write(b)
 }
 
+// store writes a piece, or hands it to the packer.
+func (p *part) store(piece *client.Received, ofExport []byte) (err error) {
+	switch frames, ok := p.packer.(*frameWriter); {
+	case ok && piece.Zstd != nil:
+		if err = p.vary(); err == nil {
+			err = frames.Keep(piece.Zstd)
+		}
+	case p.packer != nil:
+		err = writeAll(p.packer, piece.Text)
+	default:
+		err = writeAll(p, piece.Text)
+	}
+	if err != nil {
+		return err
+	}
+	return p.advance(piece.End, ofExport)
+}
+
 // advance marks a position as soon as the file holds just the text below it.
-func (p *part) advance(at client.Position) error {
+func (p *part) advance(at client.Position, ofExport []byte) error {
 	p.run.gained = true
-	ofExport := stateOf(p.hashes.export)
 	stored := func() {
 		reached := &mark{Position: at, File: p.content}
-		if p.hashed {
+		if p.hashed && ofExport != nil {
 			reached.Hashes = &hashState{Export: ofExport, File: stateOf(p.hashes.file)}
 		}
 		p.latest.Store(reached)
@@ -144,16 +164,16 @@ func (p *part) receive(ctx context.Context) (err error) {
 	case Parquet:
 		p.packer, err = newParquetWriter(w, p.transfer.export, p.content.Size)
 	default:
-		return p.transfer.run(ctx, p.hashes.ofExport(w))
+		return p.transfer.run(ctx, p.store)
 	}
 	if err != nil {
 		return err
 	}
 	if p.run.Container == Zstd && p.transfer.export.Bytes == 0 {
-		err = p.advance(client.Position{}) // the head is all of the file
+		err = p.advance(client.Position{}, stateOf(p.hashes.export)) // the head is all of the file
 	}
 	if err == nil {
-		err = p.transfer.run(ctx, p.hashes.ofExport(p.packer))
+		err = p.transfer.run(ctx, p.store)
 	}
 	return cmp.Or(err, p.packer.Flush()) // what has been packed is kept even after a failure
 }

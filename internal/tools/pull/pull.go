@@ -51,6 +51,8 @@ type Job struct {
 	BytesPerSecond int64
 	// Base, if set, is the path of an earlier copy in the same format and container. Rows that it has are not fetched.
 	Base string
+	// SkipSHA256 leaves out the copy's hashes, so that the result has none and the cluster is left none.
+	SkipSHA256 bool
 
 	// Notify is told what the user should know even when no one watches.
 	Notify func(message string)
@@ -76,7 +78,7 @@ type Result struct {
 	Rows         int64            `json:"rows"`
 	Bytes        int64            `json:"bytes"`
 	Checksum     string           `json:"checksum"`
-	SHA256       string           `json:"sha256"` // of the file as it is stored
+	SHA256       string           `json:"sha256,omitempty"` // of the file as it is stored
 	ResumedFrom  int64            `json:"resumed_from"`
 	WireBytes    int64            `json:"wire_bytes"` // of the pieces, as this run received them
 }
@@ -107,7 +109,7 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 	result, err := r.resume(ctx)
 	if why, ok := errors.AsType[unusable](err); ok && r.claim.check() == nil {
 		j.Notify(fmt.Sprintf("%s; starting a new export from byte 0", why))
-		r.release(ctx, r.state.Export, "")
+		r.release(ctx, r.state.Export, nil)
 		result, err = r.begin(ctx)
 	}
 	if err == nil {
@@ -306,14 +308,14 @@ func (r *run) publish(ctx context.Context, file finished) error {
 
 // finish ends a run whose target is in place.
 func (r *run) finish(ctx context.Context, resumedFrom int64) (Result, error) {
-	if r.state.SHA256 == nil { // the first release saved none
+	if r.state.SHA256 == nil || *r.state.SHA256 == (Sums{}) && !r.SkipSHA256 { // the last run saved none
 		sums, err := sumsOf(ctx, r.paths.target)
 		if err != nil {
 			return Result{}, err
 		}
 		r.state.SHA256 = &sums
 	}
-	r.release(ctx, r.state.Export, r.state.SHA256.Export)
+	r.release(ctx, r.state.Export, r.state.SHA256)
 	result := r.resultOf(*r.state.Export, resumedFrom, *r.state.SHA256)
 	var err error
 	if r.claim.check() == nil { // otherwise the working files are another run's now
@@ -322,19 +324,19 @@ func (r *run) finish(ctx context.Context, resumedFrom int64) (Result, error) {
 	return result, err
 }
 
-// release deletes the export, if there is one, even after an interrupt. sha256 is the export's hash, if all
+// release deletes the export, if there is one, even after an interrupt. sums is nil unless all
 // of it arrived. If this fails, the cluster holds some storage for a while, and the copy is not affected.
-func (j Job) release(ctx context.Context, export *client.Export, sha256 string) {
+func (j Job) release(ctx context.Context, export *client.Export, sums *Sums) {
 	if export == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	var err error
-	if sha256 == "" {
+	if sums == nil {
 		err = j.Client.DeleteExport(ctx, export.ID)
 	} else {
-		err = j.Client.FinishExport(ctx, export.ID, sha256)
+		err = j.Client.FinishExport(ctx, export.ID, sums.Export)
 	}
 	if err != nil && client.CodeOf(err) != client.ExportNotFound {
 		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))

@@ -43,6 +43,10 @@ type pullTest struct {
 
 func newPullTest(t *testing.T) *pullTest {
 	t.Parallel()
+	return newSerialPullTest(t)
+}
+
+func newSerialPullTest(t *testing.T) *pullTest {
 	p := &pullTest{T: t, paths: must.Get(pathsFor(filepath.Join(t.TempDir(), "copy")))}
 	p.job = Job{
 		Request: client.ExportRequest{Table: "ledger", Format: "ndjson"}, Container: Plain,
@@ -95,7 +99,7 @@ func (p *pullTest) finish(wantExports int, wantNote string) Result {
 	got := p.read(p.paths.target)
 	must.Equal(p.T, "the file's SHA-256", result.SHA256, sha256Of(got))
 	if p.job.Container == Zstd {
-		got, err = zstd.DecodeTo(nil, got)
+		got, err = must.Get(zstd.NewReader(nil)).DecodeAll(got, nil) // zstd.DecodeTo cannot be used on virtual time
 		p.must(err)
 	}
 	if p.job.Container == Parquet {
@@ -186,6 +190,23 @@ func TestAnInterruptedPullGoesOnWithTheSameExport(t *testing.T) {
 	}
 }
 
+func TestAPullWithoutSHA256(t *testing.T) {
+	for _, container := range []Container{Plain, Zstd, Parquet} {
+		t.Run(string(container), func(t *testing.T) {
+			p := newPullTest(t)
+			p.job.Container, p.job.SkipSHA256 = container, true
+			result := must.Get(p.job.ToFile(t.Context(), p.paths.target))
+			must.Equal(t, "the hashes", result.SHA256+p.cluster.Exports()[0].SHA256, "")
+			wantMeasured(t, p.read(p.paths.target), p.want)
+
+			p.must(os.Remove(p.paths.target))
+			p.interrupt()
+			p.job.SkipSHA256 = false // so the next run must hash what the last one did not
+			p.finish(2, "")
+		})
+	}
+}
+
 func TestAnEmptyExport(t *testing.T) {
 	for _, container := range []Container{Plain, Zstd, Parquet} {
 		t.Run(string(container), func(t *testing.T) {
@@ -271,7 +292,7 @@ func TestAZstdCopyThatIsCutBetweenFramesIsNotWhole(t *testing.T) {
 	p.interrupt()
 	part := p.read(p.paths.part)[:must.Get(loadState(p.paths.state)).Mark.File.Size]
 	must.Get(zstd.DecodeTo(nil, part))
-	if _, err := Measure(t.Context(), bytes.NewReader(part), io.Discard); !errors.Is(err, io.ErrUnexpectedEOF) {
+	if _, err := Measure(t.Context(), bytes.NewReader(part), io.Discard, Wanted{}); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("half of a copy gives %v", err)
 	}
 }
@@ -554,7 +575,7 @@ func wantMeasured(t *testing.T, stored, content []byte) {
 	defer file.Close()
 	want := Measurement{Size: base.Size{Bytes: int64(len(content)), Checksum: schema.Checksum(content)}, SHA256: Sums{File: sha256Of(stored), Export: sha256Of(content)}}
 	var text bytes.Buffer
-	if got, err := Measure(t.Context(), file, &text); err != nil || got.Size != want.Size || got.SHA256 != want.SHA256 || !bytes.Equal(text.Bytes(), content) {
+	if got, err := Measure(t.Context(), file, &text, Wanted{File: true, Export: true}); err != nil || got.Size != want.Size || got.SHA256 != want.SHA256 || !bytes.Equal(text.Bytes(), content) {
 		t.Errorf("got %+v and %d bytes of text (%v), want %+v", got, text.Len(), err, want)
 	}
 }
@@ -565,7 +586,7 @@ func TestMeasure(t *testing.T) {
 	for _, tc := range []struct{ stored, content []byte }{{plain, plain}, {frames, plain}, {nil, nil}, {[]byte("a\n"), []byte("a\n")}} {
 		wantMeasured(t, tc.stored, tc.content)
 	}
-	if _, err := Measure(t.Context(), bytes.NewReader(frames[:len(frames)-9]), io.Discard); err == nil {
+	if _, err := Measure(t.Context(), bytes.NewReader(frames[:len(frames)-9]), io.Discard, Wanted{}); err == nil {
 		t.Error("a cut zstd file was measured")
 	}
 }

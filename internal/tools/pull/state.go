@@ -24,6 +24,7 @@ type state struct {
 	IdempotencyKey string               `json:"idempotency_key"`
 	Export         *client.Export       `json:"export,omitempty"`
 	Mark           mark                 `json:"mark"`
+	Writers        writers              `json:"writers,omitzero"`
 	// Batch takes the place of Request in the state of a folder's manifest.
 	Batch []client.ExportRequest `json:"batch,omitempty"`
 	// These describe the file that becomes the target, once it is complete.

@@ -60,16 +60,16 @@ type stream struct {
 func (j Job) newStream(w io.Writer) *stream {
 	j.wire = new(atomic.Int64)
 	marker := j.markerFor(w)
-	return &stream{Job: j, hashes: newHashes(j.Container), marker: marker, guard: startGuard(w, marker.stored)}
+	return &stream{Job: j, hashes: j.newHashes(), marker: marker, guard: startGuard(w, marker.stored)}
 }
 
 // deliver writes the stream and deletes its export. failure is why the stream cannot begin, if it cannot.
 func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export, failure error) (Result, error) {
 	done := make(chan error, 1)
 	go func() { done <- s.write(ctx, w, export, failure) }()
-	var sums Sums
+	var sums *Sums
 	if export.ID != "" {
-		defer func() { s.release(ctx, &export, sums.Export) }()
+		defer func() { s.release(ctx, &export, sums) }()
 	}
 
 	var outcome error
@@ -85,8 +85,8 @@ func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export,
 	if s.guard.dismiss(); outcome != nil {
 		return Result{}, outcome
 	}
-	sums = s.hashes.sums()
-	return s.resultOf(export, 0, sums), nil
+	sums = new(s.hashes.sums())
+	return s.resultOf(export, 0, *sums), nil
 }
 
 // open puts a zstd stream inside a frame, so that the guard's marker reaches the text's reader even if there is no export yet.
@@ -126,12 +126,14 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 
 // download calls endPiece after each piece has been written.
 func (s *stream) download(ctx context.Context, w io.Writer, export client.Export, endPiece func() error) error {
-	t := &transfer{Job: s.Job, export: export}
-	t.written = func(at client.Position) error {
-		t.safe.Store(at.Offset)
+	t := &transfer{Job: s.Job, export: export, hash: s.hashes.export}
+	return t.run(ctx, func(p *client.Received, _ []byte) error {
+		if err := writeAll(w, p.Text); err != nil {
+			return err
+		}
+		t.safe.Store(p.End.Offset)
 		return endPiece()
-	}
-	return t.run(ctx, s.hashes.ofExport(w))
+	})
 }
 
 // compress writes one frame, so that a stream that is cut anywhere is not valid zstd. After a failure the frame

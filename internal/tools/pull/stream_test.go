@@ -71,7 +71,7 @@ func TestAZstdMarkerBetweenBlocksReachesTheTextsReader(t *testing.T) {
 		must.Get(must.Get(newBlockWriter(&stream)).Write([]byte(sample)))
 		marker := Job{Request: client.ExportRequest{Format: format}, Container: Zstd}.markerFor(nil)
 		stream.WriteString(marker.stored)
-		if unpackZstd(&text, &stream) == nil {
+		if unpackZstd(&text, &stream, io.Discard) == nil {
 			t.Error("it passes as zstd")
 		}
 		must.Equal(t, "whether the text ends with its marker", text.String() == sample+marker.text, true)
@@ -145,7 +145,7 @@ func TestAStreamThatIsKilledAfterAnyWriteFailsTheReaderOfItsText(t *testing.T) {
 					return stored
 				}
 				var text bytes.Buffer
-				_ = unpackZstd(&text, bytes.NewReader(stored))
+				_ = unpackZstd(&text, bytes.NewReader(stored), io.Discard)
 				return text.Bytes()
 			}
 			for i := 0; i < len(ends); i += 1 + i/8 {
@@ -253,7 +253,7 @@ func TestAFailedStreamEndsWithTheMarker(t *testing.T) {
 				text := got.Bytes()
 				if container == Zstd {
 					var unpacked bytes.Buffer
-					if unpackZstd(&unpacked, &got) == nil {
+					if unpackZstd(&unpacked, &got, io.Discard) == nil {
 						t.Error("it passes as zstd")
 					}
 					text = unpacked.Bytes()

@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// Sums are a copy's SHA-256 hashes, in hexadecimal. They are the same for a plain copy.
+// Sums are a copy's SHA-256 hashes, in hexadecimal. They are the same for a plain copy, and empty if they were not wanted.
 type Sums struct {
 	File   string `json:"file"`   // of the bytes as they are stored
 	Export string `json:"export"` // of the NDJSON or CSV that they hold
@@ -17,7 +17,7 @@ type Sums struct {
 
 // hashes computes [Sums] while a copy is written.
 type hashes struct {
-	export hash.Hash
+	export hash.Hash // nil if no hash is wanted
 	file   hash.Hash // nil for a plain copy
 }
 
@@ -27,8 +27,10 @@ type hashState struct {
 	File   []byte `json:"file,omitempty"`
 }
 
-func newHashes(container Container) *hashes {
-	if container == Plain {
+func (j Job) newHashes() *hashes {
+	if j.SkipSHA256 {
+		return new(hashes)
+	} else if j.Container == Plain {
 		return &hashes{export: sha256.New()}
 	}
 	return &hashes{export: sha256.New(), file: sha256.New()}
@@ -50,9 +52,6 @@ func (h *hashes) restore(state *hashState) bool {
 	return state != nil && restored(h.export, state.Export) && restored(h.file, state.File)
 }
 
-// ofExport returns a writer of the export's text that passes it on to w.
-func (h *hashes) ofExport(w io.Writer) io.Writer { return hashingWriter{w, h.export} }
-
 // ofFile returns a writer of the stored bytes that passes them on to w.
 func (h *hashes) ofFile(w io.Writer) io.Writer {
 	if h.file == nil {
@@ -68,7 +67,12 @@ func (h *hashes) sums() Sums {
 	return Sums{File: hexSum(h.file), Export: hexSum(h.export)}
 }
 
-func hexSum(h hash.Hash) string { return hex.EncodeToString(h.Sum(nil)) }
+func hexSum(h hash.Hash) string {
+	if h == nil {
+		return ""
+	}
+	return hex.EncodeToString(h.Sum(nil))
+}
 
 // hashingWriter hashes on another core while it writes. SHA-256 is about as slow as the rest of a write.
 type hashingWriter struct {

@@ -2,12 +2,15 @@ package pull
 
 import (
 	"context"
-	"io"
+	"errors"
+	"fmt"
+	"hash"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/inorder"
 )
 
 const (
@@ -17,15 +20,20 @@ const (
 	confirmPart                       = 200
 	// assumedIdle is well under the server's default idle limit.
 	assumedIdle = 30 * time.Second
+	// storingPieces is how many pieces may be hashed and not yet stored.
+	storingPieces = 3
 )
+
+var errAbandoned = errors.New("the download was stopped before this piece was stored")
 
 // transfer moves an export's bytes to a writer, and tells the server how far they are safe.
 type transfer struct {
 	Job
 	export client.Export
 	from   client.Position
-	// written is called when the bytes below a position have been handed to the writer.
-	written func(client.Position) error
+	hash   hash.Hash // of the text; nil if none is wanted
+	// takesFrames says that pieces may come with the nodes' zstd frames.
+	takesFrames bool
 	// safe is the offset below which bytes will never be needed again.
 	safe atomic.Int64
 }
@@ -38,7 +46,9 @@ func idleLimit(req client.ExportRequest) time.Duration {
 	return assumedIdle
 }
 
-func (t *transfer) run(ctx context.Context, w io.Writer) error {
+// run hands the pieces to store, in order, each with the state of the hash after it.
+// Hashing takes one core all of its time, so store is called on another goroutine, while later pieces are hashed.
+func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashState []byte) error) error {
 	var confirmed int64
 	var confirmedAt time.Time
 	stop := every(ctx, confirmEvery, func(ctx context.Context) {
@@ -55,16 +65,40 @@ func (t *transfer) run(ctx context.Context, w io.Writer) error {
 	defer closeBase()
 
 	t.Progress(t.from.Offset, t.export.Bytes)
-	return t.Client.Download(ctx, t.export, w, client.DownloadOptions{
-		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Base: earlier,
-		OnPiece: func(at client.Position) error {
-			if err := t.written(at); err != nil {
+	ctx, fail := context.WithCancel(ctx)
+	defer fail()
+	storing := inorder.New[struct{}](storingPieces)
+	options := client.DownloadOptions{
+		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Base: earlier, Zstd: t.takesFrames,
+	}
+	err := t.Client.Receive(ctx, t.export, options, func(p *client.Received) error {
+		if t.hash != nil {
+			t.hash.Write(p.Text)
+		}
+		end, hashState := p.End.Offset, stateOf(t.hash)
+		err := storing.Then(func() error {
+			defer p.Release()
+			if ctx.Err() != nil {
+				return errAbandoned
+			} else if err := store(p, hashState); err != nil {
+				fail()
 				return err
 			}
-			t.Progress(at.Offset, t.export.Bytes)
+			t.Progress(end, t.export.Bytes)
 			return nil
-		},
+		})
+		if end == t.export.Bytes {
+			return storing.Wait() // while the client still keeps the export from going idle
+		}
+		return err
 	})
+	switch storeErr := storing.Wait(); {
+	case storeErr != nil && !errors.Is(storeErr, errAbandoned):
+		return storeErr
+	case errors.Is(err, errAbandoned):
+		return fmt.Errorf("%w: %w", ctx.Err(), context.Cause(ctx))
+	}
+	return err
 }
 
 // every calls f at intervals until stop is called. stop waits for f to return.
