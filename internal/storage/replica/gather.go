@@ -2,16 +2,8 @@ package replica
 
 import (
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-)
-
-const (
-	// unhurriedTicks is how long a command waits for another to go with. Most ranges of a large table have only a few writes a second.
-	unhurriedTicks = 1
-	// For urgentTime after a structural command it waits for one tick, since a seal waits for the commits before it.
-	urgentTime = 3 * time.Second
 )
 
 // gathered holds the small commands that have come for a group in this round. Each stays an entry of its own,
@@ -21,11 +13,10 @@ type gathered struct {
 	dones   []Done
 	bytes   int
 	due     bool // somebody waits for one of them
-	ticks   int  // since the first came
 }
 
 // ProposeUnhurried is [Replica.Propose] for a command that nobody is waiting for. It goes with the
-// group's next proposal, or within unhurriedTicks, and so mostly costs no message or sync of its own.
+// group's next proposal, or at the next tick, and so mostly costs no message or sync of its own.
 func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 	if r.refuses(command, done) {
 		return
@@ -65,10 +56,7 @@ func (g *group) gather(data []byte, done Done) {
 
 // tickGathered proposes the commands that have waited in vain for another.
 func (g *group) tickGathered() {
-	if len(g.gathered.entries) == 0 {
-		return
-	}
-	if g.gathered.ticks++; g.gathered.ticks >= unhurriedTicks || g.stepper.now < g.urgentUntil || g.host.leaving.Load() {
+	if len(g.gathered.entries) > 0 {
 		g.proposeGathered()
 		g.touch()
 	}

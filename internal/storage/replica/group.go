@@ -45,7 +45,6 @@ type group struct {
 	invitedAt  time.Duration
 
 	gathered      gathered
-	urgentUntil   time.Duration // see urgentTime
 	held          held
 	confirmations confirmations
 	promise       promise
