@@ -54,7 +54,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		}
 	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: n.paceCopy,

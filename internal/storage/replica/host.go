@@ -1,7 +1,7 @@
 // Package replica runs all of a node's Raft groups, on one log and one store.
 //
 // Three kinds of goroutine share the work, so that none waits for another's disk:
-// one steps every group, one appends to the log, and a pool applies commands.
+// one at a time steps every group, one appends to the log, and a pool applies commands.
 //
 // Invariants:
 //   - A vote or an acknowledgement leaves only after the log has synced what it vouches for.
@@ -34,6 +34,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/plug"
 )
 
 var (
@@ -66,6 +67,8 @@ type Config struct {
 	Store   *store.Store
 	Network Network
 	Logger  *slog.Logger
+	// Plug, if set, lets whoever releases it run the Raft round that it has brought work for.
+	Plug *plug.Plug
 	// Clock times promises, pauses and retries. It must never go back. No answer depends on it.
 	Clock func() time.Duration
 	// LogBytes is how much log to keep for replicas that fall behind.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -41,10 +42,7 @@ type stepper struct {
 func (s *stepper) init(h *Host) {
 	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: newOutbox(h), early: map[base.RangeID]message{}}
 	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.Heritage.Vouched, meta: h.Heritage.Meta, spans: h.Heritage.Spans}
-	s.plug, s.baton = new(plug.Plug), make(chan struct{}, 1)
-	if network, has := h.Network.(interface{ Plug() *plug.Plug }); has {
-		s.plug = network.Plug()
-	}
+	s.plug, s.baton = cmp.Or(h.Plug, new(plug.Plug)), make(chan struct{}, 1)
 	h.steps.call = s.plug.Add(s.runInPassing, h.steps.call).Ask
 }
 
