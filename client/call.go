@@ -62,6 +62,7 @@ type call struct {
 	idempotencyKey string
 	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to recognise a repeat of it
 	doubt          *doubt        // set for a commit
+	ops            []Op          // likewise
 	settled        bool          // an answer has given that commit's outcome
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one

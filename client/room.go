@@ -1,12 +1,13 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/format/stream"
 )
@@ -14,37 +15,139 @@ import (
 const txnPath = "/v1/txn"
 
 // commitRoom bounds the commits that a client has under way at one node, to what its stream or its kept connections carry.
-// The others wait in the order in which they came. If each opened a connection instead, then in an overload
-// both ends would spend their CPU on connections and refusals.
+// The others wait. If each opened a connection instead, then in an overload both ends would spend their CPU on connections and refusals.
 type commitRoom struct {
-	streamed, plain *semaphore.Weighted
+	streamed, plain places
 	usual           atomic.Int64 // how long commits have lately taken, in nanoseconds
 }
 
 func newCommitRoom() *commitRoom {
-	return &commitRoom{streamed: semaphore.NewWeighted(stream.MaxCalls - keptForReads), plain: semaphore.NewWeighted(idleConnsPerNode)}
+	return &commitRoom{streamed: places{size: stream.MaxCalls - keptForReads}, plain: places{size: idleConnsPerNode}}
 }
 
-// enter waits for room for one commit, and returns the semaphore that the caller must release. It gives up at until, or once too little of ctx is left for a commit.
+// places are given out in the order in which commits came, except that a range may have only twice as many as are free.
+// So ranges that are hot or stuck, however many, leave some for the others. A commit counts against the most wanted of its ranges.
+type places struct {
+	size int
+
+	mu      sync.Mutex
+	used    int
+	serial  uint64
+	wanted  map[rangeName]int // by the commits that have a place, or wait for one
+	held    map[rangeName]int
+	waiting map[rangeName]*list.List // of *seat, oldest first
+}
+
+// seat is a commit's place, or its wait for one.
+type seat struct {
+	among   *places
+	ranges  []rangeName
+	against rangeName // zero if none is known, and it then needs only a free place
+	serial  uint64
+	queued  *list.Element // nil once it has been given
+	given   chan struct{} // nil if it did not have to wait
+}
+
+func (p *places) allows(name rangeName) bool {
+	free := p.size - p.used
+	return free > 0 && (name == rangeName{} || p.held[name] < 2*free)
+}
+
+func adjust(counts map[rangeName]int, by int, names ...rangeName) {
+	for _, name := range names {
+		if counts[name] += by; counts[name] == 0 {
+			delete(counts, name)
+		}
+	}
+}
+
+// ask returns a place, which may have yet to be given. While there are plenty, it does not work out the commit's ranges.
+func (p *places) ask(ranges func() []rangeName) *seat {
+	me := &seat{among: p}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.held == nil {
+		p.wanted, p.held, p.waiting = map[rangeName]int{}, map[rangeName]int{}, map[rangeName]*list.List{}
+	}
+	if p.used >= p.size/8 {
+		p.mu.Unlock()
+		me.ranges = ranges()
+		p.mu.Lock()
+	}
+	if adjust(p.wanted, 1, me.ranges...); len(me.ranges) > 0 {
+		me.against = slices.MaxFunc(me.ranges, func(a, b rangeName) int { return p.wanted[a] - p.wanted[b] })
+	}
+	if p.allows(me.against) { // so nothing waits for that range
+		p.used++
+		adjust(p.held, 1, me.against)
+		return me
+	}
+	if p.waiting[me.against] == nil {
+		p.waiting[me.against] = list.New()
+	}
+	p.serial++
+	me.serial, me.given, me.queued = p.serial, make(chan struct{}), p.waiting[me.against].PushBack(me)
+	return me
+}
+
+func (p *places) dequeue(w *seat) {
+	line := p.waiting[w.against]
+	if line.Remove(w.queued); line.Len() == 0 {
+		delete(p.waiting, w.against)
+	}
+	w.queued = nil
+}
+
+// next returns the oldest waiting commit that may have a place, or nil.
+func (p *places) next() (oldest *seat) {
+	for name, line := range p.waiting {
+		if first := line.Front().Value.(*seat); (oldest == nil || first.serial < oldest.serial) && p.allows(name) {
+			oldest = first
+		}
+	}
+	return oldest
+}
+
+// leave gives a place back, or ends the wait for it.
+func (me *seat) leave() {
+	p := me.among
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if adjust(p.wanted, -1, me.ranges...); me.queued != nil {
+		p.dequeue(me)
+		return
+	}
+	p.used--
+	adjust(p.held, -1, me.against)
+	for w := p.next(); w != nil; w = p.next() {
+		p.dequeue(w)
+		p.used++
+		adjust(p.held, 1, w.against)
+		close(w.given)
+	}
+}
+
+// enter waits for a place, which the caller must leave. It returns nil at until, or once too little of ctx is left for a commit.
 // In a standing queue every commit would otherwise be sent just before its deadline, and none would be answered in time.
-func (r *commitRoom) enter(ctx context.Context, streamed bool, until time.Time) (taken *semaphore.Weighted, waited, ok bool) {
-	if taken = r.plain; streamed {
-		taken = r.streamed
+func (r *commitRoom) enter(ctx context.Context, streamed bool, ranges func() []rangeName, until time.Time) *seat {
+	among := &r.plain
+	if streamed {
+		among = &r.streamed
 	}
-	if taken.TryAcquire(1) {
-		return taken, false, true
+	taken := among.ask(ranges)
+	if taken.given == nil {
+		return taken
 	}
-	deadline, limited := ctx.Deadline()
-	ctx, cancel := context.WithDeadline(ctx, until)
-	defer cancel()
-	if taken.Acquire(ctx, 1) != nil {
-		return nil, true, false
+	select {
+	case <-taken.given:
+		if deadline, limited := ctx.Deadline(); !limited || time.Until(deadline) >= 2*time.Duration(r.usual.Load()) {
+			return taken
+		}
+	case <-ctx.Done():
+	case <-time.After(time.Until(until)):
 	}
-	if limited && time.Until(deadline) < 2*time.Duration(r.usual.Load()) {
-		taken.Release(1)
-		return nil, true, false
-	}
-	return taken, true, true
+	taken.leave()
+	return nil
 }
 
 // attemptInTurn is [Client.attempt] once there is room for it. Only commits need any.
@@ -52,12 +155,12 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	if call.path != txnPath {
 		return c.attempt(ctx, n, call, retry)
 	}
-	taken, waited, ok := n.room.enter(ctx, c.useStreams && n.own.Load(), retry.since.Add(c.retryFor))
-	if !ok {
+	taken := n.room.enter(ctx, c.useStreams && n.own.Load(), func() []rangeName { return c.rangesOf(call.ops) }, retry.since.Add(c.retryFor))
+	if taken == nil {
 		return nil, &failure{code: Busy, err: &Error{Code: Busy, Message: fmt.Sprintf("too many of this client's transactions are waiting for %s", n.url.Host)}}
 	}
-	defer taken.Release(1)
-	if waited && !n.up.Load() && c.nodes.hasOther([]*node{n}) {
+	defer taken.leave()
+	if taken.given != nil && !n.up.Load() && c.nodes.hasOther([]*node{n}) {
 		return nil, &failure{code: Unavailable, transient: true, err: &Error{Code: Unavailable, Message: n.url.Host + " stopped answering while the transaction waited for it"}}
 	}
 	if call.tooLate() {

@@ -96,3 +96,30 @@ func TestCommitsThatWaitedForAHungNodeGoToAnother(t *testing.T) {
 	q := &queueingNodes{each: time.Microsecond, hung: "one"}
 	must.Equal(t, "outcomes", q.offer(t, []string{"http://one", "http://two"}, count, 0, 2*time.Second), map[Code]int{"": count})
 }
+
+func TestRangesThatAreStuckLeavePlacesForOthers(t *testing.T) {
+	in := func(starts ...string) func() []rangeName {
+		return func() (names []rangeName) {
+			for _, start := range starts {
+				names = append(names, rangeName{"t", start})
+			}
+			return names
+		}
+	}
+	p := &newCommitRoom().streamed
+	var stuck []*seat
+	for _, start := range []string{"x", "y", "z"} {
+		for i := range 1000 {
+			stuck = append(stuck, p.ask(in(string(rune('a'+i%4)), start)))
+		}
+		other := p.ask(in("a", "b"))
+		must.Equal(t, "a commit of other ranges has to wait", other.given != nil, false)
+		other.leave()
+	}
+	stuck[len(stuck)-1].leave() // it gives up
+	for _, each := range stuck[:len(stuck)-1] {
+		must.Equal(t, "the oldest still waits", each.queued != nil, false)
+		each.leave()
+	}
+	must.Equal(t, "what is left", p.used+len(p.wanted)+len(p.held)+len(p.waiting), 0)
+}

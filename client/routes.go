@@ -92,14 +92,52 @@ func (r *routes) leader(key []byte) *node {
 	if time.Since(list.fetched) > routesMaxAge {
 		r.refreshSoon()
 	}
-	i, exact := slices.BinarySearchFunc(list.starts, key, bytes.Compare)
-	if !exact {
-		i--
-	}
+	i := list.find(key)
 	if i < 0 {
 		return nil
 	}
 	return list.leaders[i]
+}
+
+// find returns the index of a key's range, or -1.
+func (l *rangeList) find(key []byte) int {
+	i, exact := slices.BinarySearchFunc(l.starts, key, bytes.Compare)
+	if !exact {
+		i--
+	}
+	return i
+}
+
+// rangeName tells a range from all others.
+type rangeName struct{ table, start string }
+
+// namedOps is how many operations of a commit [Client.rangesOf] looks at.
+const namedOps = 32
+
+// rangesOf returns the ranges of some operations, as far as the routes that are at hand tell.
+func (c *Client) rangesOf(ops []Op) (names []rangeName) {
+	for _, op := range ops[:min(len(ops), namedOps)] {
+		known, ok := c.routes.Load(op.Table)
+		if !ok {
+			go c.lookUp(c.background, op.Table) //nolint:errcheck // it is for later commits
+			continue
+		}
+		table := known.(*routes)
+		list := table.ranges.Load()
+		key, err := op.routingKey(table)
+		if list == nil || err != nil {
+			continue
+		}
+		if time.Since(list.fetched) > routesMaxAge {
+			table.refreshSoon()
+		}
+		if i := list.find(key); i >= 0 {
+			if name := (rangeName{op.Table, string(list.starts[i])}); !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // noteWideRow has the table read by plain requests for a while.

@@ -95,7 +95,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	if err != nil {
 		return 0, err
 	}
-	commit := call{method: http.MethodPost, path: txnPath, body: body, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
+	commit := call{method: http.MethodPost, path: txnPath, body: body, ops: ops, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
 	commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
 	leave := c.doubts.join(&commit)
 	leader, err := c.coordinate(ctx, &commit, ops)
@@ -121,7 +121,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 const fewCommits = 4
 
 // coordinate routes a commit by one of its keys, and returns that key's leader, if it is known.
-// The first key saves a hop, since its range takes the decision.
+// The first key saves a hop, since it is prepared there.
 // But a hot key's leader has more work than any other node, so it is spared the coordinating.
 func (c *Client) coordinate(ctx context.Context, commit *call, ops []Op) (*node, error) {
 	if len(ops) == 0 {

@@ -3,7 +3,7 @@ package admission
 import "time"
 
 // maxRetryAfter bounds how long a refused client stays away after an overload has ended.
-const maxRetryAfter = 5 * time.Second
+const maxRetryAfter = 3 * time.Second
 
 // returns tells refused clients when to come back, so that they return no faster than the node commits.
 // Refusing a plain request costs CPU too, so clients that all came back each second would leave no time for commits.

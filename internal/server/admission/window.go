@@ -19,6 +19,8 @@ const (
 	minPeriod = 100 * time.Millisecond
 	// A leader is silent once it has given no answer for silentPeriods.
 	silentPeriods = 3
+	// silentWindow leaves most of a node's calls to the leaders that answer.
+	silentWindow = 2048
 )
 
 // window is an adaptive limit on the transactions that one node has under way at one leader. As in TCP Vegas, it shrinks while
@@ -72,6 +74,6 @@ func (w *window) answered(now, round time.Duration, overloaded bool) {
 // not answer at all. Its transactions are let through to find the next leader, so a failover is waited for and not refused.
 func (w *window) widenIfSilent(now time.Duration) {
 	if now-w.heard > silentPeriods*w.period {
-		w.limit, w.heard = 2*w.limit, now
+		w.limit, w.heard = min(2*w.limit, silentWindow), now
 	}
 }

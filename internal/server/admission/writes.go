@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -15,26 +17,38 @@ const (
 	longQueue = 512
 	// A queue that has refused one is a standing queue, which only adds delay. It is kept as short as its window until calmAfter after the refused are due back.
 	calmAfter = 2 * time.Second
+	// A range is crowded once it has minWindow transactions, and one in crowdedShare of those that count against leaders.
+	crowdedShare = 4
 )
 
 // Writes admits the transactions that a node coordinates, as fast as their leaders can commit them.
 // The rest wait, the oldest first, and if too many wait the youngest are refused. A transaction keeps its age when it is sent again,
-// so a client that goes on asking is served. journal/overload.md has the measurements.
+// so a client that goes on asking is served. One that needs a crowded range counts only against that, so a range that is hot
+// or stuck takes no places from the others. journal/overload.md has the measurements.
 type Writes struct {
 	origin time.Time
 
 	mu        sync.Mutex
-	leaders   map[base.NodeID]*leader
+	lanes     map[base.NodeID][]*lane
+	needing   map[base.RangeID]int // the transactions that run or wait
+	ordinary  int                  // how many of those count against leaders
 	seniority seniority
 	returns   returns
 	watching  bool // a timer will call watch
 }
 
-// leader is what this node has under way at, and waiting for, one leader.
-type leader struct {
+// Target is a range, and the node that leads it.
+type Target struct {
+	Leader base.NodeID
+	Range  base.RangeID
+}
+
+// lane is what this node has under way at, and waiting for, one crowded range, or else the rest of a leader's ranges.
+type lane struct {
 	window
-	node            base.NodeID
+	Target          // its Range is zero in the second case
 	running         int
+	users           int     // the transactions that count in it, or will once they run
 	queue           []*Turn // oldest first
 	overloadedUntil time.Duration
 }
@@ -46,25 +60,60 @@ type Turn struct {
 
 	writes         *Writes
 	id             uint64
-	leaders        []*leader
+	targets        []Target
+	lanes          []*lane
 	since, arrived time.Duration // of its first copy, and of this one
 	decided        chan error    // if it had to wait
 }
 
 // NewWrites returns a Writes with nothing under way.
 func NewWrites() *Writes {
-	return &Writes{origin: time.Now(), leaders: map[base.NodeID]*leader{}}
+	return &Writes{origin: time.Now(), lanes: map[base.NodeID][]*lane{}, needing: map[base.RangeID]int{}}
 }
 
 func (w *Writes) now() time.Duration { return time.Since(w.origin) }
 
-func (w *Writes) leader(node base.NodeID, now time.Duration) *leader {
-	l := w.leaders[node]
-	if l == nil {
-		l = &leader{window: newWindow(now), node: node}
-		w.leaders[node] = l
+// join puts a transaction in the lane of a target, unless it is there.
+func (w *Writes) join(t *Turn, at Target, now time.Duration) {
+	i := slices.IndexFunc(w.lanes[at.Leader], func(l *lane) bool { return l.Target == at })
+	if i < 0 {
+		i, w.lanes[at.Leader] = len(w.lanes[at.Leader]), append(w.lanes[at.Leader], &lane{window: newWindow(now), Target: at})
 	}
-	return l
+	if l := w.lanes[at.Leader][i]; !slices.Contains(t.lanes, l) {
+		t.lanes = append(t.lanes, l)
+	}
+}
+
+// assign gives a transaction the lanes of its crowded ranges, or else those of its leaders.
+func (w *Writes) assign(t *Turn, now time.Duration) {
+	for _, at := range t.targets {
+		if w.needing[at.Range] >= max(minWindow, w.ordinary/crowdedShare) {
+			w.join(t, at, now)
+		}
+	}
+	if len(t.lanes) == 0 {
+		for _, at := range t.targets {
+			w.join(t, Target{Leader: at.Leader}, now)
+		}
+	}
+	w.count(t, 1)
+}
+
+// count takes a transaction in, with 1, or out, with -1.
+func (w *Writes) count(t *Turn, change int) {
+	for _, at := range t.targets {
+		if w.needing[at.Range] += change; w.needing[at.Range] == 0 {
+			delete(w.needing, at.Range)
+		}
+	}
+	for _, l := range t.lanes {
+		if l.users += change; l.users == 0 && l.Range != 0 {
+			w.lanes[l.Leader] = slices.DeleteFunc(w.lanes[l.Leader], func(o *lane) bool { return o == l })
+		}
+	}
+	if t.lanes[0].Range == 0 {
+		w.ordinary += change
+	}
 }
 
 // Answered says how long a leader took over a Raft round.
@@ -72,17 +121,18 @@ func (w *Writes) Answered(node base.NodeID, round time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
-	l := w.leader(node, now)
-	l.demand = max(l.demand, l.running+len(l.queue))
-	l.answered(now, round, now < l.overloadedUntil)
-	l.admitWaiting(now)
+	for _, l := range w.lanes[node] {
+		l.demand = max(l.demand, l.running+len(l.queue))
+		l.answered(now, round, now < l.overloadedUntil)
+		l.admitWaiting(now)
+	}
 }
 
 // Enter returns once a transaction may begin, and the caller must then call [Turn.Leave]. id is the same for all copies of the transaction.
-// nodes are the leaders of its ranges: at least one, and each once. It waits only for the fullest of them, but counts at all.
-func (w *Writes) Enter(ctx context.Context, id uint64, nodes []base.NodeID) (*Turn, error) {
-	t := &Turn{writes: w, id: id, leaders: make([]*leader, len(nodes))}
-	waitingFor := w.arrive(t, nodes)
+// targets are its ranges: at least one, and each once. It waits only in the fullest of its lanes, but counts in all.
+func (w *Writes) Enter(ctx context.Context, id uint64, targets []Target) (*Turn, error) {
+	t := &Turn{writes: w, id: id, targets: targets, lanes: make([]*lane, 0, len(targets))}
+	waitingFor := w.arrive(t)
 	if waitingFor == nil {
 		return t, nil
 	}
@@ -97,18 +147,14 @@ func (w *Writes) Enter(ctx context.Context, id uint64, nodes []base.NodeID) (*Tu
 	}
 }
 
-// arrive admits a transaction, or else returns the leader that decides its turn.
-func (w *Writes) arrive(t *Turn, nodes []base.NodeID) *leader {
+// arrive admits a transaction, or else returns the lane that decides its turn.
+func (w *Writes) arrive(t *Turn) *lane {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
 	t.since, t.arrived = w.seniority.take(t.id, now), now
-	var l *leader
-	for i, node := range nodes {
-		if t.leaders[i] = w.leader(node, now); i == 0 || t.leaders[i].fullness() > l.fullness() {
-			l = t.leaders[i]
-		}
-	}
+	w.assign(t, now)
+	l := slices.MaxFunc(t.lanes, func(a, b *lane) int { return cmp.Compare(a.fullness(), b.fullness()) })
 	if l.fullness() < 1 {
 		t.start(now)
 		return nil
@@ -123,16 +169,16 @@ func (w *Writes) arrive(t *Turn, nodes []base.NodeID) *leader {
 	return l
 }
 
-func (l *leader) fullness() float64 { return float64(l.running+len(l.queue)) / float64(l.limit) }
+func (l *lane) fullness() float64 { return float64(l.running+len(l.queue)) / float64(l.limit) }
 
 func (t *Turn) start(now time.Duration) {
 	t.Waited = now - t.since
-	for _, l := range t.leaders {
+	for _, l := range t.lanes {
 		l.running++
 	}
 }
 
-func (l *leader) admitWaiting(now time.Duration) {
+func (l *lane) admitWaiting(now time.Duration) {
 	for len(l.queue) > 0 && l.running < l.limit {
 		t := l.queue[0]
 		l.queue[0], l.queue = nil, l.queue[1:]
@@ -142,7 +188,7 @@ func (l *leader) admitWaiting(now time.Duration) {
 }
 
 // shed refuses the youngest of a standing queue.
-func (w *Writes) shed(l *leader, now time.Duration) {
+func (w *Writes) shed(l *lane, now time.Duration) {
 	keep := min(l.limit, longQueue)
 	if now >= l.overloadedUntil || len(l.queue) <= keep {
 		return
@@ -154,15 +200,16 @@ func (w *Writes) shed(l *leader, now time.Duration) {
 	l.queue, l.overloadedUntil = l.queue[:keep], w.returns.last+calmAfter
 }
 
-func (w *Writes) refuse(t *Turn, l *leader, now time.Duration) {
+func (w *Writes) refuse(t *Turn, l *lane, now time.Duration) {
 	w.seniority.keep(t.id, t.since)
-	err := base.Errorf(base.Busy, "node %d has more writes than it can keep up with", l.node)
+	w.count(t, -1)
+	err := base.Errorf(base.Busy, "node %d has more writes than it can keep up with", l.Leader)
 	err.RetryAfter = w.returns.next(now)
 	t.decided <- err
 }
 
 // refuseIf reports whether it refused any.
-func (w *Writes) refuseIf(l *leader, chosen func(*Turn) bool) bool {
+func (w *Writes) refuseIf(l *lane, chosen func(*Turn) bool) bool {
 	before := len(l.queue)
 	l.queue = slices.DeleteFunc(l.queue, func(t *Turn) bool {
 		refused := chosen(t)
@@ -187,7 +234,7 @@ func (w *Writes) watch() {
 	defer w.mu.Unlock()
 	now := w.now()
 	w.watching = false
-	for _, l := range w.leaders {
+	for _, l := range slices.Concat(slices.Collect(maps.Values(w.lanes))...) {
 		if len(l.queue) == 0 {
 			continue
 		}
@@ -208,12 +255,13 @@ func (t *Turn) Leave(hasOutcome bool) {
 	if !hasOutcome {
 		w.seniority.keep(t.id, t.since)
 	}
-	for _, l := range t.leaders {
+	for _, l := range t.lanes {
 		l.running--
 	}
+	w.count(t, -1)
 	now := w.now()
 	w.returns.noteEnd(now)
-	for _, l := range t.leaders {
+	for _, l := range t.lanes {
 		l.admitWaiting(now)
 	}
 }

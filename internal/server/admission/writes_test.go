@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -48,8 +49,9 @@ func runModel(t *testing.T, loads ...func(*model)) (m *model) {
 		all.Wait()
 		time.Sleep(time.Second)
 	})
-	for node, l := range m.leaders {
-		if l.running != 0 || len(l.queue) != 0 || m.watching {
+	must.Equal(t, "what is counted at the end", len(m.needing)+m.ordinary, 0)
+	for node, lanes := range m.lanes {
+		if l := cmp.Or(append(lanes, &lane{})...); len(lanes) > 1 || l.running != 0 || len(l.queue) != 0 || m.watching {
 			t.Errorf("at the end, leader %d has %d running and %d waiting, and watching is %t", node, l.running, len(l.queue), m.watching)
 		}
 	}
@@ -71,7 +73,7 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 	id, first := m.serial.Add(1), time.Now()
 	for time.Since(first) < patience {
 		sent := time.Now()
-		turn, err := m.Enter(context.Background(), id, nodes)
+		turn, err := m.Enter(context.Background(), id, spread(id, nodes...))
 		if refusal, refused := errors.AsType[*base.Error](err); refused {
 			m.mu.Lock()
 			if m.refused[nodes[0]]++; m.steady() {
@@ -94,6 +96,14 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 		m.mu.Unlock()
 		return
 	}
+}
+
+// spread returns one of a hundred ranges on each node.
+func spread(id uint64, nodes ...base.NodeID) (targets []Target) {
+	for _, node := range nodes {
+		targets = append(targets, Target{node, base.RangeID(100*uint64(node) + id%100)})
+	}
+	return targets
 }
 
 // openLoop offers a share of the capacity, and never repeats a transaction.
@@ -188,7 +198,7 @@ func TestAFewClientsOfASwampedLeaderAreRefused(t *testing.T) {
 
 func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, nodes := NewWrites(), []base.NodeID{1}
+		w, nodes := NewWrites(), spread(0, 1)
 		var waited []time.Duration
 		for _, hasOutcome := range []bool{false, false, true, false} {
 			turn := must.Get(w.Enter(t.Context(), 7, nodes))
@@ -199,13 +209,13 @@ func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 		must.Equal(t, "how long each copy had waited", waited, []time.Duration{0, time.Second, 2 * time.Second, 0})
 
 		for id := range uint64(usualWindow) {
-			defer must.Get(w.Enter(t.Context(), 100+id, nodes)).Leave(true)
+			defer must.Get(w.Enter(t.Context(), 100+id, spread(id, 1))).Leave(true)
 		}
 		impatient, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		_, err := w.Enter(impatient, 8, nodes)
 		must.Equal(t, "one that hung up in the queue", base.CodeOf(err), base.Busy)
-		must.Equal(t, "its next copy", must.Get(w.Enter(t.Context(), 8, []base.NodeID{2})).Waited, time.Millisecond)
+		must.Equal(t, "its next copy", must.Get(w.Enter(t.Context(), 8, spread(0, 2))).Waited, time.Millisecond)
 		time.Sleep(time.Second)
 	})
 }
@@ -220,4 +230,26 @@ func TestAnAgeGoesToOneCopyAndIsForgottenInTheEnd(t *testing.T) {
 		s.keep(id+1, 1)
 	}
 	must.Equal(t, "an early one, and one of the last", []time.Duration{s.take(0, 9), s.take(seniorsKept, 9)}, []time.Duration{9, 1})
+}
+
+func TestARangeThatIsStuckTakesNoPlacesFromOthers(t *testing.T) {
+	stuck := func(m *model) {
+		var all sync.WaitGroup
+		for ; time.Since(m.began) < length; time.Sleep(time.Second / capacity) {
+			all.Go(func() {
+				id := m.serial.Add(1)
+				if turn, err := m.Enter(context.Background(), id, append(spread(id, 2), Target{1, 7})); err == nil {
+					time.Sleep(5 * time.Second)
+					turn.Leave(false)
+				}
+			})
+		}
+		all.Wait()
+	}
+	m := runModel(t, stuck, openLoop(0.5, 1), openLoop(0.5, 2))
+	for _, node := range []base.NodeID{1, 2} {
+		if m.refused[node] > 0 || m.worstWait > 50*time.Millisecond {
+			t.Errorf("at node %d, %d others were refused, and a commit took up to %v", node, m.refused[node], m.worstWait)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -116,7 +117,7 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 		return 0, err
 	}
 	m, arrived := n.member.Load(), time.Now()
-	turn, err := m.writes.Enter(client, identify(req), n.leadersOf(req))
+	turn, err := m.writes.Enter(client, identify(req), n.targetsOf(req))
 	if err != nil {
 		if client.Err() == nil {
 			n.governor.Refused()
@@ -186,23 +187,22 @@ func identify(req txn.Request) (id uint64) {
 	return id
 }
 
-// leadersOf returns the nodes against which a transaction counts. One that needs a range that is down
-// counts only against node 0, or it would keep a place at each of its other leaders until it timed out.
-func (n *Node) leadersOf(req txn.Request) []base.NodeID {
-	leaders := make([]base.NodeID, 0, 8)
+// targetsOf returns the ranges against which a transaction counts. One that needs a range that is down
+// counts only against that, or it would keep a place at each of its other leaders until it timed out.
+func (n *Node) targetsOf(req txn.Request) []admission.Target {
+	targets := make([]admission.Target, 0, 8)
 	var r meta.Range
 	for _, op := range req.Ops {
 		if r.Descriptor.Span.Contains(op.Key) {
 			continue
 		}
 		if r, _ = n.ranges.Find(op.Key); n.lacksMajority(r.Descriptor) {
-			return append(leaders[:0], 0)
+			return append(targets[:0], admission.Target{Range: r.Descriptor.ID})
 		}
-		if !slices.Contains(leaders, r.Leader) {
-			leaders = append(leaders, r.Leader)
-		}
+		targets = append(targets, admission.Target{Leader: r.Leader, Range: r.Descriptor.ID})
 	}
-	return leaders
+	slices.SortFunc(targets, func(a, b admission.Target) int { return cmp.Compare(a.Range, b.Range) })
+	return slices.Compact(targets)
 }
 
 // checkRoom refuses a transaction that a range could not store on a majority of its disks.
