@@ -141,8 +141,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 
 func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrier) ([]byte, *failure) {
 	call.sent = c.clock.date(call)
-	resp, err := c.overStream(ctx, n, call, retry)
-	if resp == nil && err == nil {
+	resp, end, f := c.streamOrDetour(ctx, n, call, retry)
+	defer end()
+	if resp == nil && f == nil {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		patience := retry.patience(n, call)
@@ -154,13 +155,10 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 			}
 		})
 		defer watchdog.Stop()
-		var f *failure
-		if resp, f = c.roundTrip(n, c.request(ctx, n, call)); f != nil {
-			return nil, f
-		}
+		resp, f = c.roundTrip(n, c.request(ctx, n, call))
 	}
-	if err != nil {
-		return nil, linkFailure(n, err)
+	if f != nil {
+		return nil, f
 	}
 	defer resp.Body.Close()
 	c.clock.note(resp)

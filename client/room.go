@@ -18,11 +18,13 @@ const txnPath = "/v1/txn"
 // The others wait. If each opened a connection instead, then in an overload both ends would spend their CPU on connections and refusals.
 type commitRoom struct {
 	streamed, plain places
-	usual           atomic.Int64 // how long commits have lately taken, in nanoseconds
+	streaming       atomic.Bool   // the node has granted a stream, and refused none since
+	detours         chan struct{} // has a token for each plain request that a stream could have carried
+	usual           atomic.Int64  // how long commits have lately taken, in nanoseconds
 }
 
 func newCommitRoom() *commitRoom {
-	return &commitRoom{streamed: places{size: stream.MaxCalls - keptForReads}, plain: places{size: idleConnsPerNode}}
+	return &commitRoom{streamed: places{size: stream.MaxCalls - keptForReads}, plain: places{size: idleConnsPerNode}, detours: make(chan struct{}, mostDetours)}
 }
 
 // places are given out in the order in which commits came, except that a range may have only twice as many as are free.
@@ -48,6 +50,8 @@ type seat struct {
 	given   chan struct{} // nil if it did not have to wait
 }
 
+func (p *places) few() int { return p.size / 8 }
+
 func (p *places) allows(name rangeName) bool {
 	free := p.size - p.used
 	return free > 0 && (name == rangeName{} || p.held[name] < 2*free)
@@ -69,14 +73,18 @@ func (p *places) ask(ranges func() []rangeName) *seat {
 	if p.held == nil {
 		p.wanted, p.held, p.waiting = map[rangeName]int{}, map[rangeName]int{}, map[rangeName]*list.List{}
 	}
-	if p.used >= p.size/8 {
+	if p.used >= p.few() {
 		p.mu.Unlock()
 		me.ranges = ranges()
 		p.mu.Lock()
 	}
-	if adjust(p.wanted, 1, me.ranges...); len(me.ranges) > 0 {
+	if len(me.ranges) > 0 {
 		me.against = slices.MaxFunc(me.ranges, func(a, b rangeName) int { return p.wanted[a] - p.wanted[b] })
 	}
+	if p.wanted[me.against] >= p.few() { // it must not make its other ranges look crowded too
+		me.ranges = append(me.ranges[:0], me.against)
+	}
+	adjust(p.wanted, 1, me.ranges...)
 	if p.allows(me.against) { // so nothing waits for that range
 		p.used++
 		adjust(p.held, 1, me.against)
@@ -161,7 +169,7 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	}
 	defer taken.leave()
 	if taken.given != nil && !n.up.Load() && c.nodes.hasOther([]*node{n}) {
-		return nil, &failure{code: Unavailable, transient: true, err: &Error{Code: Unavailable, Message: n.url.Host + " stopped answering while the transaction waited for it"}}
+		return nil, unsent(n, "stopped answering while the transaction waited for it")
 	}
 	if call.tooLate() {
 		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: errTooLate}

@@ -108,9 +108,9 @@ func TestRangesThatAreStuckLeavePlacesForOthers(t *testing.T) {
 	}
 	p := &newCommitRoom().streamed
 	var stuck []*seat
-	for _, start := range []string{"x", "y", "z"} {
+	for _, start := range []string{"x", "y"} {
 		for i := range 1000 {
-			stuck = append(stuck, p.ask(in(string(rune('a'+i%4)), start)))
+			stuck = append(stuck, p.ask(in(string(rune('a'+i%10)), start)))
 		}
 		other := p.ask(in("a", "b"))
 		must.Equal(t, "a commit of other ranges has to wait", other.given != nil, false)

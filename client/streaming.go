@@ -22,6 +22,11 @@ const (
 	// plainFor is how long plain requests are used after an address has refused to upgrade,
 	// and for the reads of a table that has had a row wide enough to hold up other answers.
 	plainFor = time.Minute
+	// mostDetours bounds the calls that go around a node's stream while it is full, silent or broken.
+	// If each opened a connection, an overload would outlast its cause.
+	mostDetours = 64
+	// The others try the stream again every detourLook.
+	detourLook = 50 * time.Millisecond
 )
 
 // streamTo returns the stream to a node. If there is none it returns nil, and opens one for later calls.
@@ -54,8 +59,10 @@ func (c *Client) runStream(n *node) time.Duration {
 		if resp.StatusCode == http.StatusServiceUnavailable {
 			return reopenAfter
 		}
+		n.room.streaming.Store(false)
 		return plainFor
 	}
+	n.room.streaming.Store(true)
 	s := newStreamConn(conn)
 	defer context.AfterFunc(c.background, s.retire)()
 	n.stream.Store(s)
@@ -74,10 +81,48 @@ var streamWaiters = sync.Pool{New: func() any {
 	return &streamWaiter{make(chan streamAnswer, 1), time.NewTimer(silenceLimit)}
 }}
 
+func (c *call) suitsStream() bool {
+	return c.frame.Kind != 0 && len(c.frame.Head)+len(c.frame.Body) <= stream.MaxCallBytes && (c.effect != pointRead || !c.table.wide.Load())
+}
+
+// streamOrDetour is [Client.overStream]. If that sends nothing, it waits until the call may be a plain request, after which the caller must call end.
+func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry *retrier) (resp *http.Response, end func(), _ *failure) {
+	end = func() {}
+	resp, err := c.overStream(ctx, n, call, retry)
+	if resp == nil && err == nil && call.suitsStream() && n.room.streaming.Load() {
+		limit, look := time.After(retry.patience(n, call)), time.NewTicker(detourLook)
+		defer look.Stop()
+		for resp == nil && err == nil {
+			select {
+			case n.room.detours <- struct{}{}:
+				return nil, func() { <-n.room.detours }, nil
+			case <-look.C:
+				resp, err = c.overStream(ctx, n, call, retry)
+			case <-limit:
+				return nil, end, unsent(n, "has left too many of this client's calls unanswered")
+			case <-ctx.Done():
+				return nil, end, unsent(n, "had no room for the call in time")
+			}
+		}
+	}
+	if err != nil {
+		return nil, end, linkFailure(n, err)
+	}
+	return resp, end, nil
+}
+
+// unsent is the failure of an attempt that was never sent, and may go to another node.
+func unsent(n *node, why string) *failure {
+	return &failure{code: Unavailable, transient: true, err: &Error{Code: Unavailable, Message: n.url.Host + " " + why}}
+}
+
 // overStream makes an attempt on the stream to a node, with the time limits of a plain request.
 // If no stream takes it, nothing was sent, and it returns neither an answer nor an error.
 func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *retrier) (*http.Response, error) {
-	if call.frame.Kind == 0 || call.effect == pointRead && call.table.wide.Load() {
+	if call.frame.Kind != 0 && call.sent != "" {
+		call.frame.Head = []byte(call.idempotencyKey + stream.SentMark + call.sent)
+	}
+	if !call.suitsStream() {
 		return nil, nil
 	}
 	s := c.streamTo(n)
@@ -85,11 +130,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 		return nil, nil
 	}
 	w := streamWaiters.Get().(*streamWaiter)
-	frame := call.frame
-	if call.sent != "" {
-		frame.Head = []byte(call.idempotencyKey + stream.SentMark + call.sent)
-	}
-	id, ok := s.begin(frame, w.done)
+	id, ok := s.begin(call.frame, w.done)
 	if !ok {
 		streamWaiters.Put(w)
 		return nil, nil

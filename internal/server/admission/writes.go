@@ -84,14 +84,13 @@ func (w *Writes) join(t *Turn, at Target, now time.Duration) {
 	}
 }
 
-// assign gives a transaction the lanes of its crowded ranges, or else those of its leaders.
+// assign gives a transaction the lane of its most crowded range, or else those of its leaders.
 func (w *Writes) assign(t *Turn, now time.Duration) {
-	for _, at := range t.targets {
-		if w.needing[at.Range] >= max(minWindow, w.ordinary/crowdedShare) {
-			w.join(t, at, now)
-		}
-	}
-	if len(t.lanes) == 0 {
+	most := slices.MaxFunc(t.targets, func(a, b Target) int { return w.needing[a.Range] - w.needing[b.Range] })
+	if w.needing[most.Range] >= max(minWindow, w.ordinary/crowdedShare) {
+		t.targets = []Target{most}
+		w.join(t, most, now)
+	} else {
 		for _, at := range t.targets {
 			w.join(t, Target{Leader: at.Leader}, now)
 		}

@@ -98,10 +98,10 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 	}
 }
 
-// spread returns one of a hundred ranges on each node.
+// spread returns one of twenty ranges on each node.
 func spread(id uint64, nodes ...base.NodeID) (targets []Target) {
 	for _, node := range nodes {
-		targets = append(targets, Target{node, base.RangeID(100*uint64(node) + id%100)})
+		targets = append(targets, Target{node, base.RangeID(100*uint64(node) + id%20)})
 	}
 	return targets
 }

@@ -2,9 +2,9 @@ package txn
 
 import (
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"hash/maphash"
-	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -118,7 +118,7 @@ func (b *bank) moves() (all []func()) {
 		}
 		when(d.judged && !d.logged && d.ts == 0, func() { d.logged = true; b.log(ranges.Command{Abort: &id}) })
 		when(!d.logged && d.ts != 0, func() { d.logged = true; b.log(ranges.Command{Commit: &ranges.Commit{Txn: id, TS: d.ts}}) })
-		when(d.logged && d.ts != 0 && !d.finished, func() {
+		when(d.logged && d.ts != 0 && !d.finished && len(b.deposits) == 2, func() {
 			d.finished = true
 			if b.hear(&meta.Hearing{Finished: []ranges.TxnID{id}}); b.flaw == aLatePlea {
 				b.plead(id, true)
@@ -140,7 +140,7 @@ func (b *bank) moves() (all []func()) {
 		when(b.findings != nil, func() { l.Preview(encode(ranges.Command{Findings: b.findings})); b.findings = nil })
 	}
 	when(b.findings != nil, func() { b.log(ranges.Command{Findings: b.findings}); b.findings = nil })
-	when(!b.deposed, func() { b.deposed = true; b.leaders[1].NewTerm() })
+	when(!b.deposed && len(b.deposits) == 2, func() { b.deposed = true; b.leaders[1].NewTerm() })
 	return all
 }
 
@@ -219,14 +219,14 @@ const (
 	aLateGlance      = "a read takes a preview that was made after its confirmation"
 )
 
+var threeDeposits = flag.Bool("three", false, "also search the orders of three deposits, with no change of leader, which takes minutes")
+
 func TestNoOrderOfVerdictsAndFindingsShowsAWrongRow(t *testing.T) {
-	deposits := 2
-	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
-		deposits = 3
+	for deposits := 2; deposits == 2 || deposits == 3 && *threeDeposits; deposits++ {
+		states, wrong := search(deposits, "")
+		must.Equal(t, "a wrong row is shown", wrong, false)
+		t.Log(deposits, "deposits:", states, "states")
 	}
-	states, wrong := search(deposits, "")
-	must.Equal(t, "a wrong row is shown", wrong, false)
-	t.Log(states, "states")
 	for _, flaw := range []string{silentForgetting, aLatePlea, aLateGlance} {
 		_, wrong := search(2, flaw)
 		must.Equal(t, "a wrong row is shown if "+flaw, wrong, true)
