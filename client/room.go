@@ -18,7 +18,7 @@ const txnPath = "/v1/txn"
 // The others wait. If each opened a connection instead, then in an overload both ends would spend their CPU on connections and refusals.
 type commitRoom struct {
 	streamed, plain places
-	streaming       atomic.Bool   // the node has granted a stream, and refused none since
+	refused         atomic.Bool   // the address has refused a stream, and granted none since
 	detours         chan struct{} // has a token for each plain request that a stream could have carried
 	usual           atomic.Int64  // how long commits have lately taken, in nanoseconds
 }

@@ -22,7 +22,7 @@ const (
 	// plainFor is how long plain requests are used after an address has refused to upgrade,
 	// and for the reads of a table that has had a row wide enough to hold up other answers.
 	plainFor = time.Minute
-	// mostDetours bounds the calls that go around a node's stream while it is full, silent or broken.
+	// mostDetours bounds the calls that go around a node's stream while it is opening, full or silent.
 	// If each opened a connection, an overload would outlast its cause.
 	mostDetours = 64
 	// The others try the stream again every detourLook.
@@ -59,10 +59,10 @@ func (c *Client) runStream(n *node) time.Duration {
 		if resp.StatusCode == http.StatusServiceUnavailable {
 			return reopenAfter
 		}
-		n.room.streaming.Store(false)
+		n.room.refused.Store(true)
 		return plainFor
 	}
-	n.room.streaming.Store(true)
+	n.room.refused.Store(false)
 	s := newStreamConn(conn)
 	defer context.AfterFunc(c.background, s.retire)()
 	n.stream.Store(s)
@@ -89,7 +89,7 @@ func (c *call) suitsStream() bool {
 func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry *retrier) (resp *http.Response, end func(), _ *failure) {
 	end = func() {}
 	resp, err := c.overStream(ctx, n, call, retry)
-	if resp == nil && err == nil && call.suitsStream() && n.room.streaming.Load() {
+	if resp == nil && err == nil && call.suitsStream() && c.useStreams && n.own.Load() && !n.room.refused.Load() {
 		limit, look := time.After(retry.patience(n, call)), time.NewTicker(detourLook)
 		defer look.Stop()
 		for resp == nil && err == nil {

@@ -231,7 +231,7 @@ type Node struct {
 	SyncP99Millis        float64   `json:"sync_p99_ms"`              // of its last writes to its log
 	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
 
-	Yielding          string  `json:"yielding,omitempty"` // why it should lead nothing: cordoned
+	Yielding          string  `json:"yielding,omitempty"` // why it should lead nothing: cordoned or slow
 	CordonLeftSeconds float64 `json:"cordon_left_s,omitzero"`
 	Version           int     `json:"version,omitzero"`             // at which it runs
 	ReleaseVersion    int     `json:"release_version,omitzero"`     // the last that its release knows

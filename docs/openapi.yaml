@@ -1213,7 +1213,7 @@ components:
               observer_lag_ms: {type: number, description: How far an export node's rows may be behind.}
               sync_p99_ms: {type: number, description: Of its last 256 writes to its log.}
               certificate_expires_at: {type: string, format: date-time}
-              yielding: {type: string, description: "Why it should lead nothing, if it should not: cordoned."}
+              yielding: {type: string, description: "Why it should lead nothing, if it should not: cordoned or slow."}
               cordon_left_s: {type: number}
               version: {type: integer, description: At which it runs. This and the following are absent while it is down.}
               release_version: {type: integer, description: The last version that its release knows.}

@@ -143,6 +143,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(l.pinLoop)
 	loops.Go(l.revocationLoop)
 	loops.Go(l.runSchedules)
+	loops.Go(l.watchSlowness)
 	loops.Go(func() { every(ctx, recoverEvery, l.finishRecoveries) })
 	loops.Go(func() { every(ctx, placeEvery, l.place) })
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })

@@ -112,7 +112,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 		r := l.nodes[n.ID]
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n), Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Yields: l.yield(n) != "", Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
+			Yields: n.Yield() != "", Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
 	return nodes

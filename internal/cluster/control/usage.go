@@ -48,7 +48,7 @@ func (l *Leader) usage() *meta.Usage {
 			continue // its address belongs to its successor
 		}
 		node := l.describe(n)
-		if node.Yield = l.yield(n); n.IsCordoned() {
+		if node.Yield = n.Yield(); n.IsCordoned() {
 			node.CordonLeft = max(n.CordonedUntil.Sub(u.Now), 0)
 		}
 		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]

@@ -62,6 +62,9 @@ type Node struct {
 	Zone string `msg:",omitempty" json:",omitempty"`
 	// Moves counts the changes of Addr. Of two reports of an address, the one with more moves is the later.
 	Moves uint32 `msg:",omitempty" json:",omitempty"`
+	// Slow says that its machine has lately been far slower than the others, and Slowdowns how often it has been found so.
+	Slow      bool   `msg:",omitempty" json:"-"`
+	Slowdowns uint32 `msg:",omitempty" json:"-"`
 	// CordonedUntil is zero unless a [Cordon] holds.
 	CordonedUntil base.Time `msg:",omitempty" json:",omitempty"`
 	// Joined is in the logs of disk format 3, and is no longer used.

@@ -1322,8 +1322,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(58)
-	var zb0001Mask uint64 /* 58 bits */
+	zb0001Len := uint32(59)
+	var zb0001Mask uint64 /* 59 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1469,41 +1469,45 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Cordon == nil {
+	if z.Slowness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Recover == nil {
+	if z.Cordon == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.FinishRecovery == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Join == nil {
+	if z.FinishRecovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
+	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x8000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000000
+		zb0001Mask |= 0x20000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000000
+		zb0001Mask |= 0x100000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000000
+		zb0001Mask |= 0x200000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000000
+		zb0001Mask |= 0x400000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1998,6 +2002,25 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "Slowness"
+			o = append(o, 0xa8, 0x53, 0x6c, 0x6f, 0x77, 0x6e, 0x65, 0x73, 0x73)
+			if z.Slowness == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Slowness.Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Slowness", "Node")
+					return
+				}
+				// string "Slow"
+				o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
+				o = msgp.AppendBool(o, z.Slowness.Slow)
+			}
+		}
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -2016,7 +2039,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -2028,7 +2051,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2055,7 +2078,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2075,7 +2098,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2087,7 +2110,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2106,7 +2129,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2118,7 +2141,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2140,7 +2163,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2897,6 +2920,52 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RaiseVersion")
 				return
 			}
+		case "Slowness":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Slowness = nil
+			} else {
+				if z.Slowness == nil {
+					z.Slowness = new(Slowness)
+				}
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Slowness")
+					return
+				}
+				for zb0019 > 0 {
+					zb0019--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Slowness")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Slowness.Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Slowness", "Node")
+							return
+						}
+					case "Slow":
+						z.Slowness.Slow, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Slowness", "Slow")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Slowness")
+							return
+						}
+					}
+				}
+			}
 		case "Cordon":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2908,14 +2977,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cordon == nil {
 					z.Cordon = new(Cordon)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cordon")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cordon")
@@ -2944,16 +3013,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Recover":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0020) {
-				z.Recover = (z.Recover)[:zb0020]
+			if cap(z.Recover) >= int(zb0021) {
+				z.Recover = (z.Recover)[:zb0021]
 			} else {
-				z.Recover = make([]Recovery, zb0020)
+				z.Recover = make([]Recovery, zb0021)
 			}
 			for za0006 := range z.Recover {
 				bts, err = z.Recover[za0006].UnmarshalMsg(bts)
@@ -2973,14 +3042,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -3073,16 +3142,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0022) {
-				z.Ranges = (z.Ranges)[:zb0022]
+			if cap(z.Ranges) >= int(zb0023) {
+				z.Ranges = (z.Ranges)[:zb0023]
 			} else {
-				z.Ranges = make([]Range, zb0022)
+				z.Ranges = make([]Range, zb0023)
 			}
 			for za0007 := range z.Ranges {
 				bts, err = z.Ranges[za0007].UnmarshalMsg(bts)
@@ -3092,26 +3161,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Expel":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0023) {
-				z.Expel = (z.Expel)[:zb0023]
+			if cap(z.Expel) >= int(zb0024) {
+				z.Expel = (z.Expel)[:zb0024]
 			} else {
-				z.Expel = make([]Expel, zb0023)
+				z.Expel = make([]Expel, zb0024)
 			}
 			for za0008 := range z.Expel {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expel", za0008)
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expel", za0008)
@@ -3140,16 +3209,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0025) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0025]
+			if cap(z.ForgetExpulsions) >= int(zb0026) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0026]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0025)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0026)
 			}
 			for za0009 := range z.ForgetExpulsions {
 				bts, err = z.ForgetExpulsions[za0009].UnmarshalMsg(bts)
@@ -3302,7 +3371,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Verdict.Msgsize()
 	}
-	s += 15 + z.ForgetVerdicts.Msgsize() + 9 + msgp.ArrayHeaderSize + (len(z.Complete) * (msgp.Uint64Size)) + 13 + z.RaiseVersion.Msgsize() + 7
+	s += 15 + z.ForgetVerdicts.Msgsize() + 9 + msgp.ArrayHeaderSize + (len(z.Complete) * (msgp.Uint64Size)) + 13 + z.RaiseVersion.Msgsize() + 9
+	if z.Slowness == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + z.Slowness.Node.Msgsize() + 5 + msgp.BoolSize
+	}
+	s += 7
 	if z.Cordon == nil {
 		s += msgp.NilSize
 	} else {
@@ -7245,8 +7320,8 @@ func (z *LeaseID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
@@ -7262,11 +7337,11 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.DiskOwed == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Stateless == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7374,15 +7449,21 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "CertificateExpires"
 		o = append(o, 0xb2, 0x43, 0x65, 0x72, 0x74, 0x69, 0x66, 0x69, 0x63, 0x61, 0x74, 0x65, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.CertificateExpires)
+		// string "Stall"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x6c, 0x6c)
+		o = msgp.AppendDuration(o, z.Stall)
+		// string "Sync"
+		o = append(o, 0xa4, 0x53, 0x79, 0x6e, 0x63)
+		o = msgp.AppendDuration(o, z.Sync)
 		// string "DiskReturning"
 		o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendInt64(o, z.DiskReturning)
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "DiskOwed"
 			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendInt64(o, z.DiskOwed)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Stateless"
 			o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stateless)))
@@ -7624,6 +7705,18 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CertificateExpires")
 				return
 			}
+		case "Stall":
+			z.Stall, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stall")
+				return
+			}
+		case "Sync":
+			z.Sync, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sync")
+				return
+			}
 		case "DiskReturning":
 			z.DiskReturning, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -7669,7 +7762,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Stateless {
 		s += z.Stateless[za0001].Msgsize()
 	}
@@ -7945,8 +8038,8 @@ func (z *Measurement) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Role == 0 {
 		zb0001Len--
@@ -7964,9 +8057,17 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Joined == 0 {
+	if z.Slow == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.Slowdowns == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Joined == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8015,6 +8116,16 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Moves)
 		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Slow"
+			o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
+			o = msgp.AppendBool(o, z.Slow)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Slowdowns"
+			o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x77, 0x64, 0x6f, 0x77, 0x6e, 0x73)
+			o = msgp.AppendUint32(o, z.Slowdowns)
+		}
 		// string "CordonedUntil"
 		o = append(o, 0xad, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c)
 		o, err = z.CordonedUntil.MarshalMsg(o)
@@ -8022,7 +8133,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "CordonedUntil")
 			return
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Joined"
 			o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Joined)
@@ -8113,6 +8224,18 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
+		case "Slow":
+			z.Slow, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slow")
+				return
+			}
+		case "Slowdowns":
+			z.Slowdowns, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slowdowns")
+				return
+			}
 		case "CordonedUntil":
 			bts, err = z.CordonedUntil.UnmarshalMsg(bts)
 			if err != nil {
@@ -8139,7 +8262,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 14 + z.CordonedUntil.Msgsize() + 7 + msgp.Uint64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 5 + msgp.BoolSize + 10 + msgp.Uint32Size + 14 + z.CordonedUntil.Msgsize() + 7 + msgp.Uint64Size
 	return
 }
 
@@ -11308,6 +11431,71 @@ func (z *Sent) Msgsize() (s int) {
 	for za0001 := range z.Via {
 		s += z.Via[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Slowness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Slow"
+	o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
+	o = msgp.AppendBool(o, z.Slow)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Slowness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Slow":
+			z.Slow, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slow")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Slowness) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 5 + msgp.BoolSize
 	return
 }
 

@@ -75,6 +75,7 @@ type Command struct {
 	Complete []CatalogVersion `msg:",omitempty"`
 
 	RaiseVersion base.Version `msg:",omitempty"`
+	Slowness     *Slowness    `msg:",omitempty"`
 	Cordon       *Cordon      `msg:",omitempty"`
 
 	Recover        []Recovery      `msg:",omitempty"`

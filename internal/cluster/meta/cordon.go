@@ -15,8 +15,37 @@ type Cordon struct {
 // Yield is why a node should lead nothing, or empty if it may lead.
 type Yield string
 
-// Cordoned is the [Yield] that an operator asks for.
-const Cordoned Yield = "cordoned"
+// The causes of a [Yield].
+const (
+	Cordoned Yield = "cordoned"
+	Slow     Yield = "slow"
+)
+
+// Yield returns why the node should lead nothing, if it should not. The planner hands its ranges to others, whatever the cause.
+func (n Node) Yield() Yield {
+	switch {
+	case n.IsCordoned():
+		return Cordoned
+	case n.Slow:
+		return Slow
+	}
+	return ""
+}
+
+// Slowness sets [Node.Slow].
+type Slowness struct {
+	Node base.NodeID
+	Slow bool
+}
+
+func (m *Machine) noteSlowness(s *Slowness) {
+	if n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == s.Node }); n != nil && n.Slow != s.Slow {
+		if n.Slow = s.Slow; s.Slow {
+			n.Slowdowns++
+		}
+		m.changed()
+	}
+}
 
 // IsCordoned reports whether a [Cordon] holds.
 func (n Node) IsCordoned() bool { return n.CordonedUntil != 0 }
@@ -44,4 +73,10 @@ func (m *Machine) expireCordons() {
 			m.changed()
 		}
 	}
+}
+
+// IsSlow returns a member's [Node.Slow].
+func (v *View) IsSlow(id base.NodeID) bool {
+	n := v.Node(id)
+	return n != nil && n.Slow
 }

@@ -247,6 +247,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.raiseVersion(c.RaiseVersion)
 	case c.Cordon != nil:
 		return m.cordon(c.Cordon)
+	case c.Slowness != nil:
+		m.noteSlowness(c.Slowness)
 	case c.Join != nil:
 		return m.join(*c.Join)
 	case c.Drain != 0:

@@ -110,6 +110,8 @@ type Load struct {
 	SyncP99            time.Duration // of its last writes to its log
 	ObserverLag        time.Duration // of an export node
 	CertificateExpires int64         // in Unix seconds; zero without TLS
+	// Stall and Sync are as in the governor's report. Stall is zero if the node's own work fills its cores.
+	Stall, Sync time.Duration
 	// DiskReturning is the room that the store is about to give back. It is measured only on a disk so full that pins may end.
 	DiskReturning int64
 	// DiskOwed is the room that writes which have been accepted have yet to take. It is measured only on a disk that is short.

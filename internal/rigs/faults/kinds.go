@@ -50,6 +50,7 @@ var storageKinds = []kind{
 	})},
 	{name: "flickering-links", strike: (*nemesis).flicker},
 	{name: "stutter", strike: (*nemesis).stutter},
+	{name: "slow-machine", strike: (*nemesis).slowDown},
 	{name: "empty-disk", strike: (*nemesis).emptyDisk},
 	{name: "fail-in-repair", strike: (*nemesis).failInRepair},
 	{name: "old-copy-stopped", strike: (*nemesis).oldCopyStopped},
@@ -202,6 +203,14 @@ func (n *nemesis) stutter(ctx context.Context, b *injection) (err error) {
 		b.node = n.other(b)
 	}
 	return err
+}
+
+// slowDown stops a node for 80 ms of every 100, for long enough that it loses its leaderships.
+func (n *nemesis) slowDown(ctx context.Context, b *injection) error {
+	ctx, cancel := context.WithTimeout(ctx, between(b.Rand, 8*time.Second, 12*time.Second))
+	defer cancel()
+	b.node.Steal(ctx, 80*time.Millisecond, 100*time.Millisecond, b.Rand)
+	return nil
 }
 
 func (n *nemesis) emptyDisk(_ context.Context, b *injection) error {

@@ -39,6 +39,8 @@ type Directory interface {
 	LiveNodes() []meta.Node
 	// Ranges returns a table's ranges in key order, as far as this node knows them.
 	Ranges(table base.TableID) []meta.Range
+	// Locate returns the range that holds a key, if the node knows one.
+	Locate(key base.Key) (meta.Range, bool)
 	// RangeCount returns how many those are.
 	RangeCount(table base.TableID) int
 }

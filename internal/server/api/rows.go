@@ -90,10 +90,20 @@ func (s *server) commit(c *call) error {
 			if err != nil {
 				return err
 			}
+			s.referIfSlow(c, ops[0].Key)
 			c.replyWithTimestamp(append(body[:0], `{"ts":`...), ts)
 			return nil
 		})
 	})
+}
+
+// referIfSlow has a slow node name a key's leader, so that a client which only writes turns to that one too.
+func (s *server) referIfSlow(c *call, key base.Key) {
+	if self := s.Cluster.Self(); c.view.IsSlow(self) {
+		if r, _ := s.Cluster.Locate(key); r.Leader != self && nodeURL(c.view, r.Leader) != "" {
+			c.w.Header()["Tidemark-Leader"] = []string{nodeURL(c.view, r.Leader)}
+		}
+	}
 }
 
 // replyWithTimestamp ends a JSON object whose last value is a timestamp, and sends it.

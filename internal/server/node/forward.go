@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -34,7 +35,9 @@ func (n *Node) acceptForwarded(handler http.Handler) {
 // It gives up on one that is cut off meanwhile, since the client would not: this node still answers its pings.
 func (n *Node) forward(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
 	nodes := slices.DeleteFunc(meta.StorageNode.Among(n.LiveNodes()), func(m meta.Node) bool { return !n.book.Alive(m.ID) })
-	for _, i := range rand.Perm(len(nodes)) {
+	order := rand.Perm(len(nodes))
+	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(nodes[i].Yield(), nodes[j].Yield()) }) // those that should lead nothing come last
+	for _, i := range order {
 		addr := n.book.Addr(nodes[i].ID)
 		if addr == "" {
 			continue

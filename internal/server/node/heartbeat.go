@@ -141,6 +141,9 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		wait.Signal(n.unsaved)
 		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
 	}
+	if view := n.briefing.view.Load(); view != nil && view.IsSlow(m.host.Node) {
+		n.governor.NoteTraffic() // or it would stop measuring once it leads nothing, and seem to have recovered
+	}
 	n.book.SetDown(b.Down)
 	if b.Outages != nil {
 		m.router.Outages.Set(b.Outages.Hash, b.Outages.Ranges)
@@ -203,6 +206,9 @@ func (n *Node) load(m *member) meta.Load {
 	load.WentBack = n.inquiry.wentBack.Load()
 	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
 	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
+	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
+		load.Stall = room.Stall
+	}
 	load.Damaged = n.damaged.Load() || !m.scrubber.Sound()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
 	if m.feed != nil { // an export node has no pace, unless it shares its machine
