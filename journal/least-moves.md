@@ -35,6 +35,17 @@ since a leader that has been deposed may have other entries beyond that. The fir
 
 Repairs have 50 MB/s each way at each node, besides the governor's pace. Only a lasting queue at the link lowers that, to 5 MB/s at the least.
 
+`BenchmarkRebuild` kills one of 24 processes on 32 cores and one disk, under 4,000 reads and 500 transactions a second. Its time runs from the end of `--dead-after` until the status shows every range whole, so it includes the planner's and the heartbeats' delays.
+
+| Build, and the dead node's rows | Seconds | MB/s | From, onto | Copies for each replica | Read p99, times that before | Write p99, likewise |
+|---|---|---|---|--:|---|---|
+| `3d4643c`, 250 MB; a third run ran out of time | 4.8, 4.2 | 52, 59 | Not counted, 23 | 2.4 | 1.0, 0.7 | 1.1, 0.7 |
+| `8fbabb3`, 250 MB | 1.9, 1.9, 1.2 | 131, 122, 208 | 8 to 10, 13 to 15 | 1.0 | 1.55, 1.46, 1.47 | 3.0, 2.7, 24 |
+| `4341514`, 640 MB | 2.1, 1.9, 1.6 | 305, 338, 383 | 10 to 11, 15 to 19 | 1.0 | 2.2, 2.1, 1.7 | 4.7, 1.5, 2.5 |
+
+The aim was 400 MB/s with reads within 1.5 times, and neither was reached. Read p99 was 3.2 to 4.6 ms during the larger repairs, where the old build's was over 5 ms even without one. These repairs are too short to show a steady rate.
+The changes were not measured one by one. `BenchmarkResize` added a ninth process to three zones with 0.97 times the least copies, and drained it with 1.00.
+
 ## Balancing at night
 
 [One night](cost-of-correctness.md) took 53 s in place of 13, and its logs were not kept. By reading, a move for balance had three ways to slow a night: it stopped observers' seeds at both of its ends, it had as large a share of the governor as all partners together,

@@ -30,3 +30,6 @@ What it was sent is the growth of the survivors' bytes to peers, less their rate
 | Away for | Rows missed | Spilled by each survivor | Sent | Snapshots | Caught up in | Write p99: before, while spilling, while catching up |
 |---|--:|--:|--:|--:|--:|---|
 | 80 s, with a log of 128 MiB | 937 MB | 994 MB | 1,074 MB, or 1.15 times | 0 | 6.6 s | 12, 13 and 441 ms |
+| Ten minutes, with the defaults | 7,016 MB | 7,086 MB | 7,693 MB, or 1.10 times | 0 | 39 s | 18, 31 and 246 ms |
+
+No call failed. Writes were much slower while the node caught up at about 190 MB/s. We did not trace that, and the shared disk is only a guess.

@@ -25,3 +25,7 @@ In one run of nine nodes in three zones on four cores, under 1,000 reads and 200
 **A step must not crowd a zone either.** A move used to give the newcomer its vote and then remove the leaver. In between, one zone had two voters of four, and its loss would have stopped the range. A newcomer now replaces a voter of its own zone, in one joint change.
 
 **What it costs.** With exactly three zones, each holds a whole copy, however few nodes it has. A single node that is left without `--zone` beside two zones is such a third zone.
+
+**Exports.** An export's `urls` followed the nodes' order, so they could all be in one zone. They now go through the zones in turn.
+In one run of the fault suite on five storage and three export nodes, the longest write through the other zones took 0.8 s when a zone was killed, and 3.1 s when it was cut off. Downloads paused for 0.5 and 3.7 s, and every promise held.
+A plain client that was asking a node in the cut zone took 6.1 s.
