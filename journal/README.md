@@ -107,6 +107,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
 | [relay-grid](relay-grid.md) | Passing all calls through a third node, to save packets in large clusters | |
 | [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
+| [confirming-reads](confirming-reads.md) | Confirming a read with one question to one follower | It replaces the round of heartbeats, and the meta leader's word, of [bug-frozen-clocks](bug-frozen-clocks.md). |
 | [previews](previews.md) | Answering a commit after two Raft rounds | The anchor's part, by [verdicts](verdicts.md) |
 | [live-floor](live-floor.md) | What packets and syncs cost with no work behind them, and attempts to wake less | |
 | [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |

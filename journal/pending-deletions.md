@@ -39,16 +39,16 @@ A commit is one step there, since [another model](confirmed-replicas.md#the-mode
 
 | Search | States |
 |---|--:|
-| Three voters, with one restart; with two | 79,926; 416,900 |
-| A pair and its survivor | 59,917 |
-| A lone voter that grows to three | 171,626 |
-| Five voters | 646,614 |
-| A split | 63,074 |
-| A demotion; a promotion, each with an old disk | 2,435,945; 2,089,326 |
-| A move | 2,367,548 |
-| Nodes that are given up, with a deletion or with a recovery | 40,310 |
+| Three voters, with one restart; with two | 112,662; 580,110 |
+| A pair and its survivor | 80,656 |
+| A lone voter that grows to three | 325,087 |
+| Five voters | 1,045,092 |
+| A split | 145,656 |
+| A demotion; a promotion, each with an old disk | 4,063,630; 3,592,536 |
+| A move | 4,487,438 |
+| Nodes that are given up, with a deletion or with a recovery | 60,240 |
 
-None gives a wrong read, and each of the 16 flaws in `route.TestEachRuleOfAReadIsNeeded` does. Our first model gave false alarms, because it let a rival use votes that the logs would have refused.
+None gives a wrong read, and each of the 17 flaws in `route.TestEachRuleOfAReadIsNeeded` does. Our first model gave false alarms, because it let a rival use votes that the logs would have refused.
 One planted flaw turned out to be none: a joint range that asks only its old voters is safe, since every quorum has a majority of those.
 
 The model has one range. It does not cover a clone whose image is so old that it lacks the range, which the meta leader would count as confirmed.
