@@ -201,7 +201,9 @@ func (n Night) lingeringGate(s Stream) Gate {
 		Name: s.Name + " p99, lingering", Passed: true,
 		Detail: fmt.Sprintf("%.2fx the baseline after the cleanup (limit %vx)", s.Figures.Drift, limit),
 	}
-	if s.Figures.Drift > limit {
+	if !s.Figures.Drift.Known() { // which makes the night void
+		g.Passed, g.Excused, g.Detail = false, true, "the baselines cannot be compared"
+	} else if s.Figures.Drift > limit {
 		if cause := n.causeOfDrift(); cause != "" {
 			g.Detail += ", which is drift: " + cause
 		} else {
