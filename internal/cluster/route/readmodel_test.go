@@ -268,7 +268,7 @@ func (m model) administer(s state, to step) {
 	next := s
 	next.deleted = true
 	to("misses a change in the meta group", 0, next)
-	if next = s; s.mapped < s.committed && !(m.recovers && s.deleted) {
+	if next = s; s.mapped < s.committed && (!m.recovers || !s.deleted) {
 		next.mapped++
 		to("has its next generation mapped", 0, next)
 	}

@@ -15,11 +15,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// majorityOf returns the leader and one follower of a table's first range, and their ids in order.
-func (c *Cluster) majorityOf(table string) (two []*Machine, ids []base.NodeID) {
+// countersMajority returns the leader and one follower of the counter's first range, and their ids in order.
+func (c *Cluster) countersMajority() (two []*Machine, ids []base.NodeID) {
 	c.AwaitWhole()
 	var list struct{ Ranges []client.Range }
-	c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/"+table+"/ranges", "", &list) })
+	c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/counter/ranges", "", &list) })
 	first := list.Ranges[0]
 	followers := slices.DeleteFunc(first.Replicas, func(url string) bool { return url == first.Leader })
 	for _, url := range []string{first.Leader, followers[0]} {
@@ -51,7 +51,7 @@ func TestADeletionIsPendingWhileAMajorityOfARangeCouldStillServe(t *testing.T) {
 	Run(t, Options{Storage: 5}, func(c *Cluster) {
 		const row = "/v1/tables/counter/row?id=1"
 		c.addCounter("counter")
-		frozen, ids := c.majorityOf("counter")
+		frozen, ids := c.countersMajority()
 		others, ctx := Without(c.Storage, frozen...), context.Background()
 		admin := c.adminAt(others[0])
 		defer admin.Close()
@@ -93,7 +93,7 @@ func TestADeletionIsPendingWhileAMajorityOfARangeCouldStillServe(t *testing.T) {
 func TestAReplacedTableIsWithheldUntilItsOldRowsCannotBeRead(t *testing.T) {
 	Run(t, Options{Storage: 5}, func(c *Cluster) {
 		c.addCounter("counter")
-		frozen, ids := c.majorityOf("counter")
+		frozen, ids := c.countersMajority()
 		others, ctx := Without(c.Storage, frozen...), context.Background()
 		admin := c.adminAt(others[0])
 		defer admin.Close()
@@ -124,7 +124,7 @@ func TestGivingUpANodeEndsADeletionsWaitAndOtherTablesNeverWait(t *testing.T) {
 	// The rig's own tables may lose ranges too, so its verdict does not count.
 	outcome := Try(t, Options{Storage: 5}, func(c *Cluster) {
 		c.addCounter("counter")
-		dead, ids := c.majorityOf("counter")
+		dead, ids := c.countersMajority()
 		admin, ctx := c.adminAt(Without(c.Storage, dead...)[0]), context.Background()
 		defer admin.Close()
 		gone := c.ID(dead[0])

@@ -14,7 +14,7 @@ const counterRow = "/v1/tables/counter/row?id=1"
 func TestReadsGoOnWhileTheMetaGroupHasNoLeader(t *testing.T) {
 	Run(t, Options{Storage: 5, Export: 1}, func(c *Cluster) {
 		c.addCounter("counter")
-		two, _ := c.majorityOf("counter")
+		two, _ := c.countersMajority()
 		for _, m := range Without(c.Storage, two...) {
 			m.Pause()
 		}
@@ -37,7 +37,7 @@ func TestAFrozenNodeHearsOfADeletionFromTheRangeThatItReads(t *testing.T) {
 		c.Must(func(m *Machine) error {
 			return m.Call(http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`, &key)
 		})
-		two, _ := c.majorityOf("counter")
+		two, _ := c.countersMajority()
 		frozen := c.Export[0]
 		read := func() error {
 			return frozen.Call(http.MethodGet, counterRow, "", nil, "Authorization", "Bearer "+key.Key)
