@@ -168,6 +168,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var meter idleMeter
 	var taken [signals][]time.Duration
 	var lastTraffic time.Time
+	var givingWay bool
 	repairs := repairLimit{rate: repairRate}
 	for last, serial := time.Now(), 0; wait.For(ctx, period) == nil; serial++ {
 		now := time.Now()
@@ -183,7 +184,10 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		}
 		o.latency = periodLatencies(taken)
 		if g.streams != nil {
-			o.narrow(g.Shared())
+			if o.narrow(g.Shared()); givingWay == o.ownCores {
+				givingWay = !o.ownCores
+				g.machine.GiveWay(givingWay)
+			}
 		}
 		if !o.live {
 			meter = idleMeter{}

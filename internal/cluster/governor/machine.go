@@ -15,6 +15,8 @@ type Machine interface {
 	IdleTime() (time.Duration, bool)
 	// Seat returns the seat of the process, whose files are in dir.
 	Seat(dir string) Seat
+	// GiveWay does what [host.GiveWay] does.
+	GiveWay(on bool)
 	// NewAlarm returns an alarm, which the caller closes.
 	NewAlarm() wait.Alarm
 }
@@ -30,6 +32,9 @@ func (ThisMachine) IdleTime() (time.Duration, bool) { return machineIdleTime() }
 
 // Seat implements [Machine].
 func (ThisMachine) Seat(dir string) Seat { return FindSeat(dir) }
+
+// GiveWay implements [Machine].
+func (ThisMachine) GiveWay(on bool) { host.GiveWay(on) }
 
 // NewAlarm implements [Machine].
 func (ThisMachine) NewAlarm() wait.Alarm {

@@ -93,4 +93,5 @@ type idleCores struct{}
 func (idleCores) ProcessCPU() time.Duration       { return 0 }
 func (idleCores) IdleTime() (time.Duration, bool) { return 0, false }
 func (idleCores) Seat(string) governor.Seat       { return governor.Seat{} }
+func (idleCores) GiveWay(bool)                    {}
 func (idleCores) NewAlarm() wait.Alarm            { return wait.Alarm{} }

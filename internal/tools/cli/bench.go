@@ -206,6 +206,9 @@ func (b *benchCommand) run(cmd *cobra.Command, _ []string) (err error) {
 	} else if env.Cluster, err = b.client.config(); err != nil {
 		return err
 	}
+	if b.worker == "1/2" && b.night.LoadWorkers < 2 { // the partners' process
+		giveWayOnLoopback(env.Cluster.URLs)
+	}
 	switch b.relays {
 	case throughRelays:
 		env.Cluster.DialContext = localcluster.DialAsClient

@@ -89,6 +89,8 @@ run (the next run starts a new export).`,
 }
 
 func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
+	cluster, _ := p.config() // connecting reports what is wrong with it
+	giveWayOnLoopback(cluster.URLs)
 	if strings.HasSuffix(p.output, "/") {
 		return p.runToFolder(cmd, args)
 	}
