@@ -85,11 +85,16 @@ func (c *call) suitsStream() bool {
 	return c.frame.Kind != 0 && len(c.frame.Head)+len(c.frame.Body) <= stream.MaxCallBytes && (c.effect != pointRead || !c.table.wide.Load())
 }
 
+// expectsStream reports whether a stream should soon be able to take a call. Until its table's ranges are known, any address may be a node's own.
+func (c *Client) expectsStream(n *node, call *call) bool {
+	return c.useStreams && call.suitsStream() && !n.room.refused.Load() && (n.own.Load() || call.table != nil && call.table.ranges.Load() == nil)
+}
+
 // streamOrDetour is [Client.overStream]. If that sends nothing, it waits until the call may be a plain request, after which the caller must call end.
 func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry *retrier) (resp *http.Response, end func(), _ *failure) {
 	end = func() {}
 	resp, err := c.overStream(ctx, n, call, retry)
-	if resp == nil && err == nil && call.suitsStream() && c.useStreams && n.own.Load() && !n.room.refused.Load() {
+	if resp == nil && err == nil && c.expectsStream(n, call) {
 		limit, look := time.After(retry.patience(n, call)), time.NewTicker(detourLook)
 		defer look.Stop()
 		for resp == nil && err == nil {

@@ -5,11 +5,18 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/server/node"
 )
 
 func TestANodeWithSlowSyncsLeadsNothingUntilItHasRecovered(t *testing.T) {
 	needLongTests(t)
 	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		for _, each := range c.Storage { // a split waits for the log under a mutex, and virtual time would then never end a sync
+			each.Stop()
+			each.Tune = func(cfg *node.Config) { cfg.SplitBytes = 1 << 30 }
+			each.Start()
+			c.AwaitWhole()
+		}
 		m := c.Oracle()
 		id := c.ID(m)
 		for _, each := range c.Storage {
