@@ -36,3 +36,14 @@ func TestOnlyAFewNodesAreSlowAndTheyDoNotFlap(t *testing.T) {
 	must.Equal(t, "each in turn", when(func(n meta.Node, second int) bool { return int(n.ID) == 1+second%5 }), []int{0, 1})
 	must.Equal(t, "all, with noise", len(changesOfSlowness(func(n meta.Node, second int) int { return 20 + (7*int(n.ID)+second)%40 })), 0)
 }
+
+func TestSlowSyncsMakeANodeSlow(t *testing.T) {
+	review := func(first, second, third time.Duration) *meta.Slowness {
+		loads := map[base.NodeID]meta.Load{1: {Sync: first}, 2: {Sync: second}, 3: {Sync: third}}
+		return probations{}.review(time.Now(), []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}, loads)
+	}
+	const quick, slow = time.Millisecond, 50 * time.Millisecond
+	must.Equal(t, "one of three", review(quick, slow, quick), &meta.Slowness{Node: 2, Slow: true})
+	must.Equal(t, "all three", review(slow, slow, slow) == nil, true)
+	must.Equal(t, "the only one that syncs", review(0, slow, 0) == nil, true)
+}

@@ -4,10 +4,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,8 +31,6 @@ type disk struct {
 
 	fuse atomic.Int64 // how many more syncs are begun before blow is called; zero for no limit
 	blow func()
-
-	logSync atomic.Int64 // how long each sync of the Raft log takes
 }
 
 func newDisk(from Image) *disk {
@@ -65,30 +61,30 @@ func (d *disk) change(f func() error) error {
 	return f()
 }
 
-func (d *disk) open(name string, f func() (vfs.File, error)) (vfs.File, error) {
+func (d *disk) open(f func() (vfs.File, error)) (vfs.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	opened, err := f()
 	if err != nil {
 		return nil, err
 	}
-	return file{opened, d, strings.Contains(name, "/log/")}, nil
+	return file{opened, d}, nil
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.MemFS.Create(name, category) })
+	return d.open(func() (vfs.File, error) { return d.MemFS.Create(name, category) })
 }
 
 func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.MemFS.OpenReadWrite(name, category, options...) })
+	return d.open(func() (vfs.File, error) { return d.MemFS.OpenReadWrite(name, category, options...) })
 }
 
 func (d *disk) OpenDir(name string) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.MemFS.OpenDir(name) })
+	return d.open(func() (vfs.File, error) { return d.MemFS.OpenDir(name) })
 }
 
 func (d *disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(to, func() (vfs.File, error) { return d.MemFS.ReuseForWrite(from, to, category) })
+	return d.open(func() (vfs.File, error) { return d.MemFS.ReuseForWrite(from, to, category) })
 }
 
 func (d *disk) Lock(name string) (io.Closer, error) {
@@ -119,8 +115,7 @@ func (d *disk) MkdirAll(dir string, mode os.FileMode) error {
 
 type file struct {
 	vfs.File
-	disk  *disk
-	ofLog bool
+	disk *disk
 }
 
 func (f file) Write(p []byte) (int, error) {
@@ -142,9 +137,4 @@ func (f file) Sync() error {
 	return f.disk.change(f.File.Sync)
 }
 
-func (f file) SyncData() error {
-	if f.ofLog {
-		time.Sleep(time.Duration(f.disk.logSync.Load()))
-	}
-	return f.Sync()
-}
+func (f file) SyncData() error { return f.Sync() }

@@ -298,11 +298,6 @@ func (m *Machine) SetSkew(skew time.Duration) {
 	m.do("set the clock", func() { m.clocks.change(func() { m.clocks.skew = skew }) }, " to ", skew)
 }
 
-// SetSyncTime makes each sync of the running node's log take so long.
-func (m *Machine) SetSyncTime(d time.Duration) {
-	m.do("delay syncs", func() { m.process.disk.logSync.Store(int64(d)) }, " by ", d)
-}
-
 // SetDelay holds each packet to or from the machine up, by a random time of up to so much.
 func (m *Machine) SetDelay(delay time.Duration) {
 	m.do("delay packets", func() { m.cluster.net.change(func() { m.host.delay = delay }) }, " by up to ", delay)
