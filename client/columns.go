@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -118,7 +119,11 @@ func (f *fetch) unpack(ctx context.Context) {
 	}
 	f.shape = f.packed.shape
 	f.makeRoom()
-	if text, err := frameCodec.AppendText(*f.data, *f.packed.frames, f.length(), f.columns); err == nil {
-		*f.data = text
+	blocks, sums := f.columns, &digest.Summer{Format: f.format}
+	if !f.shape.Patched() {
+		blocks = blocks.WithWatcher(sums.AddRows)
+	}
+	if text, err := frameCodec.AppendText(*f.data, *f.packed.frames, f.length(), blocks); err == nil {
+		*f.data, f.sums = text, sums
 	}
 }

@@ -83,6 +83,8 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 		return err
 	}
 
+	downloads.Add(1)
+	defer downloads.Add(-1)
 	ctx, cancel := context.WithCancelCause(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()

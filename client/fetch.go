@@ -73,10 +73,11 @@ type fetch struct {
 	done       chan error
 	took       time.Duration // the last request for it
 
-	data   *[]byte     // the bytes so far; from pieceBuffers, unless it has no room yet
-	shape  patch.Shape // if it is not zero, those are of a stack of patches, not of the piece
-	packed packed      // the bytes so far, if they come as columns
-	frames *[]byte     // from wireBuffers: f.data as zstd, if that is wanted and came in one answer
+	data   *[]byte        // the bytes so far; from pieceBuffers, unless it has no room yet
+	shape  patch.Shape    // if it is not zero, those are of a stack of patches, not of the piece
+	packed packed         // the bytes so far, if they come as columns
+	frames *[]byte        // from wireBuffers: f.data as zstd, if that is wanted and came in one answer
+	sums   *digest.Summer // has seen some of the piece while that was decoded, unless it is nil
 	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
 	// as its own text, which also makes the node check its cache.
 	unpatched bool
@@ -225,7 +226,7 @@ func (f *fetch) takesPatches() bool {
 // restart discards what has arrived, so that the piece is fetched from its start.
 func (f *fetch) restart() {
 	*f.data, f.shape, f.unpatched = (*f.data)[:0], patch.Shape{}, f.unpatched || f.shape.Patched()
-	f.frames = nil
+	f.frames, f.sums = nil, nil
 }
 
 // finish applies any patches, and reports whether f.data is then the piece.
@@ -239,7 +240,7 @@ func (f *fetch) finish() (ok bool) {
 			return false
 		}
 	}
-	checksum, hash := digest.WithChecksum(f.format, *piece)
+	checksum, hash := cmp.Or(f.sums, &digest.Summer{Format: f.format}).Sums(*piece)
 	if int64(len(*piece)) != f.Bytes || checksum != f.checksum || f.digest != "" && hash.String() != f.digest {
 		return false
 	}

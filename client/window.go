@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -40,15 +41,15 @@ const (
 // But on a full link or a full cluster that only makes each piece take longer. Pieces that have arrived cost only memory,
 // and little of that, since they stay packed until the writer is near.
 type window struct {
-	fixed    bool
-	least    int
-	unpacked int           // how many of the first pieces may be turned into text
-	changed  chan struct{} // for the one caller of awaitRoom
+	fixed   bool
+	least   int
+	changed chan struct{} // for the one caller of awaitRoom
 
 	mu          sync.Mutex
 	limit       int // on asked, as the pieces' times set it
 	connections int // that the link needs, which overrides limit
 	places      []*place
+	near        int     // the first places, whose pieces may be turned into text
 	asked       int     // places whose pieces have not arrived
 	lent        int     // connections that carry stripes
 	bytes       int64   // of all places
@@ -66,7 +67,7 @@ type place struct {
 
 func newWindow(opts DownloadOptions) *window {
 	w := &window{
-		fixed: opts.Parallel > 0, least: leastWindow, unpacked: min(runtime.GOMAXPROCS(0)+2, maxUnpacked),
+		fixed: opts.Parallel > 0, least: leastWindow,
 		changed: make(chan struct{}, 1), density: 1, holders: map[string]bool{},
 	}
 	switch {
@@ -124,13 +125,27 @@ func (w *window) enter(p Piece) *place {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at := &place{near: make(chan struct{}), bytes: int64(w.density * float64(p.Bytes))}
-	if w.places = append(w.places, at); len(w.places) <= w.unpacked {
-		close(at.near)
-	}
+	w.places = append(w.places, at)
+	w.bringNear()
 	if w.asked, w.bytes = w.asked+1, w.bytes+at.bytes; len(w.holders) < maxAsked {
 		w.holders[p.Node] = true
 	}
 	return at
+}
+
+// bringNear lets a piece be unpacked for each core.
+func (w *window) bringNear() {
+	for most := min(coresPerDownload(), len(w.places)); w.near < most; w.near++ {
+		close(w.places[w.near].near)
+	}
+}
+
+// downloads counts those of the whole process, since they share its cores. Text that is made before a core can write it only goes cold.
+var downloads atomic.Int64
+
+func coresPerDownload() int {
+	const spare = 2 // for the piece that is being written, and the one that waits for it
+	return min(max((runtime.GOMAXPROCS(0)+spare)/max(int(downloads.Load()), 1), 1), maxUnpacked)
 }
 
 // arrive notes that a piece has come, some time after it was last asked for, and how much memory it takes.
@@ -150,9 +165,8 @@ func (w *window) arrive(at *place, p Piece, bytes int64, took time.Duration) {
 // leave makes room once the first piece has been written.
 func (w *window) leave(now time.Time) {
 	defer w.change()()
-	if w.bytes, w.places = w.bytes-w.places[0].bytes, w.places[1:]; len(w.places) >= w.unpacked {
-		close(w.places[w.unpacked-1].near)
-	}
+	w.bytes, w.places, w.near = w.bytes-w.places[0].bytes, w.places[1:], w.near-1
+	w.bringNear()
 	if !w.fixed {
 		w.written = append(w.written, now)
 	}

@@ -93,12 +93,11 @@ func TestWindowKeepsInStoreWhatTheWriterWillSoonTake(t *testing.T) {
 }
 
 func TestOneLatePieceHoldsUpNoOtherUntilMemoryIsFull(t *testing.T) {
-	t.Parallel()
 	w := &windowTest{window: newWindow(DownloadOptions{}), nodes: 4, pieceBytes: 3 << 20}
 	if w.landFrom(1); w.bytes > maxWindowBytes || w.bytes < maxWindowBytes*9/10 {
 		t.Errorf("%d pieces entered, which take %d bytes", w.entered, w.bytes)
 	}
 	for i, at := range w.places {
-		must.Equal(t, "whether piece "+strconv.Itoa(i)+" may be unpacked", isClosed(at.near), i < w.unpacked)
+		must.Equal(t, "whether piece "+strconv.Itoa(i)+" may be unpacked", isClosed(at.near), i < coresPerDownload())
 	}
 }

@@ -1,7 +1,6 @@
 package columns
 
 import (
-	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -33,17 +32,22 @@ func put(out []byte, at int, text []byte) int {
 	if len(text) > slack {
 		return at + copy(out[at:], text)
 	}
-	// The copy is done a register at a time, because the compiler turns any longer copy into a function call.
-	to, from := (*[slack]byte)(out[at:at+slack]), (*[slack]byte)(text[:slack])
+	moveSlack((*[slack]byte)(out[at:at+slack]), (*[slack]byte)(text[:slack]))
+	return at + len(text)
+}
+
+// moveSlack copies a register at a time, because the compiler turns any longer copy into a function call.
+func moveSlack(to, from *[slack]byte) {
 	*(*[16]byte)(to[:]) = *(*[16]byte)(from[:])
 	*(*[16]byte)(to[16:]) = *(*[16]byte)(from[16:])
-	return at + len(text)
+	*(*[16]byte)(to[32:]) = *(*[16]byte)(from[32:])
+	*(*[16]byte)(to[48:]) = *(*[16]byte)(from[48:])
 }
 
 // padded returns text with room for slack more bytes.
 func padded(text string) []byte { return append(make([]byte, 0, len(text)+slack), text...) }
 
-// margins is what stands before and after each value of a column. Both are padded.
+// margins is what stands before and after each value of a column. Both are padded. What stands after is a quote, or nothing.
 type margins struct{ left, right []byte }
 
 var noMargins = margins{padded(""), padded("")}
@@ -56,34 +60,61 @@ type source interface {
 	print(out *cells, n int)
 }
 
+// grid gives each cell of a batch the same place as in the batch before, so that what all cells begin with is written only once.
+type grid struct {
+	template []byte // padded
+	stride   int
+	laid     int // cells that have the template
+}
+
+// prepare is [cells.prepare] for n cells that begin with the template. It must always be given the same cells.
+func (g *grid) prepare(out *cells, n int) []byte {
+	data := slices.Grow(out.data[:g.laid*g.stride], max(n-g.laid, 0)*g.stride+slack)
+	for data = data[:cap(data)]; g.laid < n; g.laid++ {
+		put(data, g.laid*g.stride, g.template)
+	}
+	out.data, out.spans = data[:g.laid*g.stride], slices.Grow(out.spans[:0], n)[:n]
+	return data
+}
+
 // numbers is a source of any type of a fixed size.
 type numbers struct {
 	margins
+	grid
 	printer   *schema.Printer
 	low, high *integers // high is nil unless they are decimals or UUIDs
 	places    int       // of floats; floatBits for other types
 }
 
+func newNumbers(c *column) *numbers {
+	left := c.margins.left
+	return &numbers{margins: c.margins, grid: grid{template: left, stride: len(left) + c.printer.SlotBytesUsed()}, printer: &c.printer, places: floatBits}
+}
+
 func (s *numbers) print(out *cells, n int) {
-	low, high := s.low.next(n), []int64(nil)
+	values, high := s.low.next(n), []int64(nil)
 	if s.high != nil {
 		high = s.high.next(n)
 	}
-	if power := math.Pow10(s.places); s.places != floatBits {
-		for i, v := range low {
-			low[i] = unscale(v, power)
-		}
+	data := s.prepare(out, n)
+	if n == 0 { // a batch of nulls
+		return
 	}
-	data, at, spans := out.prepare(n, n*(s.len()+schema.MaxNumberBytes)), 0, out.spans
-	for i, v := range low {
-		number := schema.Number{Lo: uint64(v)}
-		if high != nil {
-			number.Hi = high[i] + v>>63
-		}
-		printed := s.printer.AppendNumber(data[:put(data, at, s.left)], number)
-		require(printed != nil)
-		end := put(data, len(printed), s.right)
-		spans[i], at = span{uint32(at), uint32(end)}, end
+	if slots := (schema.Slots{Data: data[len(s.left):], Stride: s.stride}); s.places != floatBits {
+		schema.PutFloats(slots, values, s.places)
+	} else {
+		require(s.printer.PutNumbers(slots, values, high))
+	}
+	closeCells(out.spans, data, values, s.stride, len(s.left), len(s.right))
+}
+
+// closeCells ends some cells with a quote, which counts if quoteBytes is 1, and gives each its span.
+//
+//go:noinline
+func closeCells(spans []span, data []byte, lengths []int64, stride, leftBytes, quoteBytes int) {
+	for i, length := range lengths[:len(spans)] {
+		end := i*stride + leftBytes + int(length)
+		data[end], spans[i] = '"', span{uint32(i * stride), uint32(end + quoteBytes)}
 	}
 }
 
@@ -120,9 +151,10 @@ type dictionary struct {
 
 func (s *dictionary) print(out *cells, n int) {
 	out.data, out.spans = out.data[:s.bytes], slices.Grow(out.spans[:0], n)[:n]
-	for i, index := range s.indexes.next(n) {
-		require(uint64(index) < uint64(len(s.distinct)))
-		out.spans[i] = s.distinct[index]
+	spans, distinct := out.spans, s.distinct
+	for i, index := range s.indexes.next(n)[:len(spans)] {
+		require(uint64(index) < uint64(len(distinct)))
+		spans[i] = distinct[index]
 	}
 }
 
@@ -142,13 +174,12 @@ func (s *nullable) print(out *cells, n int) {
 	s.values.print(out, left)
 	start := len(out.data)
 	out.data = append(slices.Grow(out.data, len(s.null)+slack), s.null...)
-	out.spans = slices.Grow(out.spans, n-left)[:n]
-	for i := n - 1; i >= left; i-- { // from the end, so that no value is overwritten before it has moved
-		if nulls[i] != 0 {
-			out.spans[i] = span{uint32(start), uint32(len(out.data))}
-		} else {
-			left--
-			out.spans[i] = out.spans[left]
-		}
+	spans := slices.Grow(out.spans, n-left+1)[:n+1]
+	out.spans, spans[n] = spans[:n], span{uint32(start), uint32(len(out.data))}
+	// This goes from the end, so that no value is overwritten before it has moved. It has no branch, since nulls fall at random.
+	for i := n - 1; i >= left; i-- {
+		null := int(nulls[i])
+		left -= 1 - null
+		spans[i] = spans[left+null*(n-left)]
 	}
 }

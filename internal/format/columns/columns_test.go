@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -32,6 +33,9 @@ func wantSameText(t *testing.T, s sample, e *Encoder) {
 		if got, err := d.AppendText([]byte("before"), block, len(want)); err != nil || string(got) != "before"+string(want) {
 			t.Errorf("%s as %v: got %.300q and the error %v; want %.300q", s.name, f, got, err, want)
 		}
+		sums := digest.Summer{Format: f}
+		text := append(must.Get(d.WithWatcher(sums.AddRows).AppendText([]byte("before\n"), block, len(want))), "after\n"...)
+		must.Equal(t, s.name+": the sums of the rows that were watched", fmt.Sprint(sums.Sums(text)), fmt.Sprint(digest.WithChecksum(f, text)))
 		for _, wrong := range []int{len(want) - 1, len(want) + 1} {
 			if _, err := d.AppendText(nil, block, wrong); !errors.Is(err, ErrMalformed) {
 				t.Errorf("%s as %v: %d bytes passed for %d", s.name, f, len(want), wrong)
@@ -53,6 +57,15 @@ func TestBlocksGiveTheTextOfTheirRows(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWordsWhoseEscapesMakeThemLong(t *testing.T) {
+	t.Parallel()
+	words := []string{"plain ", `a"b `, "é\\ ", `abcdefgh"ijkl `, `abcdefgh"ijklm `, strings.Repeat("\x01", 14) + " "}
+	for i := range 300 {
+		words = append(words, fmt.Sprintf("%s%x\t ", strings.Repeat(`"`, i%9), i*7919))
+	}
+	wantSameText(t, madeUpSample("escapes", 1, 400_000, phrases(30, words...).orNull(0.3)), new(Encoder))
 }
 
 // The shortest cells take the most memory for each byte of text.
@@ -171,6 +184,10 @@ func benchmarkPiece(b *testing.B, s sample) {
 		run("decode-text", frames, func() { must.Get(zstdDecoder.DecodeAll(frames, out)) })
 		run("decode-columns", block, func() { must.Get(d.AppendText(out, block, len(text))) })
 		run("check", text, func() { digest.WithChecksum(format, text) })
+		run("both", block, func() {
+			sums := digest.Summer{Format: format}
+			sums.Sums(must.Get(d.WithWatcher(sums.AddRows).AppendText(out, block, len(text))))
+		})
 	}
 }
 

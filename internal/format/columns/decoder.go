@@ -18,9 +18,10 @@ const (
 // Decoder turns the blocks of one table into text of one format. It is safe for concurrent use.
 type Decoder struct {
 	columns []column
-	lineEnd []byte // padded
+	lineEnd []byte // one or two bytes; padded
 	// leastBytes is the least that a line can take, not counting its values.
 	leastBytes int
+	watcher    Watcher // may be nil
 }
 
 type column struct {
@@ -42,6 +43,17 @@ func NewDecoder(table *schema.Table, format base.Format) *Decoder {
 	return d
 }
 
+// Watcher is shown each few rows as soon as they have been written, while they are in the processor's cache.
+// They are the end of text, from start on, and each ends at one of ends.
+type Watcher func(text []byte, start int, ends []int)
+
+// WithWatcher returns a decoder that also shows its rows to w.
+func (d *Decoder) WithWatcher(w Watcher) *Decoder {
+	watched := *d
+	watched.watcher = w
+	return &watched
+}
+
 var spareReaders = sync.Pool{New: func() any { return new(reader) }}
 
 // read calls work with a reader of a block, and turns its panic into an error.
@@ -61,7 +73,7 @@ func read(block []byte, textBytes int, work func(*reader)) (err error) {
 	return nil
 }
 
-// AppendText appends the lines of a block, which should take textBytes. It may overwrite 32 bytes of the capacity after them.
+// AppendText appends the lines of a block, which should take textBytes. It may overwrite 64 bytes of the capacity after them.
 func (d *Decoder) AppendText(dst, block []byte, textBytes int) ([]byte, error) {
 	err := read(block, textBytes, func(r *reader) { dst = d.appendLines(dst, r, textBytes) })
 	return dst, err
@@ -84,7 +96,10 @@ func (d *Decoder) appendLines(dst []byte, r *reader, textBytes int) (text []byte
 		for i, s := range sources {
 			s.print(&r.printed[i], batch)
 		}
-		at = putLines(text, at, r.printed, d.lineEnd)
+		start, ends := at, r.lineEnds[:batch]
+		if at = putLines(text, at, r.printed, d.lineEnd, ends); d.watcher != nil {
+			d.watcher(text[:at], start, ends)
+		}
 	}
 	require(at == end)
 	return text
@@ -100,7 +115,7 @@ func (r *reader) column(c *column, rows int, out *cells) source {
 }
 
 func (r *reader) values(c *column, n int, out *cells) source {
-	s := &numbers{margins: c.margins, printer: &c.printer, places: floatBits}
+	s := newNumbers(c)
 	switch c.Type {
 	case schema.String, schema.JSON, schema.Bytes:
 		return r.strings(c, n, out)
@@ -114,15 +129,40 @@ func (r *reader) values(c *column, n int, out *cells) source {
 	return s
 }
 
-// putLines copies a batch to an offset of text, which has room for slack more bytes, and returns where it ends.
-func putLines(text []byte, at int, columns []cells, lineEnd []byte) int {
-	for row := range columns[0].spans {
-		for i := range columns {
-			require(at <= len(text))
-			at = put(text, at, columns[i].at(row))
+// putLines copies a batch to an offset of text, which has room for slack more bytes. It notes where each line ends, and returns where the last does.
+func putLines(text []byte, at int, columns []cells, lineEnd []byte, ends []int) int {
+	for row := range ends {
+		for rest := columns; ; rest = rest[1:] {
+			var done int
+			if at, done = putShortCells(text, at, rest, row); done == len(rest) {
+				break
+			}
+			rest = rest[done:]
+			long := rest[0].at(row)
+			require(len(long) <= len(text)-at)
+			at += copy(text[at:], long)
 		}
-		require(at <= len(text))
-		at = put(text, at, lineEnd)
+		require(at+len(lineEnd) <= len(text))
+		*(*[2]byte)(text[at : at+2]) = [2]byte(lineEnd[:2])
+		at += len(lineEnd)
+		ends[row] = at
 	}
 	return at
+}
+
+// putShortCells copies a row's cells until one is longer than slack, or does not begin within text. It returns where they end, and how many they are.
+// It makes no call, so its variables stay in registers.
+//
+//go:noinline
+func putShortCells(text []byte, at int, columns []cells, row int) (end, done int) {
+	for i := range columns {
+		cell := columns[i].spans[row]
+		start, length := int(cell.start), int(cell.end-cell.start)
+		if length > slack || at > len(text) {
+			return at, i
+		}
+		moveSlack((*[slack]byte)(text[at:at+slack]), (*[slack]byte)(columns[i].data[start:start+slack]))
+		at += length
+	}
+	return at, len(columns)
 }

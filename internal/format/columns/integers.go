@@ -82,19 +82,44 @@ func (run *integers) next(n int) []int64 {
 // offsets fills values.
 func (run *integers) offsets(values []int64) {
 	switch p := &run.planes; {
-	case run.width <= 2:
+	case run.width <= 1:
+		joinOne(values, p[0], run.least, run.step)
+	case run.width == 2:
 		joinTwo(values, p[0], p[1], run.least, run.step)
 	case run.width <= 4:
 		joinFour(values, p[0], p[1], p[2], p[3], run.least, run.step)
 	default:
 		joinEight(values, p, run.least, run.step)
 	}
+	run.skip(len(values))
+}
+
+func (run *integers) skip(n int) {
 	for i := range run.planes {
-		run.planes[i] = run.planes[i][len(values):]
+		run.planes[i] = run.planes[i][n:]
 	}
 }
 
+// nextPlanes is [integers.next] for a run whose integers are just their two lowest planes. For any other it returns nil, and takes nothing.
+func (run *integers) nextPlanes(n int) (low, high []byte) {
+	if run.width > 2 || run.least != 0 || run.step != 1 || run.isDelta || run.dictionary != nil {
+		return nil, nil
+	}
+	require(n <= len(run.planes[0]))
+	low, high = run.planes[0][:n], run.planes[1][:n]
+	run.skip(n)
+	return low, high
+}
+
 // The loops that join planes are kept apart, so that their variables stay in registers.
+
+//go:noinline
+func joinOne(values []int64, a []byte, least, step int64) {
+	a = a[:len(values)]
+	for i := range values {
+		values[i] = least + step*int64(a[i])
+	}
+}
 
 //go:noinline
 func joinTwo(values []int64, a, b []byte, least, step int64) {

@@ -3,6 +3,8 @@ package columns
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // Identifiers, such as UUIDs, hashes and numbered names, have one length and differ only in some hexadecimal digits.
@@ -14,6 +16,7 @@ import (
 const (
 	maxPatternBytes = 128
 	numberDigits    = 16
+	moveBytes       = 8
 )
 
 var hexDigits = [2]string{"0123456789abcdef", "0123456789ABCDEF"}
@@ -33,19 +36,11 @@ func (p pattern) holes() (places []int) {
 	return places
 }
 
-// digitPairs gives each case's two digits of a byte, in the order in which a little-endian store writes them.
-var digitPairs = func() (pairs [2][256]uint16) {
-	for letterCase, digits := range hexDigits {
-		for b := range 256 {
-			pairs[letterCase][b] = uint16(digits[b>>4]) | uint16(digits[b&15])<<8
-		}
-	}
-	return pairs
-}()
+var digitPairs = [2]schema.HexPairs{schema.NewHexPairs(hexDigits[0]), schema.NewHexPairs(hexDigits[1])}
 
 // patterned is a source of strings that have a pattern.
 type patterned struct {
-	cell       []byte // the template between its margins; padded
+	grid       // whose template is the pattern's between its margins
 	letterCase int
 	groups     []digitGroup
 	digits     []byte // one group's, for a batch
@@ -67,7 +62,8 @@ type move struct {
 func (r *reader) pattern(n int, m margins) (_ source, alphabet []byte) {
 	p := pattern{template: r.take(r.count(maxPatternBytes)), letterCase: r.count(1)}
 	r.spendOnStrings(n * len(p.template))
-	s := &patterned{cell: padded(string(slices.Concat(m.left, p.template, m.right))), letterCase: p.letterCase}
+	cell := padded(string(slices.Concat(m.left, p.template, m.right)))
+	s := &patterned{grid: grid{template: cell, stride: len(cell) + moveBytes}, letterCase: p.letterCase} // so that no move reaches the next cell
 	for holes := range slices.Chunk(p.holes(), numberDigits) {
 		g := digitGroup{numbers: r.integers(n)}
 		for i, place := range holes {
@@ -84,39 +80,35 @@ func (r *reader) pattern(n int, m margins) (_ source, alphabet []byte) {
 }
 
 func (s *patterned) print(out *cells, n int) {
-	const wordBytes = 8
-	stride := len(s.cell) + wordBytes // so that no move reaches the next cell
-	data := out.prepare(n, n*stride)
+	data, stride := s.prepare(out, n), s.stride
 	if n == 0 { // a batch of nulls
 		return
 	}
 	for i := range out.spans {
-		out.spans[i] = span{uint32(i * stride), uint32(put(data, i*stride, s.cell))}
+		out.spans[i] = span{uint32(i * stride), uint32(i*stride + len(s.template))}
 	}
-	s.digits = slices.Grow(s.digits[:0], n*numberDigits+wordBytes)[:n*numberDigits+wordBytes]
+	s.digits = slices.Grow(s.digits[:0], n*numberDigits+moveBytes)[:n*numberDigits+moveBytes]
 	for _, g := range s.groups {
 		putDigits(s.digits, g.numbers.next(n), &digitPairs[s.letterCase])
 		for _, m := range g.moves {
-			moveDigits(data[m.to:], stride, s.digits[m.from:], m.mask, binary.LittleEndian.Uint64(s.cell[m.to:m.to+wordBytes]))
+			moveDigits(data[m.to:], stride, s.digits[m.from:], m.mask, binary.LittleEndian.Uint64(s.template[m.to:m.to+moveBytes]))
 		}
 	}
 }
 
-func putDigits(digits []byte, numbers []int64, pairs *[256]uint16) {
+func putDigits(digits []byte, numbers []int64, pairs *schema.HexPairs) {
 	for i, number := range numbers {
-		to := (*[numberDigits]byte)(digits[i*numberDigits:])
-		binary.LittleEndian.PutUint64(to[:], eightDigits(pairs, uint32(number>>32)))
-		binary.LittleEndian.PutUint64(to[8:], eightDigits(pairs, uint32(number)))
+		to := (*[numberDigits]byte)(digits[i*numberDigits : i*numberDigits+numberDigits])
+		binary.LittleEndian.PutUint64(to[:], pairs.EightDigits(uint32(number>>32)))
+		binary.LittleEndian.PutUint64(to[8:], pairs.EightDigits(uint32(number)))
 	}
 }
 
 // moveDigits makes one move for every cell of a batch.
+//
+//go:noinline
 func moveDigits(cells []byte, stride int, digits []byte, mask, template uint64) {
 	for from, to := 0, 0; from+8 < len(digits); from, to = from+numberDigits, to+stride {
 		binary.LittleEndian.PutUint64(cells[to:to+8], binary.LittleEndian.Uint64(digits[from:from+8])&mask|template)
 	}
-}
-
-func eightDigits(pairs *[256]uint16, n uint32) uint64 {
-	return uint64(pairs[n>>24]) | uint64(pairs[byte(n>>16)])<<16 | uint64(pairs[byte(n>>8)])<<32 | uint64(pairs[byte(n)])<<48
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // slack is the room after each run of bytes that a reader makes, for copies that write a little past its end.
-const slack = 32
+const slack = 64
 
 // Decoding a block takes at most memoryFactor bytes of memory for each byte of its text, plus memoryAllowance.
 // The worst is a table of one-letter strings.
@@ -33,6 +33,8 @@ type reader struct {
 	runs      []*integers
 	runsTaken int
 	printed   []cells // by column
+	lineEnds  [maxBatchRows]int
+	wordRoom  wordRoom
 	zeroBytes []byte
 	huffman   huff0.Scratch
 }

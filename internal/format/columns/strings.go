@@ -29,7 +29,13 @@ func (r *reader) distinct(c *column, n int) source {
 	case n > 0 && r.skip(patternStrings):
 		s.source, alphabet = r.pattern(n, c.margins)
 	case n > 0 && r.skip(wordStrings):
-		s.source, alphabet = r.words(n, c.margins)
+		words, used := r.words(n, c.margins)
+		if s.source, alphabet = words, used; c.printer.Escapes() {
+			if !c.printer.IsPlain(alphabet) {
+				words.escape(r)
+			}
+			return words
+		}
 	default:
 		s.source, alphabet = r.literal(n, c.margins)
 	}

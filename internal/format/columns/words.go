@@ -3,6 +3,9 @@ package columns
 import (
 	"encoding/binary"
 	"math"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // Prose repeats its words far more than its phrases. A word's index in a vocabulary is shorter than zstd's
@@ -26,13 +29,16 @@ type word [maxWordBytes + 1]byte
 type worded struct {
 	margins
 	vocabulary      []word
+	long            [][]byte // see [worded.escape]
 	counts, indexes *integers
+	textBytes       int // of the block
+	room            *wordRoom
 }
 
-func (r *reader) words(n int, m margins) (_ source, alphabet []byte) {
+func (r *reader) words(n int, m margins) (_ *worded, alphabet []byte) {
 	size := r.count(maxWords)
 	r.spend(size * len(word{}))
-	s := &worded{margins: m, vocabulary: r.wordArena.take(size)}
+	s := &worded{margins: m, vocabulary: r.wordArena.take(size), textBytes: r.textBytes, room: &r.wordRoom}
 	vocabulary, alphabet := r.literal(size, noMargins)
 	vocabulary.readWords(s.vocabulary)
 	s.counts = r.integers(n)
@@ -40,6 +46,25 @@ func (r *reader) words(n int, m margins) (_ source, alphabet []byte) {
 	r.spend(total * maxWordBytes) // for the cells, if one batch has them all
 	s.indexes = r.integers(total)
 	return s, alphabet
+}
+
+// escape gives each word its JSON escapes, which is far less work than looking for them in each string.
+// A word that no longer fits goes to s.long. Its entry then has that index, and a length that is too great.
+func (s *worded) escape(r *reader) {
+	var text []byte
+	for i := range s.vocabulary {
+		w := &s.vocabulary[i]
+		if !schema.NeedsEscapes((*[len(w)]byte)(w), w[maxWordBytes]) {
+			continue
+		}
+		text = schema.AppendEscaped(text[:0], w[:w[maxWordBytes]])
+		if copy(w[:maxWordBytes], text) < len(text) {
+			r.spend(len(text))
+			binary.LittleEndian.PutUint16(w[:], uint16(len(s.long)))
+			s.long = append(s.long, slices.Clone(text))
+		}
+		w[maxWordBytes] = byte(len(text))
+	}
 }
 
 // readWords is [literal.print] for a whole vocabulary, which has about as many words as a block has rows.
@@ -67,26 +92,51 @@ func (s *literal) readWords(words []word) {
 	}
 }
 
+// print puts all of a batch's words in a row, and then copies out each string. A loop for each string would end where no processor can predict.
 func (s *worded) print(out *cells, n int) {
-	counts := s.counts.next(n)
-	indexes := s.indexes.next(sum(counts, MaxTextBytes))
-	data, at := out.prepare(n, len(indexes)*maxWordBytes+n*s.len()), 0
-	var gathered [gatheredWords]word
-	var words []word
-	for i, count := range counts {
-		end := put(data, at, s.left)
-		for left := int(count); left > 0; {
-			if len(words) == 0 {
-				words = gathered[:min(len(indexes), len(gathered))]
-				gather(words, s.vocabulary, indexes)
-				indexes = indexes[len(words):]
-			}
-			some := min(left, len(words))
-			end, words, left = putWords(data, end, words[:some]), words[some:], left-some
+	counts, room := s.counts.next(n), s.room
+	total := sum(counts, len(s.indexes.planes[0]))
+	room.text, room.ends = slices.Grow(room.text[:0], slack), slices.Grow(room.ends[:0], total+1)
+	ends := room.ends[:total+1]
+	ends[0] = 0
+	for done := 0; done < total; done += gatheredWords {
+		words := room.gathered[:min(total-done, gatheredWords)]
+		if low, high := s.indexes.nextPlanes(len(words)); low != nil {
+			gatherByPlanes(words, s.vocabulary, low, high)
+		} else {
+			gather(words, s.vocabulary, s.indexes.next(len(words)))
 		}
-		end = put(data, end, s.right)
-		out.spans[i], at = span{uint32(at), uint32(end)}, end
+		room.text = s.appendWords(room.text, words, ends[done+1:])
 	}
+	data, at, start := out.prepare(n, int(ends[total])+n*s.len()), 0, uint32(0)
+	for i, count := range counts {
+		ends = ends[count:]
+		end := put(data, put(data, at, s.left), room.text[start:ends[0]])
+		data[end] = '"' // which counts if there is a right margin
+		end += len(s.right)
+		out.spans[i], at, start = span{uint32(at), uint32(end)}, end, ends[0]
+	}
+}
+
+// appendWords notes where each word ends, and leaves room for slack more bytes.
+func (s *worded) appendWords(text []byte, words []word, ends []uint32) []byte {
+	for {
+		text = slices.Grow(text, len(words)*maxWordBytes+slack)
+		end, done := putWords(text, uint32(len(text)), words, ends)
+		if text = text[:end]; done == len(words) {
+			return text
+		}
+		text = append(text, s.long[binary.LittleEndian.Uint16(words[done][:])]...)
+		require(len(text) <= s.textBytes)
+		ends[done], words, ends = uint32(len(text)), words[done+1:], ends[done+1:]
+	}
+}
+
+// wordRoom is where a batch's words are put together.
+type wordRoom struct {
+	gathered [gatheredWords]word
+	text     []byte
+	ends     []uint32 // 0, and then where each word ends in text
 }
 
 // gatheredWords are looked up before any is placed. A word's place depends on the length of the one before,
@@ -104,12 +154,29 @@ func gather(words, vocabulary []word, indexes []int64) {
 }
 
 //go:noinline
-func putWords(out []byte, at int, words []word) int {
+func gatherByPlanes(words, vocabulary []word, low, high []byte) {
+	low, high = low[:len(words)], high[:len(words)]
+	for i := range words {
+		index := int(low[i]) | int(high[i])<<8
+		require(index < len(vocabulary))
+		words[i] = vocabulary[index]
+	}
+}
+
+// putWords stops at a long word.
+//
+//go:noinline
+func putWords(out []byte, at uint32, words []word, ends []uint32) (end uint32, done int) {
+	ends = ends[:len(words)]
 	for i := range words {
 		w := &words[i]
-		length := int(w[maxWordBytes])
-		*(*word)(out[at : at+len(w)]) = *w
+		length := uint32(w[maxWordBytes])
+		if length > maxWordBytes {
+			return at, i
+		}
+		*(*word)(out[at : int(at)+len(w)]) = *w
 		at += length
+		ends[i] = at
 	}
-	return at
+	return at, len(words)
 }

@@ -7,8 +7,8 @@ package digest
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
-	"hash/crc32"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,17 +38,48 @@ func OfPiece(format base.Format, text []byte) Hash {
 
 // WithChecksum returns a piece's [schema.Checksum] and its digest. One pass over the text is quicker than two.
 func WithChecksum(format base.Format, text []byte) (checksum uint64, _ Hash) {
-	var b Builder
-	for len(text) > 0 {
-		n := cmp.Or(schema.RowLen(format, text), len(text))
-		if b.Add(OfRow(text[:n])); format == base.NDJSON {
-			checksum += uint64(crc32.ChecksumIEEE(text[:n])) // a row is one line
-		} else {
-			checksum += schema.Checksum(text[:n])
-		}
-		text = text[n:]
+	return (&Summer{Format: format}).Sums(text)
+}
+
+// Summer is [WithChecksum] for a text that grows. It must be given all of the text so far each time.
+type Summer struct {
+	Format base.Format
+
+	rows     Builder
+	checksum uint64
+	summed   int // bytes
+}
+
+// AddRows takes the rows that lie between start and each of ends, so that it need not find them. A row must end at start.
+func (s *Summer) AddRows(text []byte, start int, ends []int) {
+	s.catchUp(text[:start])
+	for _, end := range ends {
+		s.add(text[s.summed:end])
 	}
-	return checksum, b.Digest()
+}
+
+// Sums returns the checksum and the digest of the whole text.
+func (s *Summer) Sums(text []byte) (checksum uint64, _ Hash) {
+	s.catchUp(text)
+	return s.checksum, s.rows.Digest()
+}
+
+func (s *Summer) catchUp(text []byte) {
+	for s.summed < len(text) {
+		rest := text[s.summed:]
+		s.add(rest[:cmp.Or(schema.RowLen(s.Format, rest), len(rest))])
+	}
+}
+
+func (s *Summer) add(row []byte) {
+	hash, into := xxh3.Hash128(row), s.rows.next()
+	binary.BigEndian.PutUint64(into[:], hash.Hi)
+	binary.BigEndian.PutUint64(into[8:], hash.Lo)
+	if s.summed += len(row); s.Format == base.NDJSON {
+		s.checksum += uint64(schema.LineCRC(row)) // a row is one line
+	} else {
+		s.checksum += schema.Checksum(row)
+	}
 }
 
 // Builder makes a piece's digest from the hashes of its rows. Its zero value is ready.
@@ -60,11 +91,15 @@ type Builder struct {
 }
 
 // Add takes the hash of the next row.
-func (b *Builder) Add(row Hash) {
-	*(*Hash)(b.gathered[b.used:]) = row
-	if b.used += Size; b.used == len(b.gathered) {
+func (b *Builder) Add(row Hash) { *b.next() = row }
+
+// next returns the place for the next row's hash.
+func (b *Builder) next() *Hash {
+	if b.used == len(b.gathered) {
 		b.flush()
 	}
+	b.used += Size
+	return (*Hash)(b.gathered[b.used-Size:])
 }
 
 func (b *Builder) flush() {

@@ -48,9 +48,6 @@ func (t *Table) Printers(f base.Format) (printers []Printer, lineEnd string) {
 	return printers, "\n"
 }
 
-// MaxNumberBytes is more room than [Printer.AppendNumber] ever needs.
-const MaxNumberBytes = maxScalarBytes + 8
-
 // AppendNumber appends a value that is given as [Value.Number], without quotes.
 // It returns nil if the type has no such value.
 func (p *Printer) AppendNumber(dst []byte, n Number) []byte {
@@ -80,13 +77,16 @@ func (p *Printer) AppendNumber(dst []byte, n Number) []byte {
 	return nil
 }
 
+// Escapes reports whether each value is what [AppendEscaped] gives, with Quote around it.
+func (p *Printer) Escapes() bool { return p.json && p.kind == kindString }
+
 // IsPlain reports whether every string that is made of the given bytes, and is not empty, needs only Quote around it.
 func (p *Printer) IsPlain(alphabet []byte) bool {
 	switch {
 	case p.kind == kindBytes:
 		return false
 	case p.json:
-		return p.kind == kindJSON || textFlags(alphabet)&needsEscape == 0
+		return p.kind == kindJSON || plainLen(alphabet) == len(alphabet)
 	}
 	return textFlags(alphabet) == 0 // which rules out the backslash of `\.`
 }
@@ -98,8 +98,10 @@ func (p *Printer) AppendSpecial(dst, text []byte) []byte {
 		return appendJSONBytes(dst, text)
 	case p.kind == kindBytes:
 		return AppendCSVBytes(dst, text)
-	case p.json && p.kind == kindString && textFlags(text)&needsEscape != 0:
-		return appendJSONString(dst, text, needsEscape)
+	case p.Escapes():
+		if n := plainLen(text); n < len(text) {
+			return append(AppendEscaped(append(append(dst, '"'), text[:n]...), text[n:]), '"')
+		}
 	case !p.json && (bytes.IndexByte(text, ',') >= 0 || textFlags(text)&needsQuotes != 0): // the first test is far quicker
 		return appendCSVString(dst, text, needsQuotes)
 	}

@@ -29,7 +29,7 @@ func parseDate(text []byte) (days int64, _ error) {
 }
 
 func appendDate(dst []byte, days int64) []byte {
-	year, month, day := dateOf(uint64(days - minMicros/microsPerDay))
-	digit := func(n uint64) byte { return '0' + byte(n%10) }
-	return append(dst, digit(year/1000), digit(year/100), digit(year/10), digit(year), '-', digit(month/10), digit(month), '-', digit(day/10), digit(day))
+	var text [dateRoom]byte
+	putDate(&text, uint32(days-minMicros/microsPerDay))
+	return append(dst, text[:len(time.DateOnly)]...)
 }

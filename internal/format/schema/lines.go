@@ -43,7 +43,11 @@ func (s *Summer) add(p []byte) {
 			s.open = crc32.Update(s.open, crc32.IEEETable, p)
 			return
 		}
-		s.sum += uint64(crc32.Update(s.open, crc32.IEEETable, p[:end]))
+		if s.open == 0 {
+			s.sum += uint64(LineCRC(p[:end]))
+		} else {
+			s.sum += uint64(crc32.Update(s.open, crc32.IEEETable, p[:end]))
+		}
 		s.open, p = 0, p[end:]
 	}
 }

@@ -58,7 +58,7 @@ func hasSpecial(w uint64) bool {
 func appendJSONString(dst, text []byte, f flags) []byte {
 	dst = append(dst, '"')
 	if f&needsEscape != 0 {
-		return append(appendEscaped(dst, text), '"')
+		return append(AppendEscaped(dst, text), '"')
 	}
 	return append(append(dst, text...), '"')
 }
@@ -66,13 +66,23 @@ func appendJSONString(dst, text []byte, f flags) []byte {
 // escapes has the letter that follows the backslash in each byte's escape.
 var escapes = [256]byte{'"': '"', '\\': '\\', '\n': 'n', '\r': 'r', '\t': 't'}
 
+// toEscape has a high bit for each of eight bytes that needs an escape in JSON. It may have wrong ones, but only above a true one.
+func toEscape(w uint64) uint64 {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	return ((w - ones*' ') | ((w ^ ones*'"') - ones) | ((w ^ ones*'\\') - ones)) &^ w & highs
+}
+
+// NeedsEscapes reports whether any of the first n of sixteen bytes needs an escape in JSON.
+func NeedsEscapes(text *[16]byte, n byte) bool {
+	low, high := bits.TrailingZeros64(toEscape(binary.LittleEndian.Uint64(text[:]))), bits.TrailingZeros64(toEscape(binary.LittleEndian.Uint64(text[8:])))
+	return (low+low/64*high)/8 < int(n)
+}
+
 // plainLen returns how many bytes at the start of text need no escape in JSON.
 func plainLen(text []byte) (n int) {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	for ; n+8 <= len(text); n += 8 {
-		w := binary.LittleEndian.Uint64(text[n:])
-		if matches := ((w - ones*' ') | ((w ^ ones*'"') - ones) | ((w ^ ones*'\\') - ones)) &^ w & highs; matches != 0 {
-			return n + bits.TrailingZeros64(matches)/8 // the lowest match is a true one
+		if matches := toEscape(binary.LittleEndian.Uint64(text[n : n+8])); matches != 0 {
+			return n + bits.TrailingZeros64(matches)/8
 		}
 	}
 	for n < len(text) && byteFlags[text[n]]&needsEscape == 0 {
@@ -81,11 +91,12 @@ func plainLen(text []byte) (n int) {
 	return n
 }
 
-func appendEscaped(dst, text []byte) []byte {
+// AppendEscaped appends text as it stands between the quotes of a JSON string.
+func AppendEscaped(dst, text []byte) []byte {
 	const hex = "0123456789abcdef"
 	for {
 		n := plainLen(text)
-		if dst = append(dst, text[:n]...); n == len(text) {
+		if dst = appendShort(dst, text[:n]); n == len(text) {
 			return dst
 		}
 		if b := text[n]; escapes[b] != 0 {

@@ -1,9 +1,9 @@
 package schema
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -106,35 +106,54 @@ func twoDigits(text []byte) int {
 	return int(tens)*10 + int(units)
 }
 
-func appendTimestamp(dst []byte, micros int64) []byte {
-	const shape = "0000-00-00T00:00:00.000000Z"
-	days, ofDay := uint64(micros-minMicros)/microsPerDay, uint64(micros-minMicros)%microsPerDay
-	year, month, day := dateOf(days)
-	seconds := ofDay / 1e6
-	minutes := seconds / 60
-	hours := minutes / 60
-	date, clock := eightDigits(year*1e4+month*100+day), eightDigits(hours*1e4+(minutes-60*hours)*100+seconds-60*minutes)
+const timestampBytes = len("0000-00-00T00:00:00.000000Z")
 
-	dst = slices.Grow(dst, len(shape))[:len(dst)+len(shape)]
-	out, order := (*[len(shape)]byte)(dst[len(dst)-len(shape):]), binary.LittleEndian
-	order.PutUint64(out[0:], order.Uint64([]byte(shape[0:8]))|date&0xffffffff|date>>32&0xffff<<40)
-	order.PutUint64(out[8:], order.Uint64([]byte(shape[8:16]))|date>>48|clock>>16&0xffff<<24|clock>>32&0xffff<<48)
-	order.PutUint64(out[19:], order.Uint64([]byte(shape[19:27]))|eightDigits(ofDay%1e6)>>8)
-	order.PutUint32(out[16:], order.Uint32([]byte(shape[16:20]))|uint32(clock>>48<<8))
+func appendTimestamp(dst []byte, micros int64) []byte {
+	dst = slices.Grow(dst, timestampBytes)[:len(dst)+timestampBytes]
+	putTimestamp((*[timestampBytes]byte)(dst[len(dst)-timestampBytes:]), micros)
 	return dst
 }
 
-// dateOf is [time.Time.Date] for the days since 0000-01-01, in a third of the time. It follows Neri and Schneider's
-// "Euclidean affine functions", and counts years from March, 400 years earlier, so that a leap day comes last.
-func dateOf(days uint64) (year, month, day uint64) {
-	const daysIn400Years, daysToMarch = 146_097, 60
+// A timestamp is put together from these parts, each of which one store writes. The tables' lengths are powers of two, so that a mask bounds an index.
+var (
+	threeDigits = textTable(func(t *[1024][4]byte, n int) { copy(t[n][:], strconv.Itoa(1000 + n)[1:]+"Z") }, 1000)
+	minuteTexts = textTable(func(t *[2048][8]byte, n int) { time.Unix(60*int64(n), 0).UTC().AppendFormat(t[n][:0], "T15:04:") }, 24*60)
+	// dayTexts counts days from March.
+	dayTexts = textTable(func(t *[512][8]byte, n int) {
+		time.Date(3, 3, 1+n, 0, 0, 0, 0, time.UTC).AppendFormat(t[n][:0], "-01-02")
+	}, 366)
+)
+
+func textTable[T any](fill func(*T, int), entries int) (table T) {
+	for n := range entries {
+		fill(&table, n)
+	}
+	return table
+}
+
+func putTimestamp(out *[timestampBytes]byte, micros int64) {
+	seconds, fraction := uint64(micros-minMicros)/1e6, uint32(uint64(micros-minMicros)%1e6)
+	days, ofDay := uint32(seconds/86400), uint32(seconds%86400)
+	putDate((*[dateRoom]byte)(out[:]), days)
+	*(*[8]byte)(out[10:]) = minuteTexts[ofDay/60%2048]
+	*(*[2]byte)(out[17:]), out[19] = twoDigitText(ofDay%60), '.'
+	*(*[4]byte)(out[20:]) = threeDigits[fraction/1000%1024]
+	*(*[4]byte)(out[23:]) = threeDigits[fraction%1000%1024]
+}
+
+func twoDigitText(n uint32) [2]byte { return [2]byte(threeDigits[n%1024][1:]) }
+
+// dateRoom is a date's ten bytes, and two that may be overwritten.
+const dateRoom = 12
+
+// putDate writes the date that is some days after 0000-01-01. It follows Neri and Schneider's "Euclidean affine functions",
+// and counts years from March, 400 years earlier, so that a leap day comes last.
+func putDate(out *[dateRoom]byte, days uint32) {
+	const daysIn400Years, daysToMarch, daysToJanuary = 146_097, 60, 306
 	quarters := 4*(days+daysIn400Years-daysToMarch) + 3
 	century, ofCentury := quarters/daysIn400Years, quarters%daysIn400Years|3
 	ofYear := ofCentury % 1461 / 4
-	scaled := 2141*ofYear + 197_913
-	year, month, day = 100*century+ofCentury/1461-400, scaled>>16, scaled&0xffff/2141+1
-	if month > 12 {
-		year, month = year+1, month-12
-	}
-	return year, month, day
+	year := 100*century + ofCentury/1461 - 400 + (daysToJanuary-1-ofYear)>>31
+	*(*[2]byte)(out[0:]), *(*[2]byte)(out[2:]) = twoDigitText(year/100), twoDigitText(year%100)
+	*(*[8]byte)(out[4:]) = dayTexts[ofYear%512]
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"slices"
 )
 
 const (
@@ -32,18 +33,45 @@ func parseUUID(text []byte) (id [uuidBytes]byte, _ error) {
 }
 
 // AppendUUID appends the text of a UUID's sixteen bytes.
-func AppendUUID(dst, id []byte) []byte {
-	for _, n := range uuidGroups {
-		dst, id = append(hex.AppendEncode(dst, id[:n]), '-'), id[n:]
-	}
-	return dst[:len(dst)-1]
-}
+func AppendUUID(dst, id []byte) []byte { return appendUUIDNumber(dst, uuidNumber(id)) }
 
 func uuidNumber(id []byte) Number {
 	return Number{Hi: int64(binary.BigEndian.Uint64(id)), Lo: binary.BigEndian.Uint64(id[8:])}
 }
 
 func appendUUIDNumber(dst []byte, n Number) []byte {
-	var id [uuidBytes]byte
-	return AppendUUID(dst, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id[:0], uint64(n.Hi)), n.Lo))
+	dst = slices.Grow(dst, len(uuidShape))[:len(dst)+len(uuidShape)]
+	putUUID((*[len(uuidShape)]byte)(dst[len(dst)-len(uuidShape):]), n)
+	return dst
+}
+
+func putUUID(out *[len(uuidShape)]byte, n Number) {
+	second, third, order := eightHexDigits(uint32(n.Hi)), eightHexDigits(uint32(n.Lo>>32)), binary.LittleEndian
+	order.PutUint64(out[0:], eightHexDigits(uint32(n.Hi>>32)))
+	order.PutUint32(out[9:], uint32(second))
+	order.PutUint32(out[14:], uint32(second>>32))
+	order.PutUint32(out[19:], uint32(third))
+	order.PutUint32(out[24:], uint32(third>>32))
+	order.PutUint64(out[28:], eightHexDigits(uint32(n.Lo)))
+	out[8], out[13], out[18], out[23] = '-', '-', '-', '-'
+}
+
+func eightHexDigits(n uint32) uint64 { return lowerHex.EightDigits(n) }
+
+// HexPairs gives the two digits of each byte, in the order in which a little-endian store writes them.
+type HexPairs [256]uint16
+
+var lowerHex = NewHexPairs("0123456789abcdef")
+
+// NewHexPairs takes the sixteen digits.
+func NewHexPairs(digits string) (pairs HexPairs) {
+	for b := range pairs {
+		pairs[b] = uint16(digits[b>>4]) | uint16(digits[b&15])<<8
+	}
+	return pairs
+}
+
+// EightDigits returns a number's digits, with the first in the lowest byte.
+func (p *HexPairs) EightDigits(n uint32) uint64 {
+	return uint64(p[n>>24]) | uint64(p[byte(n>>16)])<<16 | uint64(p[byte(n>>8)])<<32 | uint64(p[byte(n)])<<48
 }
