@@ -15,7 +15,6 @@ import (
 // to its peers at each tick, once for all their groups. A group that has nothing to settle, and whose nodes say that, is calm: it takes only one tick in calmTicks.
 // When a node falls silent, its groups take every tick again. Like sleep, this can delay an election, but not affect its safety.
 const (
-	// calmTicks come to less than promiseTime.
 	calmTicks = 4
 	// wellTime is how long a node's word stands.
 	wellTime = tick + tick/2
@@ -65,6 +64,15 @@ func (g *group) skipsTick(diskStalled bool) bool {
 	leader := g.promise.leader
 	return g.deposed == 0 && leader != 0 && leader == g.Leadership().Node &&
 		s.now-g.promise.since < calmTicks*tick+tick/2 && s.now < s.neighbour(leader).wellUntil
+}
+
+// promisedAt returns when a follower last heard from its leader. The word of the leader's node stands for the heartbeats that it may have left out.
+func (g *group) promisedAt() time.Duration {
+	p := g.promise
+	if p.leader == 0 || g.rangeID == base.MetaRange {
+		return p.since
+	}
+	return max(p.since, min(g.stepper.neighbour(p.leader).wellUntil-wellTime, p.since+(calmTicks-1)*tick))
 }
 
 func (g *group) leadsCalmly() bool {

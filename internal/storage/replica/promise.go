@@ -30,7 +30,7 @@ func (g *group) mayVote(m *message) bool {
 	case string(m.Context) == transferContext:
 		return true
 	case candidate == g.promise.leader:
-	case g.stepper.now-g.promise.since < promiseTime:
+	case g.stepper.now-g.promisedAt() < promiseTime:
 		return false
 	case g.sleep.asleep && g.host.Network.Alive(g.promise.leader):
 		return false // its silence means nothing
@@ -44,7 +44,7 @@ func (g *group) mayVote(m *message) bool {
 // is known to be gone. Replicas take turns, so as not to split the vote.
 func (g *group) replaceDeadLeader() {
 	p := &g.promise
-	if p.leader == 0 || p.campaigned || g.stepper.now-p.since < promiseTime+tick/2 || g.host.Network.Alive(p.leader) {
+	if p.leader == 0 || p.campaigned || g.stepper.now-g.promisedAt() < promiseTime+tick/2 || g.host.Network.Alive(p.leader) {
 		return
 	}
 	wait := promiseTime + tick/2
@@ -53,7 +53,7 @@ func (g *group) replaceDeadLeader() {
 			wait += tick
 		}
 	}
-	if g.stepper.now-p.since >= wait && g.raft.BasicStatus().Lead != raft.None {
+	if g.stepper.now-g.promisedAt() >= wait && g.raft.BasicStatus().Lead != raft.None {
 		p.campaigned = true
 		_ = g.raft.Campaign() // a learner declines
 	}
