@@ -89,6 +89,22 @@ The longest queue at the slow link stayed within a millisecond or two of what it
 **This is only a partial cure, and has been measured only in the model.** Frequent stalls still starve the work, and the first alarm is always believed.
 A rationed disk, whose alarms may come at varying paces, has not been tried with it.
 
+## An idle machine that was taken for a busy one
+
+The README's `dev` cluster loaded 265 MB, and then took ten writes a second while `pull` copied the table three times, on eight otherwise idle cores. Each line is one run.
+
+| | Seconds for each copy | The export node's pace, in cores |
+|---|---|---|
+| Before | 17.0, 3.6, 11.1 | 0.05 for 10 s, then up to 0.7, then 0.2 |
+| After `43bd5df` | 6.3, 1.2, 1.5 | 0.3 to 0.6 for the first copy, then 1.4 to 2.3 |
+
+The second line also has a cheaper encoder, which the paces do not depend on. There were two causes.
+
+- **The usual idle time was learnt during the bulk load,** and only readings without background work could correct it. Now three readings that are clearly above it replace it, since work cannot add idle time.
+  The opposite error, where another program's load is blamed on the work, ends with a pause of 1.5 s after the work has had under a quarter of its allowance for 8 s.
+- **One slow stretch at the disk set the pace that fills it.** We think that it was the partner's own sync of its copy. The limit then grew by 2% a second. On loopback work begins at any pace, so only a queue
+  that comes while the limit itself binds now counts, and a limit that is not used grows back in full.
+
 ## Wrong guesses
 
 - We blamed the first noisy nights on the storage nodes. The four machines that made the live load were 66% busy, and their own waits were in every figure. The nights here have eight.

@@ -69,6 +69,33 @@ and such tables gain between nothing and two times.
 - zstd now gets 32 KiB at a time, where it had 64, which shortens the longest step.
 - Skipping the vocabulary where phrases are common would save real tables some more. It was left, because on Debian's packages words come within 1 to 8% of zstd in four columns, and might win on other prose.
 
+## Real text
+
+`tickets` still cost twice as much as the ledger, and a third of its profile was zstd, run over whole columns that words had already beaten.
+We tuned on `ledger`, `tickets` and `events`, and checked each rule against nine real texts, at 100 and 900 KB: Go source and its lists of APIs, Newton's *Opticks*, this journal, Perl modules, licences, and dpkg's status, log and lists of files.
+
+| When zstd is left out | Outcome |
+|---|---|
+| Words took under 27 bits for each new pair of words | Kept. zstd spent 23 to 47 bits on each, and won only where words took 28 or more. |
+| It is stopped once its last step's rate would lose | No. Real text is uneven, and the licences came out 15% longer. |
+| Its bytes for each new pair in the first 32 KiB, times all new pairs, come to seven eighths of the words or more | No. Nine of the texts were longer, by up to half. |
+| The same, at sixteen fifteenths | Kept. None is longer. |
+
+The first rule made sorted URLs a third longer, since zstd gets those without their shared prefixes. So it is never left out where neighbours share half of their bytes. The older rule had that fault too, and Go's lists of APIs now take 33 KB, not 72.
+
+| Bytes as words, against punctuation that goes with the word before it | Real prose | `tickets`' body | `events`' JSON | The ledger's memo |
+|---|--:|--:|--:|--:|
+| Punctuation by itself, and a space with the word after it | -2 to +5% | -4% | +3% | +14% |
+| Punctuation by itself, and a space with the word before it | +1 to +4% | +1% | +4% | +3% |
+| **Both with the word after them** | -3 to -5% | -6% | -9% | +15% |
+
+So a sample is cut in the old way and in the last, and the one with fewer distinct words is used. The decoder never knew where words are cut, so the format is the same.
+A row of `tickets` went from 126.8 to 120.9 bytes, and one of `events` from 87.6 to 85.4. The ledger's 39.5 did not change: all but about 4 of them are the entropy of its made-up values, and the rest is mostly the vocabulary that each piece repeats.
+
+The encoder alone, at its best of 25 runs, went from 9.6 to between 5.2 and 6.0 s a GB on `tickets`, and from 7.9 to between 4.5 and 5.5 on `events`. On the ledger it stayed at 2.3 to 2.5.
+Three smaller changes were measured only together with these: a piece's text is no longer kept while it is rendered, escapes are found eight bytes at a time, and planes that look random get no Huffman table.
+The ledger's profile is flat, with 18% in the scan, 26% in text, hashes and splitting into columns, and 41% in packing.
+
 ## When an export node dies
 
 We had guessed that too few voters were at work, and rendering further ahead had not helped. The cause is their total pace. A row was charged over 4 µs,

@@ -39,7 +39,9 @@ func (f *File) SendBatch(ctx context.Context, client Client, offsets []int64, ke
 			entries = append(entries, piece.Entry{Offset: offset, Tag: got.Holds.Tag, Digest: got.Holds.Digest, Shape: got.Holds.Shape})
 		}
 	}
-	f.renderAhead(ctx, last, as)
+	if len(members) > 0 { // otherwise the pieces that the client is about to ask for come first
+		f.renderAhead(ctx, last, as)
+	}
 
 	table := piece.AppendTable(nil, entries)
 	announce(int64(len(table)) + frameBytes)
