@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A leader answers a read only once a majority of confirmed voters has said, after the read came, that it is still in the leader's term.
@@ -125,23 +126,39 @@ func (r *Replica) InOffice(term uint64, generation uint32) bool {
 
 // Confirm returns once a replica has applied every command that was answered before the call, or has stopped leading.
 func (cf *Confirmer) Confirm(ctx context.Context, r *Replica) (Confirmation, error) {
-	first := make(chan Confirmation, 1)
-	cf.Try(r, Into(first))
-	select {
-	case c, ok := <-first:
-		if ok {
-			return c, nil
-		}
-		return cf.insist(ctx, r)
-	case <-ctx.Done():
-		return Confirmation{}, ctx.Err()
+	confirmed, troubled := make(chan Confirmation, 1), make(chan struct{}, 1)
+	// Every poll stays open, so an answer counts however late it comes.
+	newPoll := func(term uint64) *poll {
+		p := cf.newPoll(r.descriptor.Load(), Leadership{r.host.Node, term}, func(c Confirmation, ok bool) {
+			if !ok {
+				wait.Signal(troubled)
+				return
+			}
+			select {
+			case confirmed <- c:
+			default:
+			}
+		})
+		p.patient = true
+		return p
 	}
+	if o := r.office.Load(); o != nil && r.Progress() >= o.needs {
+		newPoll(o.term).askQuickest()
+		select {
+		case c := <-confirmed:
+			return c, nil
+		case <-ctx.Done():
+			return Confirmation{}, ctx.Err()
+		case <-troubled:
+		}
+	}
+	return r.insist(ctx, newPoll, confirmed)
 }
 
 // insist asks every voter again and again. It keeps the group awake, so that a leader with no majority steps down.
-func (cf *Confirmer) insist(ctx context.Context, r *Replica) (Confirmation, error) {
+func (r *Replica) insist(ctx context.Context, newPoll func(term uint64) *poll, confirmed <-chan Confirmation) (Confirmation, error) {
 	var began *office
-	confirmed, applied := make(chan Confirmation, 1), make(chan struct{}, 1)
+	applied := make(chan struct{}, 1)
 	for pause := leastRetry; ; pause = min(2*pause, mostRetry) {
 		leads := false
 		err := r.withGroup(func(g *group) {
@@ -159,14 +176,7 @@ func (cf *Confirmer) insist(ctx context.Context, r *Replica) (Confirmation, erro
 			return Confirmation{}, ErrNotLeader
 		}
 		if r.Progress() >= began.needs {
-			p := cf.newPoll(r.descriptor.Load(), Leadership{r.host.Node, began.term}, func(c Confirmation, _ bool) {
-				select {
-				case confirmed <- c:
-				default:
-				}
-			})
-			p.patient = true
-			p.askAll()
+			newPoll(began.term).askAll()
 		}
 		select {
 		case c := <-confirmed:
@@ -184,7 +194,7 @@ type poll struct {
 	confirmer  *Confirmer
 	term       uint64
 	descriptor *base.Descriptor
-	patient    bool // it never fails, and so may never end
+	patient    bool // it reports each failure and stays open, and so may never end
 	done       func(Confirmation, bool)
 	over       atomic.Bool
 
@@ -263,7 +273,7 @@ func (p *poll) agree(voter memberSet, revoked uint64) {
 }
 
 func (p *poll) fail() {
-	if !p.patient && !p.over.Swap(true) {
+	if p.patient || !p.over.Swap(true) {
 		p.done(Confirmation{}, false)
 	}
 }

@@ -124,6 +124,29 @@ func TestANodeThatPassesAReadOnCountsItsOwnReplicaOnlyInTheLeadersTerm(t *testin
 	})
 }
 
+// lateOnce answers the first questions after a second, and no later one.
+type lateOnce struct {
+	port
+	until time.Time
+}
+
+func (p lateOnce) Question(to base.NodeID, question []byte, timeout time.Duration, done func([]byte, error)) {
+	if time.Now().After(p.until) {
+		done(nil, context.DeadlineExceeded)
+		return
+	}
+	p.port.Question(to, question, timeout, func(answer []byte, err error) { time.AfterFunc(time.Second, func() { done(answer, err) }) })
+}
+
+func TestALateAnswerToTheFirstQuestionStillConfirms(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := NewConfirmer(lateOnce{port{r, 1}, time.Now().Add(lostSlack / 2)}).Confirm(ctx, r.leader("k", 1))
+		r.check(err)
+	})
+}
+
 func TestACutOffLeaderServesNoStaleRead(t *testing.T) {
 	for name, idle := range map[string]time.Duration{"awake": 0, "asleep": 2 * idleTicks * tick} {
 		t.Run(name, func(t *testing.T) {

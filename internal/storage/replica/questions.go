@@ -25,6 +25,7 @@ const (
 	lostSlack    = 100 * time.Millisecond // and a first try fails if it takes this much more
 	slowEvery    = 4 * time.Millisecond   // between looks for slow nodes
 	memoryTime   = time.Second            // how long a node's usual time, or its refusal, is held against it
+	mostUsual    = 10 * time.Millisecond  // a longer usual time is more likely that of a pause than of the link
 	refusalCost  = 50 * time.Millisecond
 )
 
@@ -158,7 +159,7 @@ func (r *respondent) look() {
 	var slow, lost []item
 	r.mu.Lock()
 	for i, q := range r.sent {
-		late := time.Since(q.left) - 2*r.usual
+		late := time.Since(q.left) - 2*min(r.usual, mostUsual)
 		if late > slowSlack && !q.slow {
 			slow, q.slow = append(slow, q.items...), true
 		}
