@@ -66,6 +66,7 @@ type call struct {
 	settled        bool          // an answer has given that commit's outcome
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one
+	ofDownload     bool          // it is quick, and may take one of the many connections that a download has left idle
 	rescue         bool          // a node that cannot serve may still answer it
 	sent           string        // the date of the present attempt, if it has one
 	authorization  []string      // nil: the client's key
@@ -155,6 +156,9 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 			}
 		})
 		defer watchdog.Stop()
+		if call.ofDownload {
+			defer c.replaceIfStalled(ctx, cancel, retry)()
+		}
 		resp, f = c.roundTrip(n, c.request(ctx, n, call))
 	}
 	if f != nil {

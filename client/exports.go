@@ -70,7 +70,7 @@ func (c *Client) Exports(ctx context.Context) ([]Export, error) {
 
 // Export describes one export, even if it has ended.
 func (c *Client) Export(ctx context.Context, id string) (Export, error) {
-	return get[Export](ctx, c, exportPath(id), "")
+	return exchange[Export](ctx, c, call{method: http.MethodGet, path: exportPath(id), ofDownload: true}, nil)
 }
 
 // DeleteExport finishes an export, so that the cluster can let go of its instant.
@@ -88,13 +88,13 @@ func (c *Client) FinishExport(ctx context.Context, id, sha256 string) error {
 }
 
 func (c *Client) endExport(ctx context.Context, id, query string) error {
-	_, err := c.do(ctx, &call{method: http.MethodDelete, path: exportPath(id), query: query, effect: deletion})
+	_, err := c.do(ctx, &call{method: http.MethodDelete, path: exportPath(id), query: query, effect: deletion, ofDownload: true})
 	return err
 }
 
 // ConfirmProgress says that the bytes below offset are safely stored and will not be asked for again.
 func (c *Client) ConfirmProgress(ctx context.Context, id string, offset int64) error {
-	confirm := call{method: http.MethodPost, path: exportPath(id) + "/progress"}
+	confirm := call{method: http.MethodPost, path: exportPath(id) + "/progress", ofDownload: true}
 	return c.send(ctx, confirm, map[string]int64{"offset": offset})
 }
 
@@ -112,7 +112,7 @@ func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, 
 // piecesFrom asks a given node first, unless that is nil.
 func (c *Client) piecesFrom(ctx context.Context, n *node, id string, offset int64) ([]Piece, error) {
 	body, err := c.do(ctx, &call{
-		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset), prefer: n,
+		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset), prefer: n, ofDownload: true,
 		accept: func(body []byte) bool { return gjson.GetBytes(body, "pieces").Exists() },
 		// The list may be longer than a bad link can carry without a drop, so the part of it that arrived is used.
 		usable: func(prefix []byte) bool { return len(wholePieces(prefix)) > 0 },

@@ -287,6 +287,7 @@ func (f *fetch) attempt(
 	if errors.Is(fail.err, errMoved) {
 		retry.failed = f.pace.slowNodes() // the node that it moves to may have failed it before
 	}
+	f.client.distrustIdle(fail.err)
 	stalled := errors.Is(fail.err, errStalled)
 	if f.patient = (f.patient || stalled) && body.received.Load() == 0; stalled {
 		f.stalls++

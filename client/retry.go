@@ -25,6 +25,7 @@ type retrier struct {
 	picked   time.Time // when its last attempt began
 	hangs    int       // attempts whose time was not counted
 	silences int       // attempts that were given up for want of an answer
+	stalled  bool      // a connection has been replaced for that
 	failed   []*node   // in this round
 	unusable []*node   // the given nodes whose scheme or certificate cannot work
 	backoff  time.Duration

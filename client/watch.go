@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -24,9 +25,33 @@ func (f *fetch) limitsOn(n *node, retry *retrier, req *http.Request) limits {
 		slow: f.pace.limit() << min(f.detours, 6), absent: f.absentHome(n),
 	}
 	if !f.patient {
-		l.stall = (stallTime + stallRoundTrips*f.client.nodes.leastRoundTrip()) << min(f.stalls, 6)
+		l.stall = f.client.stallLimit() << min(f.stalls, 6)
 	}
 	return l
+}
+
+func (c *Client) stallLimit() time.Duration {
+	return stallTime + stallRoundTrips*c.nodes.leastRoundTrip()
+}
+
+// replaceIfStalled cancels an attempt of a quick call if it takes as long as a stall, but only once in a call, since the node may just be slow.
+func (c *Client) replaceIfStalled(ctx context.Context, cancel context.CancelCauseFunc, retry *retrier) (end func()) {
+	timer := time.AfterFunc(c.stallLimit(), func() { cancel(errStalled) })
+	if retry.stalled {
+		timer.Stop()
+	}
+	return func() {
+		timer.Stop()
+		retry.stalled = retry.stalled || errors.Is(context.Cause(ctx), errStalled)
+		c.distrustIdle(context.Cause(ctx))
+	}
+}
+
+// distrustIdle closes the idle connections if an attempt has ended in silence. A NAT that has forgotten one has probably forgotten all.
+func (c *Client) distrustIdle(cause error) {
+	if errors.Is(cause, errStalled) || errors.Is(cause, errSilent) {
+		c.closeIdle()
+	}
 }
 
 // watch cancels an attempt in four cases: its node has stopped, its connection has stalled, it is slow while other nodes could be asked,
