@@ -47,7 +47,7 @@ func (f *fetch) receiveStriped(tag piece.Tag, body *watchedBody) error {
 	for at := had; at < end; {
 		n, err := body.Read(frames[at:end])
 		at += n
-		if *p.frames = frames[:at]; err == io.EOF {
+		if *p.frames = frames[:at]; err == io.EOF { //nolint:errorlint // a wrapped one is a dropped link
 			return nil // if that is too soon, it is a bad copy
 		} else if err != nil && at < end {
 			return err

@@ -26,7 +26,7 @@ type run struct{ stored, text []byte }
 // WriteTo decodes short frames on several cores. Whatever follows the last of those, be it a long frame, a head or damage, is left to Read.
 func (r *reader) WriteTo(w io.Writer) (written int64, err error) {
 	if !r.begun {
-		if err := r.beginRun(); err == io.EOF {
+		if err := r.beginRun(); err == io.EOF { //nolint:errorlint // a wrapped one is no clean end
 			return 0, nil
 		} else if err != nil {
 			return 0, err

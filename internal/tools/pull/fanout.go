@@ -40,14 +40,14 @@ func (f *fanOut) Write(p []byte) (written int, err error) {
 
 // ReadFrom spares [io.Copy] a copy.
 func (f *fanOut) ReadFrom(r io.Reader) (total int64, err error) {
-	for err == nil {
+	for {
 		n, readErr := r.Read(f.room())
-		total, err = total+int64(n), cmp.Or(f.add(n), readErr)
+		if total, err = total+int64(n), f.add(n); err != nil || readErr == io.EOF {
+			return total, err
+		} else if readErr != nil {
+			return total, readErr
+		}
 	}
-	if err == io.EOF {
-		return total, nil
-	}
-	return total, err
 }
 
 func (f *fanOut) room() []byte { return f.chunks[f.open][len(f.chunks[f.open]):copyBufferBytes] }
