@@ -38,8 +38,8 @@ func (m *Machine) revokeIn(table base.TableID, s Subject) {
 	if m.noteRevocation(); m.Format < 4 {
 		return
 	}
-	others := slices.DeleteFunc(m.Catalog.Revocations, func(r Revocation) bool { return r.Subject == s && r.Table == table })
-	m.Catalog.Revocations = append(others, Revocation{m.Catalog.Version, s, table})
+	m.Catalog.Revocations = slices.DeleteFunc(m.Catalog.Revocations, func(r Revocation) bool { return r.Subject == s && r.Table == table })
+	m.Catalog.Revocations = append(m.Catalog.Revocations, Revocation{m.Catalog.Version, s, table})
 }
 
 func (m *Machine) completeRevocations(versions []CatalogVersion) {
