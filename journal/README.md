@@ -80,6 +80,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [timestamps](timestamps.md) | The oracle, and how an instant is pinned | |
 | [hot-keys](hot-keys.md) | Writes that share a key | Waiting for the other holders, by [verdicts](verdicts.md) |
 | [verdicts](verdicts.md) | The meta group decides every commit, so that a hot key waits for nobody | |
+| [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
+| [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |

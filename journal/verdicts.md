@@ -43,6 +43,35 @@ We had rejected the last before, for its load, without measuring that. Every tra
 ## The model
 
 `txn.TestNoOrderOfVerdictsAndFindingsShowsAWrongRow` searches every order of some deposits' prepares, verdicts, previews, commits and ends, with inquiries and a change of leader. It runs the product's two state machines.
+Two deposits give 10,675 states. Three, with no change of leader and nothing forgotten, give 56,748.
 
 **It found a wrong read that the earlier design had too.** A leader is confirmed for a read, and pauses. Its successor prepares and commits an add. The old leader then previews a higher commit that it had prepared itself, and the read takes that row, which lacks the add.
 The simulation had passed 1,500 seeds, since its reads take no time. A read now takes only a preview that was there before its confirmation, and otherwise the store's row.
+
+## Measured
+
+Each figure is from one run of `tidemark bench --dev`, with a round trip of 2 ms, on a host that other jobs kept busy.
+
+| Load | Nodes | Committed | Median, ms | p99 |
+|---|---|---|--:|--:|
+| 6,000 transfers a second to one account. 16 nodes on 6 cores are stopped for 20 ms of every 100, and two of them for 60 of 200. | `3d4643c` | 69% | 6,600 | |
+| | This change alone | All | 72 | 138 |
+| 15,000 to one account, on 3 nodes that share 5 cores | `3d4643c`, with the new client | All but 2 | 222, rising to 3,031 | 6,062 |
+| | With [crowded ranges](crowded-ranges.md) too, two runs | All | 25, 46 | 1,098, 153 |
+| The same, each transfer over two tables, on a host that was 87% busy | With crowded ranges too | All | 67 | 2,130 |
+| 7,000 row writes a second, uniform keys, 940 replicas on each of 3 nodes | Just before | All | 19.2 | 30.7 |
+| | This change alone | All | 20.6 | 32.0 |
+
+So with uniform keys it costs 7% of the median, and CPU went from 3.05 to 3.14 cores. At 15,000 a second the nodes' cores are nearly full, and a p99 of over a second is a 429 and its repeat.
+
+**The meta leader's load.** A throwaway build had 16 nodes ask as 96 would, each with a batch of pleas and an inquiry every 8 ms, of a meta group of five. All shared 8 cores.
+
+| Commits a second | The leader's cores | Mean wait for a verdict |
+|--:|--:|--:|
+| 72,000 | 1.6 to 1.7 | 3 to 7 ms |
+| 287,000 | 1.9 | 13 ms, and it then fell behind at 267,000 |
+
+The cost follows the 24,000 requests a second, and hardly the commits. The state machine takes 1.8 µs for each (`BenchmarkHearing`). So the ceiling there was about 270,000 a second, and 96 real links would cost more system calls than these 16.
+By the encoding, a commit puts about 60 bytes in the log, which is 4 MB a second at 70,000. Sending an inquiry with the same node's pleas would halve the requests, and was not built.
+
+In the fault suite, killing the meta leader held writes up for 0.70 s. We did not measure whether a large command of the catalog delays commits more than it delayed timestamps. They now queue behind it in the log.
