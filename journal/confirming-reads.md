@@ -39,6 +39,11 @@ The last change does not touch the Go client's reads, so its gain is the fall in
 On five nodes with 500,000 rows, 10,000 reads and 10,000 row writes a second, p50 and p99 were 0.21 and 1.6 ms, against 3.9 and 8.1 for the third release.
 On 64 nodes that shared the six cores, with 4,000 reads and 500 row writes a second, the median was 0.32 ms. The p99 was 5.4 ms at first and 1.8 ms later in the same run.
 
+## A mistake
+
+At first a question that was 100 ms late counted as lost, and its answer was thrown away. A leader that had itself been paused then needed another round, and `TestADamagedNodeIsRebuilt` failed in 2 of 9 cases.
+A caller that waits now takes any answer, however late, and that test passed 32 of 32.
+
 ## What is not known
 
 We did not find the peak. At 60,000 reads a second the load's two cores were full, and many of its reads went by plain HTTP.

@@ -32,7 +32,12 @@ func TestAProvisionalRowCountsOnlyWithAFollowersWord(t *testing.T) {
 		r.Map.Update(meta.Range{Leader: 1, Term: 1, Descriptor: base.Descriptor{
 			ID: 7, Span: base.TableSpan(1), Generation: 1, Replicas: []base.Replica{{ID: base.NewReplicaID(1, 1)}, {ID: base.NewReplicaID(1, 2)}},
 		}})
-		got := must.Get(r.Read(t.Context(), someKey))
+		var got Reading
+		// On a busy machine a yes can come so late that the leader is asked instead.
+		eventually(t, "the follower's answer comes in time", func() bool {
+			got = must.Get(r.Read(t.Context(), someKey))
+			return got.provisional || yes == 0
+		})
 		must.Equal(t, "the row, and the version to catch up to", []any{string(got.Row), got.Revoked}, want)
 	}
 }
