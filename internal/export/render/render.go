@@ -37,11 +37,12 @@ type Renderer struct {
 	metrics *metrics.Set
 	scans   *semaphore.Weighted
 	short   *semaphore.Weighted // the same for short pieces of slices, so that those do not wait behind long ones
+	sorts   *precedence
 }
 
 // New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
 func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale) *Renderer {
-	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale)), semaphore.NewWeighted(Slots(scale))}
+	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale)), semaphore.NewWeighted(Slots(scale)), newPrecedence(Slots(scale))}
 }
 
 // mostSlots bounds the pieces that a node with many cores works on at once. Each takes up to 35 MB as columns.
@@ -109,6 +110,12 @@ func (n *Renderer) inSlot(ctx context.Context, req piece.Request, render func() 
 	slots := n.scans
 	if req.Recipe != "" && req.Want.Size.Bytes <= shortBytes {
 		slots = n.short
+	} else if !req.Stored {
+		leave, err := n.sorts.follow(ctx)
+		if err != nil {
+			return piece.Result{}, err
+		}
+		defer leave()
 	}
 	resume := pace.Waiting(ctx)
 	err := slots.Acquire(ctx, 1)

@@ -151,6 +151,9 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 
 // sortBatch appends to b a batch's sorted copy, in a recipe's order.
 func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, b *piece.Buffer) error {
+	if s.replicasFor(piece.Request{From: from.Span.Start})[0].ID == s.source.Self() { // otherwise it mostly waits
+		defer s.renderer.MakeWay()()
+	}
 	builder := spareBuilders.Get().(*sorted.Builder)
 	defer spareBuilders.Put(builder)
 	builder.Reset()
