@@ -58,6 +58,7 @@ type Governor struct {
 	queue               queue
 	link                queue // sending passes through this one as well
 	repairOut, repairIn *rate.Limiter
+	standIn             *rate.Limiter
 	streams             *streams // nil unless the node is dedicated
 	samples             [signals]samples
 	sawTraffic          atomic.Bool // in this period
@@ -80,6 +81,7 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g.queue.init()
 	g.link.init()
 	g.repairOut, g.repairIn = rate.NewLimiter(repairRate, repairBurst), rate.NewLimiter(repairRate, repairBurst)
+	g.standIn = rate.NewLimiter(repairRate, repairBurst)
 	g.writeBytes.Store(MaxWrite)
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
@@ -94,6 +96,9 @@ func Start(ctx context.Context, cfg Config) *Governor {
 
 // Wait blocks until a party may do a piece of work. cost is about how much of a core's time that work takes.
 func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) error {
+	if party == StandIn {
+		return g.atLeast(ctx, g.standIn, int(cost/standInCost), cost)
+	}
 	return g.queue.wait(ctx, party, cost)
 }
 
@@ -108,8 +113,12 @@ func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write fun
 	}
 	for from := int64(0); from < bytes; {
 		to := min(from+g.writeBytes.Load(), bytes)
-		for _, q := range []*queue{&g.queue, &g.link} {
-			if err := q.wait(ctx, party, time.Duration(to-from)*SendCost); err != nil {
+		cost := time.Duration(to-from) * SendCost
+		if err := g.Wait(ctx, party, cost); err != nil {
+			return err
+		}
+		if party != StandIn {
+			if err := g.link.wait(ctx, party, cost); err != nil {
 				return err
 			}
 		}
@@ -202,6 +211,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		limit := repairs.note(o.live && steering.io.slowed(Peer, o))
 		g.repairOut.SetLimit(limit)
 		g.repairIn.SetLimit(limit)
+		g.standIn.SetLimit(limit)
 		g.limited.Store(o.live)
 		if g.writeBytes.Store(MaxWrite); pace != unlimited {
 			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))

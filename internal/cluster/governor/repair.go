@@ -23,6 +23,18 @@ func (g *Governor) Repair(ctx context.Context, sending bool, bytes int, cost tim
 	if sending {
 		limiter = g.repairOut
 	}
+	return g.atLeast(ctx, limiter, bytes, cost)
+}
+
+// StandIn is the party of the rows that a voter scans and sends in place of an observer. Every partner waits for those,
+// so they may go as fast as a repair, and give way as that does. They take nothing from the rate for repairs.
+const StandIn Party = "stand-in"
+
+// standInCost is what scanning and sending a byte costs, so the full rate takes a quarter of a core.
+const standInCost = 5 * time.Nanosecond
+
+// atLeast blocks until either a limiter or the pace allows some work.
+func (g *Governor) atLeast(ctx context.Context, limiter *rate.Limiter, bytes int, cost time.Duration) error {
 	for ; bytes > repairBurst; bytes -= repairBurst {
 		limiter.ReserveN(time.Now(), repairBurst)
 	}

@@ -40,3 +40,21 @@ func TestOnlyALastingQueueAtTheLinkLowersTheRateForRepairs(t *testing.T) {
 	must.Equal(t, "the rate on a full link", after(20, func(int) bool { return true }), leastRepairRate)
 	must.Equal(t, "the rate 10 s later", after(100, func(int) bool { return false }), repairRate)
 }
+
+func TestRowsInPlaceOfAnObserversGoAtTheRateOfARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slice = 100_000
+		g := &Governor{standIn: rate.NewLimiter(repairRate, repairBurst)}
+		g.writeBytes.Store(MaxWrite)
+		for _, q := range []*queue{&g.queue, &g.link} {
+			q.init()
+			q.setShare(minPace, minBurst) // nothing runs the queue, so it never grants
+		}
+		began := time.Now()
+		for range int(10 * repairRate / slice) {
+			must.Do(g.Wait(t.Context(), StandIn, slice*(standInCost-SendCost)))
+			must.Do(g.Send(t.Context(), StandIn, slice, func(_, _ int64) error { return nil }))
+		}
+		must.Equal(t, "the time", time.Since(began).Round(time.Second/10), 10*time.Second)
+	})
+}

@@ -178,7 +178,7 @@ func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
 
 // party returns the party that the work is charged to. That is the client's, unless the work serves all clients.
 func (w Work) party(ctx context.Context) governor.Party {
-	if party, known := ctx.Value(partyKey{}).(governor.Party); known && (w == ToClient || w == Inspecting || w == Unpacking) {
+	if party, known := ctx.Value(partyKey{}).(governor.Party); known && (party == governor.StandIn || w == ToClient || w == Inspecting || w == Unpacking) {
 		return party
 	}
 	return governor.Everyone

@@ -41,6 +41,9 @@ type Request struct {
 	Recipe  base.RecipeID
 	Measure bool // the latter is asked for their runs instead
 
+	// StandIn says that an export node asks a voter for stored rows, since no observer can give them.
+	StandIn bool
+
 	SortedBy string `msg:"-"` // see [ID]
 }
 

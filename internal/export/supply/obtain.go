@@ -208,10 +208,11 @@ func (s *Supplier) renderAt(ctx context.Context, node meta.Node, req piece.Reque
 }
 
 func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	req.StandIn = node.ID != s.source.Self() && node.Role != meta.ExportNode && s.onExportNode()
 	if req.Stored {
 		return s.awaitReplica(ctx, node, req, b)
 	}
-	req.Stored = node.ID != s.source.Self() && node.Role != meta.ExportNode && s.onExportNode()
+	req.Stored = req.StandIn
 	res, err := s.awaitReplica(ctx, node, req, b)
 	if err != nil || !res.Stored {
 		return res, err

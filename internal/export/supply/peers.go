@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
@@ -160,6 +161,9 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce func(context.Context
 		}
 		ctx, unfollow := s.pacer.Follow(r.Context())
 		defer unfollow()
+		if req.StandIn {
+			ctx = pace.WithParty(ctx, governor.StandIn)
+		}
 		out := peerWriter{w}
 
 		var b *piece.Buffer
