@@ -55,14 +55,19 @@ Each figure is from one run of `tidemark bench --dev`, with a round trip of 2 ms
 | Load | Nodes | Committed | Median, ms | p99 |
 |---|---|---|--:|--:|
 | 6,000 transfers a second to one account. 16 nodes on 6 cores are stopped for 20 ms of every 100, and two of them for 60 of 200. | `3d4643c` | 69% | 6,600 | |
+| | Just before, with the new client | All | 140 | 264 |
 | | This change alone | All | 72 | 138 |
+| | With later changes, beside the run of "just before" | All | 79 | 167 |
 | 15,000 to one account, on 3 nodes that share 5 cores | `3d4643c`, with the new client | All but 2 | 222, rising to 3,031 | 6,062 |
 | | With [crowded ranges](crowded-ranges.md) too, two runs | All | 25, 46 | 1,098, 153 |
 | The same, each transfer over two tables, on a host that was 87% busy | With crowded ranges too | All | 67 | 2,130 |
 | 7,000 row writes a second, uniform keys, 940 replicas on each of 3 nodes | Just before | All | 19.2 | 30.7 |
 | | This change alone | All | 20.6 | 32.0 |
 
-So with uniform keys it costs 7% of the median, and CPU went from 3.05 to 3.14 cores. At 15,000 a second the nodes' cores are nearly full, and a p99 of over a second is a 429 and its repeat.
+So in that model the collapse was already gone without this change, which halves the hot writes' time. The other writes' median went from 70 ms to 64 and 82.
+Four more runs of it, two with each design, did not finish while the host was swamped.
+
+With uniform keys it costs 7% of the median, and CPU went from 3.05 to 3.14 cores. At 15,000 a second the nodes' cores are nearly full, and a p99 of over a second is a 429 and its repeat.
 
 **The meta leader's load.** A throwaway build had 16 nodes ask as 96 would, each with a batch of pleas and an inquiry every 8 ms, of a meta group of five. All shared 8 cores.
 
