@@ -58,6 +58,11 @@ func (b *Builder) Reset() {
 	clear(b.byKey)
 }
 
+// Expect makes room for some rows of about so many bytes in all.
+func (b *Builder) Expect(rows, bytes int64) {
+	b.rows, b.data = slices.Grow(b.rows, int(rows)), slices.Grow(b.data, int(bytes))
+}
+
 // Len returns how many rows have been added.
 func (b *Builder) Len() int { return len(b.rows) }
 

@@ -157,6 +157,7 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 	builder := spareBuilders.Get().(*sorted.Builder)
 	defer spareBuilders.Put(builder)
 	builder.Reset()
+	builder.Expect(from.Totals.Rows, from.Totals.In[base.NDJSON].Bytes)
 	table, sorting := recipe.Source(), s.pacer.NewMeter(pace.Sorting)
 	key := []byte(base.RowKey(from.Span.Start.Table(), nil))
 	add := func(row schema.Row) error {
