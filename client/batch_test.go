@@ -37,7 +37,8 @@ type columnsTest struct {
 	onAnswer      func(r *http.Request, body []byte) (sent []byte, then func(*http.Request))
 
 	requests, batches, wire atomic.Int64
-	epoch                   atomic.Int64 // connections from earlier ones are silent
+	askedOf                 [3]atomic.Int64 // by node
+	epoch                   atomic.Int64    // connections from earlier ones are silent
 }
 
 func newColumnsTest(t *testing.T, pieces, pieceBytes int) *columnsTest {
@@ -59,7 +60,10 @@ func newColumnsTest(t *testing.T, pieces, pieceBytes int) *columnsTest {
 		conn, err := d.Dial(ctx, network, addr)
 		return &forgettableConn{conn, &d.epoch, d.epoch.Load()}, err
 	}})
-	d.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+	d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if fake.IsDownload(r) {
+			d.askedOf[node].Add(1)
+		}
 		if time.Sleep(d.roundTrip); r.Header.Get(piece.AcceptColumnsHeader) != "" {
 			serve = d.sendColumns
 		}
@@ -189,6 +193,33 @@ func TestALongLinkGetsEnoughConnections(t *testing.T) {
 				d := newColumnsTest(t, tc.pieces, tc.pieceBytes)
 				d.roundTrip, d.perConnection = 240*time.Millisecond, tc.perConnection
 				d.within(tc.limit, nil)
+			})
+		})
+	}
+}
+
+func TestALongLinkIsNotHeldAgainstAHome(t *testing.T) {
+	for name, forgets := range map[string]bool{"that is thin": false, "that forgets its connections": true} {
+		t.Run(name, func(t *testing.T) {
+			fake.Simulate(t, func(t *testing.T) {
+				d := newColumnsTest(t, 1, 600_000) // which takes 12 s
+				d.roundTrip, d.perConnection = 240*time.Millisecond, 8600
+				d.onAnswer = func(_ *http.Request, body []byte) ([]byte, func(*http.Request)) {
+					if !forgets || d.requests.Load() > 1 {
+						return body, nil
+					}
+					return body[:len(body)/4], func(r *http.Request) {
+						var calls sync.WaitGroup
+						for range 40 { // which leave idle connections
+							calls.Go(func() { must.Get(d.client.Export(t.Context(), d.export.ID)) })
+						}
+						calls.Wait()
+						d.epoch.Add(1)
+						fake.Hang(r)
+					}
+				}
+				d.mustRun(client.DownloadOptions{})
+				must.Equal(t, "the requests to other nodes", d.askedOf[1].Load()+d.askedOf[2].Load(), 0)
 			})
 		})
 	}

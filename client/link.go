@@ -44,6 +44,11 @@ func connectionsFor(rate float64, roundTrip time.Duration) int {
 	return int(rate * roundTrip.Seconds() / flightBytes)
 }
 
+// linkTime returns how long one of a full link's connections takes over some bytes.
+func (d *download) linkTime(bytes int64) time.Duration {
+	return d.client.nodes.leastRoundTrip() * time.Duration(bytes) / flightBytes
+}
+
 // fitToLink keeps the window told of the connections that the link needs.
 func (d *download) fitToLink(ctx context.Context) {
 	nodes, rate := d.client.nodes, assumedRate

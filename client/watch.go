@@ -76,11 +76,11 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, body 
 			cancel(errStalled)
 		case time.Since(heard) > l.probe && n.silence() > l.probe:
 			// Any sign of life from the node will do. A probe for each waiting piece would burden a busy node more than the pieces do.
-			if !f.client.nodes.answers(n, l.probe) && !body.moved.Load() {
+			if !f.probe(body, l.probe) && !body.moved.Load() {
 				cancel(errSilent)
 			}
 		}
-		switch waited := time.Since(start) / time.Duration(1+f.others); {
+		switch waited := (time.Since(start) - slowFactor*f.linkTime(body.received.Load())) / time.Duration(1+f.others); {
 		case l.absent != nil && waited > slowFloor && f.client.nodes.usable(l.absent):
 			cancel(errMoved)
 		case f.limiter != nil:
@@ -90,6 +90,16 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, body 
 			cancel(errSlow)
 		}
 	}
+}
+
+// probe reports whether an attempt's node answers a probe. If the node fell silent in the middle of an answer, the link may have forgotten
+// every connection, so the probe gets a new one.
+func (f *fetch) probe(body *watched, within time.Duration) bool {
+	if body.received.Load() > 0 {
+		f.client.closeIdle()
+		within += probeRoundTrips * f.client.nodes.leastRoundTrip()
+	}
+	return f.client.nodes.answers(body.node, within)
 }
 
 // absentHome returns the piece's own node if that is down and n, which stands in for it, is the home of no piece. n is then likely
