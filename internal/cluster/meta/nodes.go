@@ -117,14 +117,14 @@ func (m *Machine) RangesOn(id base.NodeID) (found []base.Descriptor) {
 	return found
 }
 
-// isDeserted reports whether a range's table is closing and not pinned, and most of its voters have left or are leaving.
+// isDeserted reports whether a range's table is closing, is not pinned and has no pending deletion, and most of its voters have left or are leaving.
 // If those are gone for good, no replica of it can ever be moved, and nothing will read one.
 func (m *Machine) isDeserted(d base.Descriptor) bool {
 	table := d.Span.Start.Table()
 	stays := func(id base.NodeID) bool {
 		return slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Staying() })
 	}
-	return m.Format >= 4 && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.isPinned(table) && !d.HasQuorum(stays)
+	return m.Format >= 4 && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.isPinned(table) && !m.Catalog.MayBeRead(table) && !d.HasQuorum(stays)
 }
 
 func (m *Machine) forget(id base.NodeID, keepOut bool) {

@@ -144,3 +144,43 @@ func TestGivingUpANodeEndsADeletionsWaitAndOtherTablesNeverWait(t *testing.T) {
 		t.Error(outcome.Err)
 	}
 }
+
+// Removing a node does not say that it has stopped. Every table is deleted, so that nothing else keeps the two in the cluster.
+func TestRemovingTwoFrozenNodesCompletesNoDeletion(t *testing.T) {
+	needLongStories(t)
+	var afterRemoval, afterGiveUp error
+	// The rig's own tables go too, so its verdict does not count.
+	Try(t, Options{Storage: 5, DeadAfter: 5 * time.Second}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		c.addCounter("counter")
+		two, ids := c.countersMajority()
+		via := Without(c.Storage, two...)[0]
+		var list struct{ Tables []struct{ Name, ETag string } }
+		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables", "", &list) })
+		deleteAll := func() (ofCounter error) {
+			for _, table := range list.Tables {
+				if err := via.Call(http.MethodDelete, "/v1/tables/"+table.Name, "", nil, "If-Match", table.ETag); table.Name == "counter" {
+					ofCounter = err
+				}
+			}
+			return ofCounter
+		}
+		for _, m := range two {
+			m.Suspend()
+		}
+		time.Sleep(failoverTime)
+		c.mustFail("the deletion", deleteAll(), ": 202 ")
+		for _, id := range ids {
+			c.Remove(uint32(id))
+		}
+		time.Sleep(outageTime)
+		afterRemoval = deleteAll()
+		for _, id := range ids {
+			c.GiveUp(uint32(id))
+		}
+		afterGiveUp = deleteAll()
+	})
+	if afterRemoval == nil || !strings.Contains(afterRemoval.Error(), ": 202 ") || afterGiveUp != nil {
+		t.Errorf("the deletion got %v once they were removed, and %v once they were given up", afterRemoval, afterGiveUp)
+	}
+}
