@@ -99,8 +99,11 @@ func (m *Machine) verdictOn(id ranges.TxnID) (ts base.Timestamp, stands bool) {
 	return v.TS, stands
 }
 
+// record stores a verdict, or forgets it if a sweep has passed its attempt.
 func (m *Machine) record(v ranges.Verdict) {
-	m.judge(Verdict{Coordinator: v.Txn.Coordinator, Serial: v.Txn.Serial, TS: v.TS, Began: v.Txn.Began})
+	if m.judge(Verdict{Coordinator: v.Txn.Coordinator, Serial: v.Txn.Serial, TS: v.TS, Began: v.Txn.Began}).Err != nil {
+		m.Verdicts.Forgotten = max(m.Verdicts.Forgotten, v.TS)
+	}
 }
 
 // storeOldCommits moves the commits that were there at its last turn.

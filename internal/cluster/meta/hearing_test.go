@@ -68,3 +68,15 @@ func BenchmarkHearing(b *testing.B) {
 		}
 	}
 }
+
+func TestACommitThatASweepOvertakesInMemoryCountsAsForgotten(t *testing.T) {
+	r, late := newRig(t), pleaFor(1)
+	r.plead(10, late)
+	r.expect("", Command{ForgetVerdicts: late.Txn.Began + 1})
+	for range 2 {
+		r.now = r.now.Add(inMemory)
+		r.expect("", Command{})
+	}
+	want := ranges.Findings{Verdicts: []ranges.Verdict{{Txn: late.Txn}}, Highest: 10, Forgotten: 10}
+	must.Equal(t, "the findings", r.Inquire([]ranges.TxnID{late.Txn}), want)
+}
