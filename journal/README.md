@@ -45,6 +45,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
 | [learners](learners.md) | Observers, which are the copies of ranges on export nodes | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
+| [export-tier](export-tier.md) | What sixteen export nodes waited for, batches of pieces, and shared calls to the meta leader | |
 | [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker |
 | [columns](columns.md) | Typed columns on the wire | Its way of making Parquet was [replaced](parquet.md). |
 | [render-cost](render-cost.md) | A quicker encoder, voters that only scan, and one block for both formats | |

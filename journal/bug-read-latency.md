@@ -1,5 +1,5 @@
 # Point reads slowed by more than half during exports
-Still open. The known causes are fixed, but no night on a quiet machine has been run since, so the limit is not shown to hold.
+Still open where partners run on the nodes' cores. With cores of their own, [three nights of three passed](export-tier.md#the-night-on-one-machine) on a quiet machine.
 
 **Found by** the project's own nights, and a model-run test of a night.
 
@@ -48,7 +48,25 @@ Other work set those ratios as much as the exports did, so they show no gain. Th
 We had guessed that a thread which yields holds up the collector's pauses, since it keeps its processor. But a node collected only once or twice in a night, and handing the processor back changed nothing.
 Most of the miss on shared cores goes when the partners decode elsewhere, and no node can pace that work directly.
 
-**What was not.** A night on a quiet machine, with the change or with the other two. The miss with separate cores has no known cause, and neither have the misses with slow links or a killed export node.
+**Time slices.** The same cluster and 40 partners shared eight cores, with baselines of 0.5 to 0.9 ms. The median read did not change in a night, but the slowest waited about one time slice of the kernel, 2.8 ms,
+behind a partner or the export node. Since Linux 6.12 a thread may choose its slice, and one that wakes with a shorter slice takes the core at once. The guest had other work.
+
+| Slices | Read p99 over each night, ms |
+|---|---|
+| The usual | 3.1, 3.7, 4.5, 4.7 |
+| The partners at idle priority | 3.0 |
+| 0.3 ms for storage nodes | 3.0 |
+| 0.1 or 0.3 ms for those and the load | 1.4, 1.5, 1.5 |
+| 5 ms for the export node and the partners | 2.0 |
+| **10 ms for those** (`ce058e7`) | 2.5, 3.3 |
+| 50 ms for those | 1.3, 1.5 |
+| That, and 0.1 ms for the others | 1.5 |
+
+Two more nights with long slices are left out, since other work had spoilt their baselines, and their copies did not finish in the 20 s allowed. None of the others is within the gate.
+Short slices work only if the application asks for them too. So an export node that shares cores, and `pull` on loopback, ask for long ones. We kept 10 ms, because at 50 a node on full cores
+might answer its peers too late, which we did not test. **Not tried:** yielding inside the partner's decoder.
+
+**What was not.** The miss with separate cores has no known cause, and neither have the misses with slow links or a killed export node.
 The fix cannot see two file systems on one disk, or two virtual machines on one host. Applying entries to observers has no pace, and nor have partners who run on the nodes' cores.
 
 **Cost.** Beside live traffic on shared cores, an export node is about as slow as a storage node. Containers that may run on all of a machine's cores count as sharing them, whatever their quotas.

@@ -45,3 +45,27 @@ The middle column above has all of these but the batches. They were not measured
 | **Send only what is cached, and say so first** | Kept. The client asks for the others singly, as it must anyway for a piece that was cut. A cold piece costs one more round trip. |
 | Put the table in the answer's header | Not built. 64 entries would pass the 4 KiB that nginx allows by default. |
 | Skip the leader, and trust the node's view for a moment | Not built. It trusts a clock, which a frozen machine does not have. |
+
+## What a piece costs
+
+These are one export node's CPU seconds for each GB of NDJSON that one `pull` took over TLS, at `3d4643c` and at `ad75acb`. The tables had 200 to 770 MB, so opening connections counts too.
+Each build ran once, minutes apart, on a busy guest where the same work varies by half. The last three tables were never tuned on.
+
+| Table | Cold | Warm | `--base`, a tenth changed | MB on the wire |
+|---|--:|--:|--:|--:|
+| `ledger` | 8.3, 8.4 | 0.42, 0.23 | 6.0, 2.7 | 159, 159 |
+| `tickets` | 18.8, 12.4 | 0.43, 0.27 | 9.0, 3.5 | 180, 171 |
+| `orders` | 16.4, 17.1 | 0.44, 0.28 | 10.8, 4.0 | 195, 184 |
+| `features` | 12.4, 12.7 | 0.37, 0.24 | 11.8, 4.4 | 92, 92 |
+| `articles` | 30.5, 17.7 | 0.54, 0.38 | 12.8, 5.0 | 279, 259 |
+
+## The night on one machine
+
+Five storage and two export nodes ran on a guest of 32 cores with nothing else on it, with baselines of 20 and 15 s. The host kept the old build's night waiting more than the others.
+
+| Build | Longest wait, s | Baseline read p99, ms | The night's, against that | Partners' CPU s a GB | Verdict |
+|---|---|---|---|---|---|
+| `3d4643c` | 14.8 | 5.44 | 1.43 | 2.54 | Void |
+| `c2db4d2` | 12.5, 13.0, 12.3 | 1.51, 1.56, 1.52 | 1.29, 1.44, 1.12 | 2.06, 2.13, 2.05 | All passed |
+
+The partners' six cores account for 10.5 s of that, and gathering the rush into one instant for 1.2 s. The export nodes used 1.8 of their 3 cores.

@@ -59,3 +59,11 @@ It was to become the documented cron line if it never lost. Later measurements, 
 | The export node's CPU in those runs | 0.12 to 0.14 s | 1.9 to 3.2 s |
 | 10 MB/s and 100 ms, all rows changed; one run | 9.0 s | 9.4 s |
 | The same at 300 ms | 11.0 s | 13.8 s |
+
+## Comparing without text
+
+A node decoded each piece twice, once for the outline and once for the answer, and then parsed the rows that the client lacked. Since `90fe95f` the index of a piece of columns has each row's hash for comparing,
+and those rows are picked straight from the block. A borrowed piece, or the answer for a patched one, is still decoded. The node's cost [fell by 2.2 to 2.7 times](export-tier.md#what-a-piece-costs), to between 2.7 and 5 s a GB, where the aim was 1.
+
+On the ledger, 37% of what is left is packing the answer, since a tenth of a piece has too few repeats for a vocabulary and needs zstd. Picking takes 23%, and reading the index twice 14%.
+The digest's own hashes would have saved the index 4 bytes a row, but released clients compare by another hash, and would have fetched every piece whole.
