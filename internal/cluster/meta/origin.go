@@ -148,6 +148,9 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		return failure(base.PreconditionFailed, "If-Match does not give the etag of the present %s, which was left alone: list it again, to see whether it is the one that you mean", s)
 	case c.Origin.IfMatch == nil && deletes && h.Exists && h.Created > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was created after this request was sent", s))}
+	case deletes && doomed == "" && m.Catalog.isPending(s): // "not found" would say that the deletion is complete
+		m.noteDone(c.Origin, Result{}, nil)
+		return Result{}
 	case !deletes && !h.Exists && h.Deleted > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was deleted after this request was sent", s))}
 	case m.Format < 4 && c.CreateTable != nil && c.CreateTable.Known < h.Freed:

@@ -47,6 +47,10 @@ func (m *Machine) completeRevocations(versions []CatalogVersion) {
 	m.changed()
 }
 
+func (c *Catalog) isPending(s Subject) bool {
+	return slices.ContainsFunc(c.Revocations, func(r Revocation) bool { return r.Subject == s })
+}
+
 // MayBeRead reports whether some node could still serve a table's rows.
 func (c *Catalog) MayBeRead(table base.TableID) bool {
 	return !c.Deleted(table) || slices.ContainsFunc(c.Revocations, func(r Revocation) bool { return r.Table == table })
