@@ -75,20 +75,33 @@ func (c *Client) Export(ctx context.Context, id string) (Export, error) {
 
 // DeleteExport finishes an export, so that the cluster can let go of its instant.
 func (c *Client) DeleteExport(ctx context.Context, id string) error {
-	return c.endExport(ctx, id, "")
+	return c.endExport(ctx, exportPath(id), "")
 }
 
 // FinishExport is [Client.DeleteExport] for a client that has checked all of the export's bytes, so that its [Delivery] shows as verified.
 // The cluster keeps their SHA-256, given in hexadecimal, so that a copy can be checked after the export has ended. It may be empty.
 func (c *Client) FinishExport(ctx context.Context, id, sha256 string) error {
 	if sha256 == "" {
-		return c.endExport(ctx, id, "verified=true")
+		return c.endExport(ctx, exportPath(id), "verified=true")
 	}
-	return c.endExport(ctx, id, "sha256="+url.QueryEscape(sha256))
+	return c.endExport(ctx, exportPath(id), "sha256="+url.QueryEscape(sha256))
 }
 
-func (c *Client) endExport(ctx context.Context, id, query string) error {
-	_, err := c.do(ctx, &call{method: http.MethodDelete, path: exportPath(id), query: query, effect: deletion, ofDownload: true})
+// EndExportByURL ends an export by the right of its signed [Export.URL], which stays valid when the client's key is rotated.
+// With a SHA-256 it does as [Client.FinishExport], and with none as [Client.DeleteExport].
+func (c *Client) EndExportByURL(ctx context.Context, signedURL, sha256 string) error {
+	_, path := splitDownloadURL(signedURL)
+	switch {
+	case path == "":
+		return &Error{Code: BadRequest, Message: "that is not an export's URL"}
+	case sha256 == "":
+		return c.endExport(ctx, path, "")
+	}
+	return c.endExport(ctx, path, "sha256="+url.QueryEscape(sha256))
+}
+
+func (c *Client) endExport(ctx context.Context, path, query string) error {
+	_, err := c.do(ctx, &call{method: http.MethodDelete, path: path, query: query, effect: deletion, ofDownload: true})
 	return err
 }
 

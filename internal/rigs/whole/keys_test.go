@@ -3,12 +3,15 @@ package whole
 import (
 	"context"
 	"fmt"
+	"io"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 func bankIs(op client.Operator, value string) []client.Condition {
@@ -96,6 +99,28 @@ func TestARotatedKeyKeepsItsExportsAndItsOldSecretForTheOverlap(t *testing.T) {
 		must.Equal(t, "with no overlap", []any{b.opens(third), must.Get(last.Export(ctx, e.ID)).State}, []any{0, "active"})
 		_, err := b.admin.RotateKey(ctx, "admin", 0)
 		c.wantRefusal(err, base.InUse, "lock you out")
+		b.end()
+	})
+}
+
+func TestAPullEndsItsExportThoughItsKeyWasRotatedMeanwhile(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		ctx, b := context.Background(), c.newBooks()
+		rotate := sync.OnceFunc(func() { must.Get(b.admin.RotateKey(ctx, "acme", 0)) })
+		job := pull.Job{
+			Client: b.partner, Request: client.ExportRequest{Table: "a", Format: "ndjson"}, Container: pull.Plain,
+			Notify: func(note string) { t.Errorf("the pull said %q", note) },
+			Progress: func(done, _ int64) {
+				if done > 0 {
+					rotate()
+				}
+			},
+		}
+		result := must.Get(job.ToWriter(ctx, io.Discard))
+		e := must.Get(b.admin.Export(ctx, result.ExportID))
+		must.Equal(t, "the export", []string{e.State, e.SHA256}, []string{"released", result.SHA256})
+		_, err := b.partner.Export(ctx, e.ID)
+		must.Equal(t, "what the pull's key gets", client.CodeOf(err), base.Unauthorized)
 		b.end()
 	})
 }

@@ -333,10 +333,15 @@ func (j Job) release(ctx context.Context, export *client.Export, sums *Sums) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	var err error
+	var sum string
 	if sums == nil {
 		err = j.Client.DeleteExport(ctx, export.ID)
 	} else {
-		err = j.Client.FinishExport(ctx, export.ID, sums.Export)
+		sum = sums.Export
+		err = j.Client.FinishExport(ctx, export.ID, sum)
+	}
+	if client.CodeOf(err) == client.Unauthorized { // the key has been rotated meanwhile
+		err = j.Client.EndExportByURL(ctx, export.URL, sum)
 	}
 	if err != nil && client.CodeOf(err) != client.ExportNotFound {
 		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))
