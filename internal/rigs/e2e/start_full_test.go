@@ -18,17 +18,31 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-func TestANodeThatWaitsForRoomSaysSoAndStops(t *testing.T) {
-	t.Parallel()
+// startOnFullDisk restarts a lone node after a file in its folder has taken all the room.
+func startOnFullDisk(t *testing.T, file string) (*localcluster.Cluster, *localcluster.Node) {
 	dir := t.TempDir()
 	mountSmallDisk(t, dir)
-	node := startWatched(t, localcluster.Config{Dir: dir, Nodes: 1}).Nodes()[0]
+	cluster := startWatched(t, localcluster.Config{Dir: dir, Nodes: 1})
+	node := cluster.Nodes()[0]
 	noError(t, node.Stop())
 	node.Log = filepath.Join(t.TempDir(), "node.log") // where there is room
-	if os.WriteFile(filepath.Join(node.Dir, "junk"), make([]byte, smallDisk), 0o600) == nil {
+	if os.WriteFile(filepath.Join(node.Dir, file), make([]byte, smallDisk), 0o600) == nil {
 		t.Fatal("the disk did not fill")
 	}
 	noError(t, node.Start())
+	return cluster, node
+}
+
+func TestANodeThatStartsOnAFullDiskDropsItsSpill(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startOnFullDisk(t, "data/log/0000000001.spill")
+	noError(t, cluster.WaitReady(t.Context()))
+	newCaller(t, cluster).post("/v1/tables", accountsTable("t")).is(201)
+}
+
+func TestANodeThatWaitsForRoomSaysSoAndStops(t *testing.T) {
+	t.Parallel()
+	_, node := startOnFullDisk(t, "junk")
 	await(t, "the node to say why it waits", func() bool { return strings.Contains(node.LogTail(20), "the store waits for room") })
 	noError(t, node.Stop())
 }

@@ -337,6 +337,9 @@ func (n *Node) openLog() error {
 	if err != nil {
 		return err
 	}
+	if disk.AvailBytes < segmentsToJoin*logSegmentBytes(disk) { // the disk guard would drop it, but runs only once the store has had room to open
+		raftlog.RemoveSpill(n.FS, n.folder.Data("log"))
+	}
 	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
 	switch {
 	case err != nil:

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -47,6 +48,16 @@ func OpenSpill(l *Log) (*Spill, error) {
 		}
 	}
 	return s, nil
+}
+
+// RemoveSpill deletes the spill from the folder of a log that is not open.
+func RemoveSpill(fs vfs.FS, dir string) {
+	names, _ := fs.List(dir) // a folder that cannot be listed is for [Open] to create, or report
+	for _, name := range names {
+		if _, ok := parseSpillName(name); ok {
+			_ = fs.Remove(fs.PathJoin(dir, name)) // a file that stays is found by [OpenSpill]
+		}
+	}
 }
 
 // Bytes returns what the files count for against the budget, which is at least their size.
