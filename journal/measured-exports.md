@@ -93,8 +93,8 @@ And each creation of an export, and each look at one, surveyed every range to fi
 
 ## What is left
 
-- When an export node is lost, its sections' rows come from the voters, at their governors' pace: once for the sorted copies, and again for whole copies. Every slice needs every section, so all of them wait.
-  With a zone of three cut off for 20 s under live load, 188 slices of a table of 160 MB took 33 and 37 s. A second observer, or one fetch for both uses, would shorten that.
+- When an export node is lost, its sections' rows come from the voters, [at a repair's rate](settlement-night.md#what-the-full-night-waits-for): once for the sorted copies, and again for whole copies. Every slice needs every section, so all of them wait.
+  At their governors' pace, with a zone of three cut off for 20 s under live load, 188 slices of a table of 160 MB took 33 and 37 s. A second observer, or one fetch for both uses, would shorten that.
 - Each creation and end of an export has the whole catalog encoded and decoded again. With 1,200 exports that is about an eighth of what the nodes spend on them.
 - A slice asks for each section in a request of its own. One request for all of a node's sections would save about a tenth on small tables.
 - The target is missed: the last runs gave 2.9 to 3.5 times, on a noisy machine and small tables, and a cheaper whole copy would raise that. The floor of this design is about 2.2 times: the scan with its check, the text for the measurement, and the rendering. Keeping the measurement's text would save a fifth, at the price of small frames.

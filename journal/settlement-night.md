@@ -31,5 +31,26 @@ Each is one run, with short baselines. The small ones have 160 MB, 6 + 3 nodes, 
 | Full size on 32 cores, a zone killed | 2.3 s | Over 110 s | Over 110 s | 0 of 200 |
 
 - Export nodes that shared cores were held to between 0.05 and 0.13 of a core.
-- At full size the wire carried at most 46 MB/s, and 4 before the fault, where the whole copies' links take 750. The storage nodes used 14 of their 18 cores, and the export nodes 3 of their 6. The cause was not established.
+- At full size the wire carried at most 46 MB/s, and 4 before the fault, where the whole copies' links take 750. The storage nodes used 14 of their 18 cores, and the export nodes 3 of their 6.
 - That night's baseline is worthless: the bench filled its own two cores, and ran seconds behind. The live load needs more of them.
+
+## What the full night waits for
+
+We ran it again with 12 cores for storage, 10 for export nodes, 4 for the load and 6 for partners, and read every node's metrics as it went. It failed again: 24 of 400 copies at 100 s, which were the whole ones, with a median wait of 78 s on the near links.
+Our first guess, that observers were missing or behind, was wrong. None was missing, and none lagged by a second.
+
+| Seconds | Sorted, of about 5.6 GB | Rendered | From voters | The storage nodes' pace, in all |
+|--:|--:|--:|--:|--:|
+| 12, before the kill | 1.2 GB | 4.8 GB | 0 | 0.27 cores |
+| 32, on the two survivors | 1.1 GB | 6.0 GB | 0.3 GB | 0.26 |
+| 73 | 2.5 GB | 7.8 GB | 1.6 GB | 0.30 |
+
+1. **Whole copies starved the sorting.** The export nodes' cores were full. Each of a sort's scans queued behind the dozens of pieces that twelve partners had asked for, and no slice can begin until all is sorted. Now long renderings have an eighth of their slots while a node sorts its own rows.
+2. **Voters sent 30 MB/s in all.** The live load filled 11.1 of the 12 storage cores, so each governor was at its floor. A third of the table is 1.9 GB of stored rows, and is fetched twice. Such rows now have a rate of their own, the same as a repair's: 50 MB/s for each voter, which falls if round trips to peers rise.
+
+| Other ways to do without a lost observer | Why not now |
+|---|---|
+| Fetch once, for both the sorted copy and the piece | It halves the bytes, which still leaves a minute at the floor. It is worth adding. |
+| A second observer in another zone | It would spare the voters altogether, but doubles the export nodes' disk and their work for every write. |
+
+The price of the second change is up to a quarter of a core on each storage node, beyond what its governor would allow, while an export node is away during a night.
