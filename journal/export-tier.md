@@ -59,6 +59,8 @@ Each build ran once, minutes apart, on a busy guest where the same work varies b
 | `features` | 12.4, 12.7 | 0.37, 0.24 | 11.8, 4.4 | 92, 92 |
 | `articles` | 30.5, 17.7 | 0.54, 0.38 | 12.8, 5.0 | 279, 259 |
 
+A second pair gave cold costs of 8.8 and 9.1 for `ledger`, 18.6 and 13.8 for `tickets`, and 17.1 and 18.4 for `orders`. So only tables with much prose gained, and the others may have lost a few percent. We did not find why.
+
 ## The night on one machine
 
 Five storage and two export nodes ran on a guest of 32 cores with nothing else on it, with baselines of 20 and 15 s. The host kept the old build's night waiting more than the others.
