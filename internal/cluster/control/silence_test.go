@@ -16,6 +16,8 @@ func (r membersRig) succeed(after time.Duration) {
 	c.local.Store(r.Leader)
 	r.oracle.Term = r.replica.Leadership().Term
 	must.Get(c.Call(r.ctx, &Request{Heartbeat: &Heartbeat{Cluster: "c", Node: 1}}))
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.began, r.presence, r.inherited = time.Now(), presence{}, c.told.Load().inherit(boottime.Now()+after)
 	r.nodes = map[base.NodeID]*nodeReport{4: {}}
 }

@@ -120,7 +120,10 @@ func TestANodeHasFewPeers(t *testing.T) {
 	for nodes, usual := range map[int]int{16: 4, 64: leastPeers} {
 		l, peers := newLife(t, 1, 0, nodes, 8*nodes), 0
 		for _, n := range l.nodes {
-			peers += l.peersOf(n.ID)
+			own := l.peersOf(n.ID)
+			if peers += own; own > 2*usual {
+				t.Errorf("node %d of %d has %d peers", n.ID, nodes, own)
+			}
 		}
 		if l.wantEven(l.ranges, nodes); peers > nodes*usual*5/4 {
 			t.Errorf("%d nodes have %d peers in all", nodes, peers)
