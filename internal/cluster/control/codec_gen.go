@@ -617,8 +617,8 @@ func (z *FoundExport) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Parts == nil {
 		zb0001Len--
@@ -632,21 +632,25 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Deleted == nil {
+	if z.Confirmed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Survey == nil {
+	if z.Deleted == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x8000
 	}
-	if z.Seat == nil {
+	if z.Survey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
+	if z.Seat == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -741,13 +745,25 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Confirmed"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Confirmed)))
+			for za0004 := range z.Confirmed {
+				o, err = z.Confirmed[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Confirmed", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Deleted"
 			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
-			for za0004 := range z.Deleted {
-				o, err = z.Deleted[za0004].MarshalMsg(o)
+			for za0005 := range z.Deleted {
+				o, err = z.Deleted[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Deleted", za0004)
+					err = msgp.WrapError(err, "Deleted", za0005)
 					return
 				}
 			}
@@ -759,7 +775,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -772,7 +788,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
 			if z.Seat == nil {
@@ -793,21 +809,21 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Activity"
 		o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
-		for za0005 := range z.Activity {
-			o, err = z.Activity[za0005].MarshalMsg(o)
+		for za0006 := range z.Activity {
+			o, err = z.Activity[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Activity", za0005)
+				err = msgp.WrapError(err, "Activity", za0006)
 				return
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
-			for za0006 := range z.News {
-				o, err = z.News[za0006].MarshalMsg(o)
+			for za0007 := range z.News {
+				o, err = z.News[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "News", za0006)
+					err = msgp.WrapError(err, "News", za0007)
 					return
 				}
 			}
@@ -979,22 +995,41 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Deleted":
+		case "Confirmed":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confirmed")
+				return
+			}
+			if cap(z.Confirmed) >= int(zb0005) {
+				z.Confirmed = (z.Confirmed)[:zb0005]
+			} else {
+				z.Confirmed = make([]base.RangeID, zb0005)
+			}
+			for za0004 := range z.Confirmed {
+				bts, err = z.Confirmed[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Confirmed", za0004)
+					return
+				}
+			}
+		case "Deleted":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deleted")
 				return
 			}
-			if cap(z.Deleted) >= int(zb0005) {
-				z.Deleted = (z.Deleted)[:zb0005]
+			if cap(z.Deleted) >= int(zb0006) {
+				z.Deleted = (z.Deleted)[:zb0006]
 			} else {
-				z.Deleted = make([]base.Expulsion, zb0005)
+				z.Deleted = make([]base.Expulsion, zb0006)
 			}
-			for za0004 := range z.Deleted {
-				bts, err = z.Deleted[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Deleted {
+				bts, err = z.Deleted[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Deleted", za0004)
+					err = msgp.WrapError(err, "Deleted", za0005)
 					return
 				}
 			}
@@ -1032,14 +1067,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Seat == nil {
 					z.Seat = new(Seat)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Seat")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Seat")
@@ -1074,40 +1109,40 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Activity":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Activity")
 				return
 			}
-			if cap(z.Activity) >= int(zb0007) {
-				z.Activity = (z.Activity)[:zb0007]
+			if cap(z.Activity) >= int(zb0008) {
+				z.Activity = (z.Activity)[:zb0008]
 			} else {
-				z.Activity = make([]meta.Activity, zb0007)
+				z.Activity = make([]meta.Activity, zb0008)
 			}
-			for za0005 := range z.Activity {
-				bts, err = z.Activity[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Activity {
+				bts, err = z.Activity[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Activity", za0005)
+					err = msgp.WrapError(err, "Activity", za0006)
 					return
 				}
 			}
 		case "News":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "News")
 				return
 			}
-			if cap(z.News) >= int(zb0008) {
-				z.News = (z.News)[:zb0008]
+			if cap(z.News) >= int(zb0009) {
+				z.News = (z.News)[:zb0009]
 			} else {
-				z.News = make([]meta.Range, zb0008)
+				z.News = make([]meta.Range, zb0009)
 			}
-			for za0006 := range z.News {
-				bts, err = z.News[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.News {
+				bts, err = z.News[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "News", za0006)
+					err = msgp.WrapError(err, "News", za0007)
 					return
 				}
 			}
@@ -1129,9 +1164,13 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0003 := range z.Unconfirmed {
 		s += z.Unconfirmed[za0003].Msgsize()
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0004 := range z.Confirmed {
+		s += z.Confirmed[za0004].Msgsize()
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Deleted {
-		s += z.Deleted[za0004].Msgsize()
+	for za0005 := range z.Deleted {
+		s += z.Deleted[za0005].Msgsize()
 	}
 	s += 5 + z.Load.Msgsize() + 7
 	if z.Survey == nil {
@@ -1146,12 +1185,12 @@ func (z *Heartbeat) Msgsize() (s int) {
 		s += 1 + 8 + msgp.StringPrefixSize + len(z.Seat.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Seat.Cores)
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0005 := range z.Activity {
-		s += z.Activity[za0005].Msgsize()
+	for za0006 := range z.Activity {
+		s += z.Activity[za0006].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0006 := range z.News {
-		s += z.News[za0006].Msgsize()
+	for za0007 := range z.News {
+		s += z.News[za0007].Msgsize()
 	}
 	return
 }

@@ -38,6 +38,7 @@ type nodeReport struct {
 	seat     *Seat
 
 	unconfirmed map[base.RangeID]bool // replaced, and never changed
+	confirmed   map[base.RangeID]bool // likewise
 	deleted     []base.Expulsion
 }
 
@@ -204,7 +205,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
 	n.seat, n.wallAt = hb.Seat, l.elapsed()
-	n.unconfirmed, n.deleted = setOf(hb.Unconfirmed), hb.Deleted
+	n.unconfirmed, n.confirmed, n.deleted = setOf(hb.Unconfirmed), setOf(hb.Confirmed), hb.Deleted
 	l.timers.Hear(l.elapsed(), hb.Timers)
 	l.presence.attend()
 	n.absent, n.refuses, n.madeUp = l.presence.absent, hb.Refuses, hb.MadeUp

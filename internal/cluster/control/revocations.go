@@ -22,28 +22,27 @@ type revocations struct {
 
 // hearers returns how each node's replica of a range counts towards the quorum that must have a version of the catalog.
 // A node that has been given up will never serve again, which is as good as having it.
-// An unconfirmed replica counts for less, since an earlier process of its node may only be frozen.
+// A replica that is unconfirmed or missing counts for less, since an earlier process of its node may only be frozen.
 func (l *Leader) hearers(members []meta.Node, version meta.CatalogVersion) func(base.RangeID, base.NodeID) quorum.State {
-	lacking, unconfirmed := map[base.NodeID]bool{}, map[base.NodeID]map[base.RangeID]bool{}
+	stopped, confirmed := map[base.NodeID]bool{}, map[base.NodeID]map[base.RangeID]bool{}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range members {
 		switch report := l.nodes[n.ID]; {
-		case n.Lost:
-		case report == nil || report.catalog < version:
-			lacking[n.ID] = true
-		default:
-			unconfirmed[n.ID] = report.unconfirmed
+		case n.HasStopped():
+			stopped[n.ID] = true
+		case report != nil && report.catalog >= version:
+			confirmed[n.ID] = report.confirmed
 		}
 	}
 	return func(id base.RangeID, node base.NodeID) quorum.State {
-		switch {
-		case lacking[node]:
-			return quorum.Silent
-		case unconfirmed[node][id]:
+		switch ranges, heard := confirmed[node]; {
+		case stopped[node] || ranges[id]:
+			return quorum.Confirmed
+		case heard:
 			return quorum.Unconfirmed
 		}
-		return quorum.Confirmed
+		return quorum.Silent
 	}
 }
 
@@ -146,7 +145,7 @@ func (l *Leader) awaitedFor(pending []meta.Revocation) (nodes []base.NodeID, all
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range members {
-		if !n.Lost && slices.ContainsFunc(pending, func(r meta.Revocation) bool { return slices.Contains(l.revocations.awaited[r.Version], n.ID) }) {
+		if !n.HasStopped() && slices.ContainsFunc(pending, func(r meta.Revocation) bool { return slices.Contains(l.revocations.awaited[r.Version], n.ID) }) {
 			nodes, allDown = append(nodes, n.ID), allDown && !l.up(n)
 		}
 	}

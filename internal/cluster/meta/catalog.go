@@ -55,6 +55,9 @@ type Node struct {
 	Draining bool   // its replicas are moving away; it is removed when it has none
 	Lost     bool   // its data is gone, and it will never answer again
 
+	// Presumed says that it counts as lost only because another store has taken its address. It may just be frozen.
+	Presumed bool `msg:",omitempty" json:",omitempty"`
+
 	Role NodeRole `msg:",omitempty" json:",omitempty"`
 	// PublicURL, if set, is what partners are given in place of URL. Several nodes may share one.
 	PublicURL string `msg:",omitempty" json:",omitempty"`

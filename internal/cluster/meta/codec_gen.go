@@ -8038,36 +8038,40 @@ func (z *Measurement) Msgsize() (s int) {
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
-	if z.Role == 0 {
+	if z.Presumed == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.PublicURL == "" {
+	if z.Role == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Zone == "" {
+	if z.PublicURL == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Moves == 0 {
+	if z.Zone == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Slow == false {
+	if z.Moves == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Slowdowns == 0 {
+	if z.Slow == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Slowdowns == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.Joined == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8097,31 +8101,36 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
 		o = msgp.AppendBool(o, z.Lost)
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Presumed"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Presumed)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Role"
 			o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
 			o = msgp.AppendUint8(o, uint8(z.Role))
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "PublicURL"
 			o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x55, 0x52, 0x4c)
 			o = msgp.AppendString(o, z.PublicURL)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Zone"
 			o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendString(o, z.Zone)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Moves"
 			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Moves)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Slow"
 			o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendBool(o, z.Slow)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Slowdowns"
 			o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x77, 0x64, 0x6f, 0x77, 0x6e, 0x73)
 			o = msgp.AppendUint32(o, z.Slowdowns)
@@ -8133,7 +8142,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "CordonedUntil")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Joined"
 			o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Joined)
@@ -8194,6 +8203,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Lost, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lost")
+				return
+			}
+		case "Presumed":
+			z.Presumed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presumed")
 				return
 			}
 		case "Role":
@@ -8262,7 +8277,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 5 + msgp.BoolSize + 10 + msgp.Uint32Size + 14 + z.CordonedUntil.Msgsize() + 7 + msgp.Uint64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 6 + msgp.StringPrefixSize + len(z.Token) + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.Uint8Size + 10 + msgp.StringPrefixSize + len(z.PublicURL) + 5 + msgp.StringPrefixSize + len(z.Zone) + 6 + msgp.Uint32Size + 5 + msgp.BoolSize + 10 + msgp.Uint32Size + 14 + z.CordonedUntil.Msgsize() + 7 + msgp.Uint64Size
 	return
 }
 

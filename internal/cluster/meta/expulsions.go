@@ -61,7 +61,7 @@ func (m *Machine) giveUp(id base.NodeID) Result {
 	n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id })
 	switch {
 	case n != nil:
-		n.Lost, n.Draining = true, true
+		n.Lost, n.Draining, n.Presumed = true, true, false
 		m.changed()
 	case id > m.LastNode:
 		return failure(base.NotFound, "there is no node %d", id)

@@ -64,8 +64,8 @@ func (m *Machine) join(n Node) Result {
 	}
 	// A new store at an old address means that the old store is gone. The leader has checked that the cluster can spare it.
 	for i := range m.Catalog.Nodes {
-		if old := &m.Catalog.Nodes[i]; old.Addr == n.Addr {
-			old.Lost = true
+		if old := &m.Catalog.Nodes[i]; old.Addr == n.Addr && !old.Lost {
+			old.Lost, old.Presumed = true, m.Format >= 4
 		}
 	}
 	m.LastNode++
@@ -152,6 +152,9 @@ func (m *Machine) HasHad(token string) bool {
 func (m *Machine) WasRemoved(id base.NodeID) bool {
 	return slices.Contains(m.Removed, id) || slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Draining })
 }
+
+// HasStopped reports whether the node itself, or an operator, has said that it will never serve again.
+func (n Node) HasStopped() bool { return n.Lost && !n.Presumed }
 
 func (m *Machine) lose(id base.NodeID) {
 	if n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id }); n != nil {

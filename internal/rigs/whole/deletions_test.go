@@ -184,3 +184,37 @@ func TestRemovingTwoFrozenNodesCompletesNoDeletion(t *testing.T) {
 		t.Errorf("the deletion got %v once they were removed, and %v once they were given up", afterRemoval, afterGiveUp)
 	}
 }
+
+// An empty node takes a frozen follower's address just as its leader freezes too. Nobody has said that either has stopped.
+func TestAFrozenNodeThatWasOnlyReplacedServesNoDeletedTable(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 5}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		c.addCounter("counter")
+		two, _ := c.countersMajority()
+		admin := c.adminAt(Without(c.Storage, two...)[0])
+		defer admin.Close()
+		two[1].Suspend()
+		successor, before := c.Add(two[1].Role), c.Logged("started")
+		successor.TakeName(two[1].Name())
+		c.Publish()
+		successor.Start()
+		for end := time.Now().Add(failoverTime); c.Logged("started") == before && time.Now().Before(end); {
+			time.Sleep(time.Millisecond)
+		}
+		two[0].Suspend()
+		time.Sleep(failoverTime)
+		err := admin.DeleteTable(context.Background(), "counter")
+		if err != nil && client.CodeOf(err) != client.Pending {
+			c.Fatalf("delete the table: %v", err)
+		}
+		c.Isolate(two...)
+		two[1].Resume()
+		two[0].Resume()
+		if err == nil && two[0].Call(http.MethodGet, counterRow, "", nil) == nil {
+			c.Fatalf("a row is served after its table's deletion got 204")
+		}
+		c.Retire(two[1])
+		c.Clients.Rest(false)
+	})
+}

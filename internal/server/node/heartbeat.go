@@ -85,7 +85,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	hb.Parts, hb.News, hb.Timers = x.catalog.Has(), x.news.page(hb.Survey), n.timers.report(sent)
 	old := n.briefing.view.Load()
 	if old != nil {
-		hb.Catalog, hb.Deleted = old.Version, m.deletedReplicas(old.Expelled)
+		hb.Catalog, hb.Deleted, hb.Confirmed = old.Version, m.deletedReplicas(old.Expelled), m.hearers(old)
 		n.briefing.view.Store(n.clock.upToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())

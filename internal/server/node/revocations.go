@@ -26,6 +26,19 @@ func (n *Node) vet(ctx context.Context, key base.Key, got route.Reading) (err er
 	return err
 }
 
+// hearers returns the ranges for which this node has heard of a view's pending revocations. A clone's image may lack some that its original serves.
+func (m *member) hearers(view *meta.View) (ranges []base.RangeID) {
+	if len(view.Revocations) == 0 {
+		return nil
+	}
+	for _, r := range m.host.Replicas() {
+		if r.Confirmed() {
+			ranges = append(ranges, r.Descriptor().ID)
+		}
+	}
+	return ranges
+}
+
 func (n *Node) isReplaced(key base.Key, era base.Era) bool {
 	if len(n.briefing.view.Load().Recoveries) == 0 {
 		return false
