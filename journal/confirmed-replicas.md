@@ -160,6 +160,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | A voter restarts while another is far behind, slow to sync, or cut off from the leader | Writes go on if the third has caught up and the leader is confirmed, but otherwise wait for the slowest of the three. |
 | The same, but the other's disk has no room even for a vote | It has room, it is demoted, or an operator vouches. |
 | After a power cut, a range waits for its last node and not its second | That node is up. |
+| After a power cut, one of a range's nodes is cut from both of the others | A link returns, or an operator vouches. Other nodes could carry its messages, so this is the known issue cut-member-after-power-cut. |
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
 | The survivor restarts after its partner was expelled, and before it has a new one | Every storage node is up, [the partner included](#a-survivor-that-restarts), or an operator vouches. |

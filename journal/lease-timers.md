@@ -49,7 +49,7 @@ In every second run, most voters lose a day from their wall clocks.
 2. **The node never had word of the lease.** It is cut off. In the first run the others are frozen with their clocks for a day, and then grant the lease. In the second they grant it, and are then frozen. The node has counted the day in both, and nobody can order it against the grant.
 3. **The node's process did not run through the outage.** In the first run the outage takes a minute, and the node's clocks leap by a day while it is paused or stopped. That is one wrong clock, which must cost no export. In the second, its clocks are right.
 
-Two things are choices, and both need most wall clocks to be wrong. Timers are in memory, so a process that ran through an outage and ends before it is heard takes them with it. And a voter that holds a grant in its log, but missed its announcement and every briefing since, has no timer for it.
+Two things are choices, and so are the known issue lease-timer-lost. Both need most wall clocks to be wrong. Timers are in memory, so a process that ran through an outage and ends before it is heard takes them with it. And a voter that holds a grant in its log, but missed its announcement and every briefing since, has no timer for it.
 
 The rule assumes that a running process's clock goes at about the right rate, as the leader's count always did. One that runs fast while its node is cut off cannot be told from a freeze of all the others, and shortens leases by its error.
 

@@ -51,7 +51,9 @@ A commit is one step there, since [another model](confirmed-replicas.md#the-mode
 None gives a wrong read, and each of the 17 flaws in `route.TestEachRuleOfAReadIsNeeded` does. Our first model gave false alarms, because it let a rival use votes that the logs would have refused.
 One planted flaw turned out to be none: a joint range that asks only its old voters is safe, since every quorum has a majority of those.
 
-The model has one range. It does not cover a clone whose image is so old that it lacks the range, which the meta leader would count as confirmed.
+The model has one range, and no catalog of nodes. So it missed that the meta leader took every voter to have heard unless it knew otherwise. A model-run review found three that might only be frozen:
+one that was removed and had left the catalog, one whose address an empty node had taken, and one whose clone lacked the range. With each of the first two, whole nodes served a table after its deletion got 204.
+A voter now counts only if it reports a confirmed replica, or has been given up.
 
 ## What no rule can tell
 
@@ -60,7 +62,7 @@ Those must serve, or reads would wait for the meta group's elections. So the fro
 
 The cluster therefore lets nothing that they could contradict happen without one of them, except on somebody's word that they are gone. These are such words:
 
-- `nodes give-up`, and replacing a node.
+- `nodes give-up`.
 - `ranges recover`, for those of the range's nodes that stay silent.
 - Starting both nodes again elsewhere, from copies of their disks. The others cannot tell that from a power cut.
 

@@ -46,4 +46,5 @@ The first command of format 4 reads all records once. A restore holds them all i
 The group comes back if some copy can read its state, and each record that belongs to that state is among the candidates. Otherwise every copy lacks its state or a record that can be read nowhere, and the cluster needs a backup.
 
 If the bad blocks of a copy hide more than about 28,000 versions, as a large file's bad index can, only so many are questioned: first those that a log names, then those that have another version. The rest are taken as found.
-If one of those is wrong, the sum does not match and that copy changes nothing. That takes a record which was created or deleted between two copies' entries, with no trace in any log or file.
+If one of those is wrong, the sum does not match and that copy changes nothing. That takes a record which was created or deleted between two copies' entries, with no trace in any file or in the entries after a saved state.
+The logs' earlier entries could name it, so this limit is a choice, and is the known issue large-meta-restore.
