@@ -1201,7 +1201,7 @@ components:
               disk_bytes: {$ref: "#/components/schemas/Count"}
               disk_free_bytes: {$ref: "#/components/schemas/Count"}
               waiting: {type: string, description: Why a node that answers counts as down. It is given only while the meta group is down.}
-              disk_pressure: {type: integer, minimum: 0, maximum: 5, description: The level in operations.md; 0 is roomy.}
+              disk_pressure: {type: integer, minimum: 0, maximum: 5, description: The level in sizing.md; 0 is roomy.}
               started_at: {type: string, format: date-time, description: "When its process started, by its own clock. Absent while it is down."}
               cpu_s: {type: number, description: Used by that process.}
               read_p99_ms: {type: number}

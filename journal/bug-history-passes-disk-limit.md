@@ -25,7 +25,7 @@ Dropping the history early would let that replica serve a wrong export.
 
 So once half of the memory for waiting history is taken, the store is *choked*, and its leaders keep small commands waiting too. Those that end an instant or split a range do not wait.
 We did not do that at the first pinch, which ordinary traffic can reach whenever an instant is ended for room. A choke lasts for 5 s at most, and comes again only after room has been found.
-Otherwise a node that cannot reach the meta leader would slow its ranges for good. The limit then gives way, as it does in [the other cases](../docs/operations.md#the-disk-for-exports) in which live writes or repair would have to stop.
+Otherwise a node that cannot reach the meta leader would slow its ranges for good. The limit then gives way, as it does in [the other cases](../docs/sizing.md#the-disk-for-exports) in which live writes or repair would have to stop.
 
 On three real nodes, floods of transactions of 4 to 40 KB peaked at 109 to 130% in four rounds of nine. With the change, six rounds of those with `add` peaked at 89 to 97%, and no write was refused.
 The tests are `replica.TestSmallCommandsWaitBrieflyBeforeTheLimitOnHistoryGivesWay` and `store.TestSmallWritesKeepHistoryWithinItsLimit`. The latter had written zeros, which fit once they are compressed, and so had failed for the wrong reason.

@@ -65,7 +65,7 @@ The release had been applied before the crash, so it is known to be committed, a
 
 A first version reached 28.0 MB under that seed, with five more clusters on the same cores. Freeing took 14 s and more there, so snapshots gave up waiting. We then mended the estimate, put history before rows
 in a round, and stopped that work from yielding its core. We did not measure those apart, or repeat so heavy a load. In both builds the suite reports the exports that so small a limit ends, which it does not model,
-and both spent about three minutes in the fault that cuts off the export nodes. [The manual](../docs/operations.md#the-disk-for-exports) lists the cases in which the limit still gives way.
+and both spent about three minutes in the fault that cuts off the export nodes. [The manual](../docs/sizing.md#the-disk-for-exports) lists the cases in which the limit still gives way.
 
 ## What the cache keeps
 

@@ -96,4 +96,4 @@ up every node of its `dev` cluster for dead.
 ## Limit
 
 A hypervisor that freezes a guest together with all of its clocks defeats any lease, since nothing in the guest shows that time has passed. The wall clock
-is no help, because it is corrected only some time after the guest has resumed. [Operations](../docs/operations.md#suspended-machines) says what can then go wrong.
+is no help, because it is corrected only some time after the guest has resumed. [Operations](../docs/failures.md#suspended-machines) says what can then go wrong.

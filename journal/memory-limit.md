@@ -14,7 +14,7 @@
 | **One factor for every existing bound, and a collector that follows the process** (`339aab4`) | Chosen. Each part already had a bound and a behaviour at that bound. |
 
 The factor is the memory beside the rows, divided by 3 GiB, and at most 1. The bounds do not add up to the limit: their worst cases do not come together, and the table in
-[the manual](../docs/operations.md#memory) is the evidence that they fit. The collector's limit is the node's, less a margin of an eighth or 128 MiB, and less whatever is resident outside Go's runtime. That is measured, so
+[the manual](../docs/sizing.md#memory) is the evidence that they fit. The collector's limit is the node's, less a margin of an eighth or 128 MiB, and less whatever is resident outside Go's runtime. That is measured, so
 it also covers C's allocator and the program's text. The least limit is set by one transaction of 16 MiB, of which two clients take a node to about 450 MiB.
 
 The default is half of the machine, with a quarter of that for rows. That is the eighth that rows had before, and from 8 GiB up no bound changes.

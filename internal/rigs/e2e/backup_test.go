@@ -12,7 +12,7 @@ import (
 func TestTheManualsBackupOutlastsLaterRunsThatFail(t *testing.T) {
 	t.Parallel()
 	needTool(t, "jq")
-	page, err := os.ReadFile("../../../docs/operations.md")
+	page, err := os.ReadFile("../../../docs/backups.md")
 	noError(t, err)
 	recipes := regexp.MustCompile("(?s)# Backups\n.*?```sh\n(.*?)```.*?```sh\n(.*?)```").FindStringSubmatch(string(page))
 	backUp, restore := recipes[1], "cd backup-0105 && "+recipes[2]

@@ -334,7 +334,7 @@ func TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied(t *testing.T
 func TestTheWaitInARollingRestartEndsOnlyOnAWholeCluster(t *testing.T) {
 	t.Parallel()
 	needTool(t, "jq")
-	recipe := codeUnder(t, "operations.md", "Upgrades and restarts")
+	recipe := codeUnder(t, "upgrades.md", "Upgrades and restarts")
 	for status, want := range map[string]string{
 		"": "waits", `{"under_replicated":0,"nodes":[{"state":"down"}]}`: "waits", `{"under_replicated":0,"nodes":[{"state":"up"}]}`: "ends",
 	} {
