@@ -21,6 +21,8 @@ const searchPause = 10 * time.Millisecond
 type Client struct {
 	// Clock may be set before the first call. The leader that [Client.Lead] runs has the same, through its host.
 	Clock boottime.Clock
+	// Crew may likewise be replaced. It sends batches, and answers peers.
+	Crew *wait.Crew
 
 	transport  *transport.Transport
 	candidates func() []string // addresses that may lead, or know who does
@@ -42,7 +44,7 @@ type Client struct {
 
 // NewClient returns a client that searches among the given addresses, of which there is at least one.
 func NewClient(t *transport.Transport, candidates func() []string) *Client {
-	c := &Client{transport: t, candidates: candidates}
+	c := &Client{Crew: new(wait.Crew), transport: t, candidates: candidates}
 	c.leader.Store(new(""))
 	return c
 }
@@ -173,7 +175,7 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 		return
 	}
 	l := c.local.Load()
-	go func() {
+	c.Crew.Go(func() {
 		resp := Response{Elsewhere: true}
 		if l != nil {
 			resp = l.serve(l.ctx, &req)
@@ -182,5 +184,5 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 			resp.Leader = guess()
 		}
 		reply(statemachine.Encode(nil, &resp), nil)
-	}()
+	})
 }

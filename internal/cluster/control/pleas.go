@@ -90,11 +90,11 @@ func (c *Client) flush(b *batcher) {
 	}
 	shared := b.next
 	b.next, b.underWay, b.lastSent = nil, b.underWay+1, time.Now()
-	go func() {
+	c.Crew.Go(func() {
 		shared.resp, shared.err = c.callForBatch(&shared.Request)
 		close(shared.done)
 		then(func() { b.underWay-- })
-	}()
+	})
 }
 
 // Plead is [txn.Cluster.Plead], except that it only names the catalog, in [Client.Revoked].

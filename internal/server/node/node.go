@@ -238,7 +238,7 @@ func (n *Node) assemble() (err error) {
 	}
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
-	n.meta.Clock = n.Clock
+	n.meta.Clock, n.meta.Crew = n.Clock, wait.NewCrew(n.life)
 	n.briefing.init()
 	n.governor = governor.Start(n.life, governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,

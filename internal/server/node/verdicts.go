@@ -53,7 +53,7 @@ type inquirers struct{ sync.Map }
 // noteWaiter is [replica.Config.Waiting].
 func (m *member) noteWaiter(r *replica.Replica) {
 	if _, running := m.inquirers.LoadOrStore(r, nil); !running {
-		go m.inquire(r)
+		m.node.meta.Crew.Go(func() { m.inquire(r) })
 	}
 }
 
