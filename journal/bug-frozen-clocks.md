@@ -5,7 +5,7 @@
 **How it showed.** We built the node with a clock that a test can hold back, stopped a leader, wrote through the others, and resumed it with no time passed. It read a balance of 1 after 2 had been acknowledged,
 and it answered 200 to a key whose deletion had been acknowledged. The same lease guarded timestamps. The test of those did not fail on the old code in its one run, so that part rests on reading. No real hypervisor was used.
 
-**Cause.** Four things trusted a clock: reads, timestamps and [previews](../docs/architecture.md#transactions) under a leader's lease of 450 ms, and each node's catalog for 4 s.
+**Cause.** Four things trusted a clock: reads, timestamps and [previews](../docs/transactions.md) under a leader's lease of 450 ms, and each node's catalog for 4 s.
 
 **Fix.** There are no leases.
 
