@@ -123,7 +123,7 @@ func (l *Life) longAbsence() {
 	l.Silence(m)
 	l.MustServe(failoverTime)
 	time.Sleep(l.between(0, 20*time.Second))
-	for range 1 + 2*(l.Seed%2) {
+	for range 1 + 4*(l.Seed%2) {
 		l.CutLogs(failoverTime)
 	}
 	l.Mend()

@@ -51,7 +51,7 @@ func (c *Cluster) Silence(m *Machine) {
 	oneOf(c, func() { c.End(m) }, func() { c.End(m) }, func() { c.Isolate(m) }, m.Pause, m.Suspend)
 }
 
-// CutLogs writes so much that the nodes cut their logs, and a replica that is away needs what they have spilled. Three times as much overflows that too. It waits for that for no longer than a limit.
+// CutLogs writes so much that the nodes cut their logs, and a replica that is away needs what they have spilled. Five times as much overflows that too. It waits for that for no longer than a limit.
 func (c *Cluster) CutLogs(limit time.Duration) {
 	c.Note("pad the logs")
 	c.Clients.Pad(logBytes*9/4, limit)
