@@ -1,7 +1,6 @@
 # Long runs of the fault suite, and checks by hand
 
-[The promises](../docs/promises.md) gives the method and the current recovery times. This page says which builds those times came from,
-and records the runs and checks that are too long, or need too many machines, to be tests.
+[Testing](../docs/testing.md) gives the method. This page records the runs and checks that are too long, or need too many machines, to be tests.
 
 ## Runs of the suite and the simulation
 
@@ -98,7 +97,7 @@ Each run below had five storage nodes, two export nodes and the clients on eight
 |---|---|--:|--:|
 | `2c11adb` | Seed 1101, nodes of one core, the fixed plan of 26 faults. The second checker made 65 copies. | 532,000 | 18.5 s |
 | The changes for a returning node, before they were rebased as `d169a5a` | Seed 2201, nodes of one core with `--memory-limit 512MiB`, 37 random faults. The second checker made 41 copies. | 332,000 | 15.2 s |
-| `440a2bb` | Seed 3301, storage nodes of two cores, the fixed plan and 12 more faults. It gave [the current figures](../docs/promises.md#on-separate-machines). | 666,000 | 21.3 s |
+| `440a2bb` | Seed 3301, storage nodes of two cores, the fixed plan and 12 more faults. It gave [the figures below](#on-separate-machines). | 666,000 | 21.3 s |
 | `440a2bb` | Seed 3302, `--wide` and `--export-disk-bytes 24MB`, four power cuts, without the second checker. The limit ended no export, so history may never have reached it. | 55,000 | Not kept |
 | `91ba469` | Seed 4401, nodes of one core, the fixed plan, after the last fix. The second checker made 59 copies. | 517,000 | 15.1 s |
 
@@ -109,3 +108,72 @@ The run of seed 3301 had no such commit, but that of seed 4401 had one again. No
 These runs did not step clocks, fill disks, use TLS, or measure read latency. Their tables are far smaller than a node's memory.
 
 One weakness of the suite remains. If a fault of a storage node follows one of export nodes at once, a write that meets both can be blamed on the export nodes. That was seen once, at `--rate 3000`.
+
+## Recovery times
+
+Each time below is the worst that one run saw for its kind of fault, and is not a bound. A write counts from its first attempt to its outcome. All are from before [confirmed replicas](confirmed-replicas.md).
+
+### Faults of storage nodes
+
+The method is `go run ./cmd/faults --duration 0 --every-role --rate 300 --export-nodes 0`, with the kinds divided among three clusters.
+Each cluster's five nodes and clients shared 4 AMD EPYC cores, and all shared one virtual disk.
+The tables had a few megabytes, and `--dead-after` was 8 s.
+
+| Fault | Longest write | Through other nodes | Longest download pause | To full replication |
+|---|---|---|---|---|
+| Kill and restart | 1.0 s | 1.0 s | 0.5 s | 7.0 s |
+| Dead for good | 0.9 s | 0.9 s | 0.5 s | 14.1 s, including `--dead-after` |
+| Empty, old, corrupt or full disk | 2.5 s | 2.5 s | 0.9 s | 12.1 s |
+| A clock stepped, with a kill and restart | 1.5 s | 1.4 s | 0.8 s | 12.7 s |
+| A node added and another drained | 0.6 s | 0.6 s | 0.3 s | 15.6 s |
+| Rolling restart | 2.3 s | | 0.3 s | 14.0 s |
+| One node paused or cut off | 5.5 s | 2.2 s | 3.2 s | 14.9 s |
+| One link cut | 1.4 s | 1.4 s | 1.1 s | 2.7 s |
+| Flickering links, or one node after another paused | 6.0 s | 5.9 s | 3.1 s | 5.2 s |
+| Two nodes killed at once | 15.1 s | 8.0 s | 1.8 s | 9.5 s |
+| Two nodes cut off from three | 14.5 s | 9.2 s | 4.6 s | 6.3 s |
+| All nodes killed | 6.3 s | | 6.1 s | 13.6 s |
+
+In the last three rows, some ranges have no majority until the fault ends, so those times include the fault's length.
+The clients wait for a silent node for 1 s, then 2 s, then 3 s. "Through other nodes" leaves out the writes that were sent to the node that was struck.
+The time to full replication counts from when the node is started again, or from its death if it never is.
+
+### Faults of export nodes
+
+The method is the same, with two export nodes on the same four cores. Each fault struck one of them, and then both.
+
+| Fault | Longest write through other nodes | Longest pin through other nodes | Longest download pause |
+|---|---|---|---|
+| Killed, dead for good, or drained and replaced | 1.5 s | 1.0 s | 0.7 s |
+| Empty, old or full disk | 0.6 s | 1.9 s | 1.6 s |
+| Paused and killed in turn | 1.0 s | 1.1 s | 2.1 s |
+| Paused or suspended | 1.2 s | 0.8 s | 5.1 s |
+| Cut off, both ways or one way | 0.8 s | 0.8 s | 4.1 s |
+
+The long pauses include the time that a plain client waits for each silent node that it tries.
+
+### On separate machines
+
+Five storage nodes ran on virtual machines of 2 AMD EPYC cores, and two export nodes on machines of 1 core, with `--split-bytes 8MiB --dead-after 20s`.
+An eighth machine ran `faults --url ... --binary ... --rate 300` for 12 minutes, through 38 faults. A power cut drops unsynced writes, and a partition drops packets.
+The meta leader was among the victims of power cuts, of partitions in both directions and in one, and of pauses.
+
+Every promise held in 666,000 operations, of which 208,000 were commits and 1,634 were exports. No transaction was left in doubt, and cleanup took 4 s.
+A second checker, which is not in this repository, kept rewriting a table of 70 MB meanwhile. All of its 80 copies by curl, `pull` and `pull --base` equalled its replay,
+all 58 runs of `load` left the right table, and none of 169 deleted keys was accepted after 5 s.
+
+The table covers the first 26 faults, which came on a fixed plan. Each time is the worst of one run, and includes the fault's length if some range had no majority.
+
+| Fault | Longest write | Through other nodes | Longest download pause |
+|---|---|---|---|
+| Power cut of one storage node, for 1 to 35 s | 3.1 s | 3.1 s | 3.1 s |
+| Power cut of two or three storage nodes for 5 s | 8.4 s | 7.1 s | 6.7 s |
+| Power cut of all nodes, and another as they started | 10.9 s | | 5.9 s |
+| Power cut of all nodes for 2 s, while an emptied disk was being rebuilt | 5.9 s | | 6.2 s |
+| Power cut of all nodes for 8 s, while three had slow disks and lost packets | 12.4 s | | 11.6 s |
+| One storage node cut off for 8 s, both ways or one way, or paused for 7 s | 6.1 s | 3.1 s | 4.1 s |
+| Two storage nodes cut off for 8 to 10 s, both ways or one way | 12.9 s | 9.7 s | 3.1 s |
+| Export nodes without power, cut off, paused or emptied | 3.7 s | 0.6 s | 5.5 s |
+
+The other 12 faults were the replacement of one machine, and then faults drawn at random about 6 s apart, which left no time for repair. A write then took up to 21 s.
+In [two other runs](fault-runs.md#power-cuts-and-partitions-with-export-nodes), whose nodes had one core each, a write took 14 s while one node was cut off for 8 s.

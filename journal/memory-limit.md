@@ -29,7 +29,7 @@ Three storage nodes and the load shared four cores of a machine with a load aver
 | After, with that machine's default | 107, 111, 129 | 2.09, 2.04, 2.07 | 2.3, 2.6, 1.8 | 902 |
 | After, `--memory-limit 512MiB` | 51, 55, 62 | 2.12, 1.96, 1.87 | 7.9, 1.8, 1.7 | 415 |
 
-The manual's peaks are `VmHWM`, from one run each, or at 512 MiB the highest of two or three for the floods and the nights. One run of the floods and one of the single instant were builds with cgo, and that night had `GOMAXPROCS=16` and 200,000 rows.
+[The peaks](#the-peaks) are `VmHWM`, from one run each, or at 512 MiB the highest of two or three for the floods and the nights. One run of the floods and one of the single instant were builds with cgo, and that night had `GOMAXPROCS=16` and 200,000 rows.
 Every copy equalled the replay. The latency gates failed, since everything shared four cores. Without export nodes, 40 partners of a 51 MB table took a node to 324 MiB.
 
     TIDEMARK_FLOOD=6s TIDEMARK_FLOOD_LIMIT_MIB=512 go test ./internal/rigs/e2e -run EveryFlood -v
@@ -92,3 +92,18 @@ At first every node fixed glibc's thresholds at its start. An export then kept 2
 
 Nothing refuses work by the memory that is really in use. So long headers from clients with a key can still pass the limit. Large transactions [were bounded later](bug-add-to-large-rows.md).
 So [was the queue for a slow peer](bug-slow-peers-pass-memory-limit.md).
+
+## The peaks
+
+| Peak resident MiB, of the largest storage node and of the export node | Limit of 512 MiB | Limit of 2 GiB |
+|---|--:|--:|
+| Loading 670 MB of wide rows | 389 and 342 | 958 and 1,025 |
+| Rebuilding a dead node's replicas, under writes | 451 and 447 | 1,180 and 1,169 |
+| The worst of [the floods](../docs/overload.md) | 494 | 1,146 |
+| Every node flooded with the largest transactions, while nodes are paused and killed | 458 | |
+| 40 partners at one instant | 453 and 485 | 1,543 and 1,776 |
+| 40 partners at 40 instants | 438 and 463 | 1,088 and 1,442 |
+| The fault suite, with rows of 128 KB and too few cores | 396 and 396 | |
+| 2,000 downloads that stall, with rows of 900 KB | 415 and 445 | |
+
+The nodes shared four cores of an AMD EPYC guest. The method is under Results, above. At 512 MiB, all rows but the fault suite's and that of every node's flood were measured with a margin of 64 MiB for the collector.

@@ -170,3 +170,42 @@ We tried the following with a limit of 2 s after admission. The fault suite ran 
 
 We had expected a common age to shorten the longest writes. It did not, and we now think that they are simply as long as the line for the key. Only quicker rounds, or fewer clients, would shorten that.
 On one seed of three, 714, the build without the limit also had a range that was still under-replicated after 2 minutes, before any fault.
+
+## Every flood
+
+These runs, and those of the next section, are from before [verdicts](verdicts.md).
+
+`TIDEMARK_FLOOD=10s go test ./internal/rigs/e2e -run EveryFlood -v` gave these figures. Three nodes with `--memory-bytes 64MiB`
+(a cap of 1,216 MiB) and the clients shared 6 AMD EPYC cores, with the data on a tmpfs. The clients send to one node, and try again after
+100 ms. The test checked every answer, and the balances afterwards.
+
+| Flood | Clients | Served a second | With few clients | Peak resident, MiB | Next write afterwards |
+|---|---|---|---|---|---|
+| Transactions of two adds | 9,000 | 11,200 | 14,000 | 744 | 0.2 s |
+| ... with a node paused | 9,000 | 10,900 | | 735 | 0.4 s |
+| ... with no majority | 9,000 | 0 | | 781 | 0.8 s |
+| Transactions of 10,000 operations | 500 | 91 | | 571 | under 0.1 s |
+| Transactions of 16 MiB | 128 | 6.6 | 6.9 | 842 | under 0.1 s |
+| ... sent to all three | 128 | 13.5 | | 980 | 0.1 s |
+| ... with a node paused | 128 | 7.8 | | 805 | under 0.1 s |
+| ... with no majority | 128 | 0 | | 375 | 0.5 s |
+| Reads of small rows | 9,000 | 27,700 | 45,900 | 398 | 0.1 s |
+| Reads of 1 MiB rows | 4,000 | 870 | | 727 | 0.3 s |
+| ... whose answers nobody takes | 4,000 | | | 617 | 0.1 s |
+| Headers that never end | 15,000 | | | 933 | 0.2 s |
+| Bodies that stall | 4,000 | | | 297 | under 0.1 s |
+
+In longer floods, of 45 s, a node peaked at 868 MiB with small transactions, and at 964 MiB with large ones and a node paused. In these runs the limit on open files
+kept a node to 10,000 connections, so expect more memory with the full 16,384.
+
+## Commits under overload
+
+`BenchmarkOverload` in `internal/rigs/e2e` measured how many transactions commit each second under overload. Three nodes shared one AMD EPYC core, with their data on a tmpfs, and could commit 1,600 to 2,400 transactions a second, of 1 to 8 rows.
+Each load lasted 10 s, and a commit counted only if it was answered within 5 s. Each cell spans one run with uniform keys and one with Zipf keys, or three of each in the row for 6,000.
+
+| Offered a second | Through the Go client | By plain HTTP | Time to a 429 by plain HTTP: median | p99 |
+|--:|---|---|---|---|
+| 2,000 | 2,000 | 1,100 to 1,700 | 0.06 s | 2.4 s |
+| 4,000 | 1,500 to 2,800 | 1,300 to 1,500 | 0.07 s | 2.3 s |
+| 6,000 | 1,600 to 2,200 | 500 to 1,100 | 0.1 s | 2.5 s |
+| 20,000 | 1,500 to 1,900 | 400 | 0.4 s | 3.4 s |

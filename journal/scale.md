@@ -61,6 +61,78 @@ a second. This comes from arithmetic: one machine cannot offer that load. The pr
 
 ## Writes on 64 machines, with two rounds and adaptive admission
 
-At `980e2bd`, 64 nodes committed 575,000 row writes a second when offered more, and 4 nodes 60,000 to 66,000. That is 54 to 60% of linear, where it was 53%. [The scale page](../docs/scale.md#from-4-nodes-to-64) has each run.
+At `980e2bd`, 64 nodes committed 575,000 row writes a second when offered more, and 4 nodes 60,000 to 66,000. That is 54 to 60% of linear, where it was 53%. Each run is [below](#runs-from-4-nodes-to-64).
 The earlier figures were 512,000 at a p99 of 379 ms, and 60,000 at 205 ms. This time 60,000 already built a queue. The hosts differ from day to day, and we ran no old build beside it, so a regression at 4 nodes is not ruled out.
 The busiest of the 64 machines was 84% busy at every rate. Nothing that we built reduces the packets between many nodes, so no gain was to be expected.
+
+## Nights on 64 machines
+
+The machines and the method are those of [the 16-machine nights](../docs/performance.md#the-nightly-pull-on-16-machines), with 34 more for the live load and the partners.
+These runs are of builds that led up to the first release, with no export nodes and with its older latency gates. One run each. Every copy equalled the replay, every transaction committed, and no write was lost.
+
+    tidemark bench --rows 200000000 --writes 150000 --reads 128000 --skew 0 --warmup 25s --baseline 30s \
+        --worker I/34 --load-workers 18 --coordinator HOST:7300
+
+| 40 partners at once, 51 GB each | Uniform | Zipf 0.99 |
+|---|--:|--:|
+| Loading 200 million rows | 38 s | 45 s |
+| Slowest `POST /v1/exports` | 1.2 s | 1.3 s |
+| Longest wait for a verified copy | 323 s | 405 s |
+| Read and write p99 without exports | 3.3 and 35 ms | 5.7 and 87 ms |
+| Reads, whole night and worst 5 s | 1.23 and **1.58** | 1.28 and **1.78** |
+| Writes, likewise | 1.4 and **4.9** | **2.2** and **12** |
+| Cleanup | 3.9 s | 4.2 s |
+
+Under Zipf one account takes about 7,000 writes a second, and its leader is near its limit. On a day when the hosts were slower,
+the cluster fell behind there, and answered 429 to between a fifth and a half of all attempts.
+
+## Runs from 4 nodes to 64
+
+Both clusters ran at the same time, with uniform keys, 250,000 rows for each node, and no reads or exports. Each line is one run of 30 s, and a transaction has 10 s to commit.
+
+    tidemark bench --skew 0 --rows 16000000 --partners 0 --reads 0 --writes 512000 --warmup 10s --baseline 15s --duration 5s --after 5s \
+        --worker I/24 --load-workers 24 --coordinator HOST:7300
+
+| Nodes | Row writes offered a second | Committed in time | Write p99 in the last 5 s |
+|--:|--:|--:|--:|
+| 4 | 48,000 | All | 0.23 s |
+| 4 | 60,000 | All | 4.1 s, and rising |
+| 4 | 80,000 | 83%, or 66,000 | |
+| 4 | 100,000 | 60%, or 60,000 | |
+| 64 | 512,000 | All | 0.49 s, and falling |
+| 64 | 640,000 | All | 5.7 s, and rising |
+| 64 | 768,000 | 75%, or 575,000 | |
+
+Beyond their capacity, 64 nodes commit **54 to 60%** of sixteen times what 4 nodes do. The target is 80%. No write was lost in any run.
+Among 4 nodes a quarter of a transaction's calls stay on their node, and the rest share packets. Among 64 nearly each call is a packet, and packets are what these machines lack.
+
+Exports have not been measured at these sizes with export nodes. Without them, and with rows and live load in proportion, builds before the first release delivered 0.59, 2.18 and 6.34 GB/s from 4, 16 and 64 nodes. That is **67%** of linear.
+
+**160 partners** on 16 machines, with such a build, all had verified copies within 750 s, for 8.7 s of server CPU each. Reads were at 1.42 over the night, and **2.5** in the worst 5 s; writes at 1.4 and **15**.
+
+## Runs with many nodes and ranges
+
+This is what their number costs, apart from data. All nodes ran on 16 CPUs of one AMD EPYC KVM guest that other jobs shared, with their folders in memory, so **no figure includes
+a disk or a network**. Each range held one row. Each column is one run; all are of builds that led up to the first release, and the one with 256 nodes ran on a much busier host. CPU is a share of one core.
+
+| | Target | 64 nodes, 20,000 ranges | 256 nodes, 20,000 ranges | 64 nodes, 80,000 ranges |
+|---|--:|--:|--:|--:|
+| Pin the table, three times | 5 s | 0.8 s | 2.7 to 3.4 s | **5.7 to 6.1 s** |
+| Idle node, median | 5% | 3.2% | 3.4% | **5.4%** |
+| Idle node, busiest but the meta leader | 5% | 4.0% | **6.0%** | **8.8%** |
+| Meta leader, idle | | 26% | 71% | 58% |
+| Meta leader, with 4,000 writes/s offered | | 60% | 30% | 75% |
+| Writes/s done, and their median latency | | 3,995; 2.4 ms | **1,418; 9.2 s** | 3,996; 4.0 ms |
+| Split the table and spread it | | 18 s | 80 s | 126 s |
+| Replicas on a node | | 937 or 938 | 234 to 238 | 3,750 or 3,751 |
+| Export and check it | | 12 s | 104 s | 41 s |
+
+These runs sent a pin to all ranges at once; today's waves make it take at least 2.5 s. The runs with 64 nodes were made when a node shared ranges with about 30 others.
+The targets are set for 20,000 ranges. The last column has four times production's ranges on each node, and misses them.
+256 nodes fill the 16 CPUs whenever their ranges are awake, so their pins and writes mostly measure the machine: one build did 1,243 writes a second on that host, and 3,215 on a quieter one.
+256 nodes with 80,000 ranges have not been run.
+
+    TIDEMARK_SCALE=256x20000 TMPDIR=/dev/shm go test ./internal/rigs/e2e -run '^$' -bench Scale -benchtime 1x -v
+
+That takes five minutes, ports from 10000 up, and about 40 GB of memory, of which 16 GB is the folders.
+Idle CPU is the growth of `cpu_s` in `/v1/status` over 6 s. Each pin finds every range asleep. Writes go to a tenth of the ranges.
