@@ -14,7 +14,7 @@ although the third voter had run throughout and was heard. A marked test showed 
 | Each voter times the leases that its replica has applied | A follower hears of a commit only with the next append, up to 0.5 s after the user. A demoted voter would need a rule of its own. |
 | Time a lease by the machine's uptime | One machine whose clock leaps would end every export. |
 | Believe a count only if the node's wall clock has moved as far | Both clocks come from one counter, so they leap together. |
-| **Each node times the leases that it has been told of, for as long as its process runs** | A node that was paused, or has restarted, shows nothing. |
+| **Each node times the leases that it has been told of, for as long as its process runs** | A node shows nothing of the time for which it was paused or stopped. |
 
 Only the last was built.
 
@@ -34,6 +34,17 @@ and the least of several timers counts no outage twice. A later lease has its ow
 
 An export of a named snapshot also goes by the snapshot's timer. `expires_at` stays, since it was right. So if a timer shows that most wall clocks have lost over a minute, a lease that has crossed a gap answers 503 until they are set right.
 
+## Timers that were lost
+
+A model-run review showed two cases that no proof covered. Timers were only in memory, so a process that ran through an outage and ended before it was heard took them with it.
+And a voter that held a grant only in its log, as after a power cut at that moment, had no timer for it.
+
+- **A node saves its timers** once a second if a lease has come or gone, or while no briefing agrees with them. A saved timer shows too much and never too little, so it needs no date. Saving all the time would have added a sync each second to a healthy node, and the identity file would have been rewritten with 1,200 leases in it.
+- **A voter that has had no briefing for 4 s times the leases in its log.** It may not know that the last entries are committed, so it applies them to a scratch copy of the machine. Such a grant may be dropped and proposed again later,
+  so a lease is named by its export and the time of its command. Announcing a lease before it is proposed would not have reached a voter that restarts.
+
+A timer from the log starts up to 5 s late, and a restart loses up to a second or two of counting.
+
 ## A leader whose clock leaps
 
 The story for a follower's leap made us try the leader's, which ended every export at once. That bug was older: the cluster's time was an offset from that one clock.
@@ -48,8 +59,6 @@ In every second run, most voters lose a day from their wall clocks.
 1. **The node is not heard.** In the first run the outage takes a minute, and the node is dead. In the second it takes a day more, and the node's messages are delayed.
 2. **The node never had word of the lease.** It is cut off. In the first run the others are frozen with their clocks for a day, and then grant the lease. In the second they grant it, and are then frozen. The node has counted the day in both, and nobody can order it against the grant.
 3. **The node's process did not run through the outage.** In the first run the outage takes a minute, and the node's clocks leap by a day while it is paused or stopped. That is one wrong clock, which must cost no export. In the second, its clocks are right.
-
-Two things are choices, and so are the known issue lease-timer-lost. Both need most wall clocks to be wrong. Timers are in memory, so a process that ran through an outage and ends before it is heard takes them with it. And a voter that holds a grant in its log, but missed its announcement and every briefing since, has no timer for it.
 
 The rule assumes that a running process's clock goes at about the right rate, as the leader's count always did. One that runs fast while its node is cut off cannot be told from a freeze of all the others, and shortens leases by its error.
 

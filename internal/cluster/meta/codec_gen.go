@@ -1539,40 +1539,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				// map header, size 2
 				// string "Lease"
 				o = append(o, 0x82, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-				// check for omitted fields
-				zb0003Len := uint32(3)
-				var zb0003Mask uint8 /* 3 bits */
-				_ = zb0003Mask
-				if z.Timers[za0001].Lease.Export == "" {
-					zb0003Len--
-					zb0003Mask |= 0x1
-				}
-				if z.Timers[za0001].Lease.Snapshot == "" {
-					zb0003Len--
-					zb0003Mask |= 0x2
-				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
-
-				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
-					if (zb0003Mask & 0x1) == 0 { // if not omitted
-						// string "Export"
-						o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
-						o = msgp.AppendString(o, string(z.Timers[za0001].Lease.Export))
-					}
-					if (zb0003Mask & 0x2) == 0 { // if not omitted
-						// string "Snapshot"
-						o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-						o = msgp.AppendString(o, z.Timers[za0001].Lease.Snapshot)
-					}
-					// string "TS"
-					o = append(o, 0xa2, 0x54, 0x53)
-					o, err = z.Timers[za0001].Lease.TS.MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Timers", za0001, "Lease", "TS")
-						return
-					}
+				o, err = z.Timers[za0001].Lease.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Timers", za0001, "Lease")
+					return
 				}
 				// string "Left"
 				o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
@@ -1653,18 +1623,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0004Len := uint32(2)
-				var zb0004Mask uint8 /* 2 bits */
-				_ = zb0004Mask
+				zb0003Len := uint32(2)
+				var zb0003Mask uint8 /* 2 bits */
+				_ = zb0003Mask
 				if z.OpenPin.Lead == 0 {
-					zb0004Len--
-					zb0004Mask |= 0x2
+					zb0003Len--
+					zb0003Mask |= 0x2
 				}
-				// variable map header, size zb0004Len
-				o = append(o, 0x80|uint8(zb0004Len))
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
 
 				// skip if no fields are to be emitted
-				if zb0004Len != 0 {
+				if zb0003Len != 0 {
 					// string "Tables"
 					o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 					o = msgp.AppendArrayHeader(o, uint32(len(z.OpenPin.Tables)))
@@ -1675,7 +1645,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if (zb0004Mask & 0x2) == 0 { // if not omitted
+					if (zb0003Mask & 0x2) == 0 { // if not omitted
 						// string "Lead"
 						o = append(o, 0xa4, 0x4c, 0x65, 0x61, 0x64)
 						o = msgp.AppendInt(o, z.OpenPin.Lead)
@@ -2247,49 +2217,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Lease":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+						bts, err = z.Timers[za0001].Lease.UnmarshalMsg(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Timers", za0001, "Lease")
 							return
-						}
-						for zb0005 > 0 {
-							zb0005--
-							field, bts, err = msgp.ReadMapKeyZC(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Timers", za0001, "Lease")
-								return
-							}
-							switch msgp.UnsafeString(field) {
-							case "Export":
-								{
-									var zb0006 string
-									zb0006, bts, err = msgp.ReadStringBytes(bts)
-									if err != nil {
-										err = msgp.WrapError(err, "Timers", za0001, "Lease", "Export")
-										return
-									}
-									z.Timers[za0001].Lease.Export = ExportID(zb0006)
-								}
-							case "Snapshot":
-								z.Timers[za0001].Lease.Snapshot, bts, err = msgp.ReadStringBytes(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Timers", za0001, "Lease", "Snapshot")
-									return
-								}
-							case "TS":
-								bts, err = z.Timers[za0001].Lease.TS.UnmarshalMsg(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Timers", za0001, "Lease", "TS")
-									return
-								}
-							default:
-								bts, err = msgp.Skip(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Timers", za0001, "Lease")
-									return
-								}
-							}
 						}
 					case "Left":
 						z.Timers[za0001].Left, bts, err = msgp.ReadDurationBytes(bts)
@@ -2371,16 +2302,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BeginPin":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BeginPin")
 				return
 			}
-			if cap(z.BeginPin) >= int(zb0007) {
-				z.BeginPin = (z.BeginPin)[:zb0007]
+			if cap(z.BeginPin) >= int(zb0005) {
+				z.BeginPin = (z.BeginPin)[:zb0005]
 			} else {
-				z.BeginPin = make([]base.TableID, zb0007)
+				z.BeginPin = make([]base.TableID, zb0005)
 			}
 			for za0002 := range z.BeginPin {
 				bts, err = z.BeginPin[za0002].UnmarshalMsg(bts)
@@ -2400,14 +2331,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OpenPin == nil {
 					z.OpenPin = new(OpenPin)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OpenPin")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "OpenPin")
@@ -2415,16 +2346,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Tables":
-						var zb0009 uint32
-						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "OpenPin", "Tables")
 							return
 						}
-						if cap(z.OpenPin.Tables) >= int(zb0009) {
-							z.OpenPin.Tables = (z.OpenPin.Tables)[:zb0009]
+						if cap(z.OpenPin.Tables) >= int(zb0007) {
+							z.OpenPin.Tables = (z.OpenPin.Tables)[:zb0007]
 						} else {
-							z.OpenPin.Tables = make([]base.TableID, zb0009)
+							z.OpenPin.Tables = make([]base.TableID, zb0007)
 						}
 						for za0003 := range z.OpenPin.Tables {
 							bts, err = z.OpenPin.Tables[za0003].UnmarshalMsg(bts)
@@ -2511,14 +2442,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -2608,14 +2539,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -2624,13 +2555,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0012 string
-							zb0012, bts, err = msgp.ReadStringBytes(bts)
+							var zb0010 string
+							zb0010, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0012)
+							z.Confirm.ID = ExportID(zb0010)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -2648,16 +2579,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0013) {
-				z.Sent = (z.Sent)[:zb0013]
+			if cap(z.Sent) >= int(zb0011) {
+				z.Sent = (z.Sent)[:zb0011]
 			} else {
-				z.Sent = make([]Sent, zb0013)
+				z.Sent = make([]Sent, zb0011)
 			}
 			for za0004 := range z.Sent {
 				bts, err = z.Sent[za0004].UnmarshalMsg(bts)
@@ -2823,33 +2754,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0014 string
-				zb0014, bts, err = msgp.ReadStringBytes(bts)
+				var zb0012 string
+				zb0012, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0014)
+				z.RenewLoad = LoadID(zb0012)
 			}
 		case "FinishLoad":
 			{
-				var zb0015 string
-				zb0015, bts, err = msgp.ReadStringBytes(bts)
+				var zb0013 string
+				zb0013, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishLoad")
 					return
 				}
-				z.FinishLoad = LoadID(zb0015)
+				z.FinishLoad = LoadID(zb0013)
 			}
 		case "AbandonLoad":
 			{
-				var zb0016 string
-				zb0016, bts, err = msgp.ReadStringBytes(bts)
+				var zb0014 string
+				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0016)
+				z.AbandonLoad = LoadID(zb0014)
 			}
 		case "Hearing":
 			if msgp.IsNil(bts) {
@@ -2892,26 +2823,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Complete":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if cap(z.Complete) >= int(zb0017) {
-				z.Complete = (z.Complete)[:zb0017]
+			if cap(z.Complete) >= int(zb0015) {
+				z.Complete = (z.Complete)[:zb0015]
 			} else {
-				z.Complete = make([]CatalogVersion, zb0017)
+				z.Complete = make([]CatalogVersion, zb0015)
 			}
 			for za0005 := range z.Complete {
 				{
-					var zb0018 uint64
-					zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0016 uint64
+					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Complete", za0005)
 						return
 					}
-					z.Complete[za0005] = CatalogVersion(zb0018)
+					z.Complete[za0005] = CatalogVersion(zb0016)
 				}
 			}
 		case "RaiseVersion":
@@ -2931,14 +2862,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Slowness == nil {
 					z.Slowness = new(Slowness)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Slowness")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Slowness")
@@ -2977,14 +2908,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cordon == nil {
 					z.Cordon = new(Cordon)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cordon")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cordon")
@@ -3013,16 +2944,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Recover":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0021) {
-				z.Recover = (z.Recover)[:zb0021]
+			if cap(z.Recover) >= int(zb0019) {
+				z.Recover = (z.Recover)[:zb0019]
 			} else {
-				z.Recover = make([]Recovery, zb0021)
+				z.Recover = make([]Recovery, zb0019)
 			}
 			for za0006 := range z.Recover {
 				bts, err = z.Recover[za0006].UnmarshalMsg(bts)
@@ -3042,14 +2973,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -3142,16 +3073,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0023) {
-				z.Ranges = (z.Ranges)[:zb0023]
+			if cap(z.Ranges) >= int(zb0021) {
+				z.Ranges = (z.Ranges)[:zb0021]
 			} else {
-				z.Ranges = make([]Range, zb0023)
+				z.Ranges = make([]Range, zb0021)
 			}
 			for za0007 := range z.Ranges {
 				bts, err = z.Ranges[za0007].UnmarshalMsg(bts)
@@ -3161,26 +3092,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Expel":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0024) {
-				z.Expel = (z.Expel)[:zb0024]
+			if cap(z.Expel) >= int(zb0022) {
+				z.Expel = (z.Expel)[:zb0022]
 			} else {
-				z.Expel = make([]Expel, zb0024)
+				z.Expel = make([]Expel, zb0022)
 			}
 			for za0008 := range z.Expel {
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expel", za0008)
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expel", za0008)
@@ -3209,16 +3140,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0026) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0026]
+			if cap(z.ForgetExpulsions) >= int(zb0024) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0024]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0026)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0024)
 			}
 			for za0009 := range z.ForgetExpulsions {
 				bts, err = z.ForgetExpulsions[za0009].UnmarshalMsg(bts)
@@ -3243,7 +3174,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Command) Msgsize() (s int) {
 	s = 3 + 4 + z.Now.Msgsize() + 4 + msgp.Uint8Size + 7 + msgp.TimeSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Timers {
-		s += 1 + 6 + 1 + 7 + msgp.StringPrefixSize + len(string(z.Timers[za0001].Lease.Export)) + 9 + msgp.StringPrefixSize + len(z.Timers[za0001].Lease.Snapshot) + 3 + z.Timers[za0001].Lease.TS.Msgsize() + 5 + msgp.DurationSize
+		s += 1 + 6 + z.Timers[za0001].Lease.Msgsize() + 5 + msgp.DurationSize
 	}
 	s += 6
 	if z.Doubt == nil {
@@ -7221,8 +7152,8 @@ func (z KeyID) Msgsize() (s int) {
 func (z *LeaseID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Export == "" {
 		zb0001Len--
@@ -7230,7 +7161,7 @@ func (z *LeaseID) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Snapshot == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7242,7 +7173,14 @@ func (z *LeaseID) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			o = msgp.AppendString(o, string(z.Export))
 		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o, err = z.Created.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
@@ -7286,6 +7224,12 @@ func (z *LeaseID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Export = ExportID(zb0002)
 			}
+		case "Created":
+			bts, err = z.Created.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
 		case "Snapshot":
 			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -7312,7 +7256,7 @@ func (z *LeaseID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseID) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 3 + z.TS.Msgsize()
+	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 8 + z.Created.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 3 + z.TS.Msgsize()
 	return
 }
 
@@ -9926,40 +9870,10 @@ func (z *Remainder) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "Lease"
 	o = append(o, 0x82, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	// check for omitted fields
-	zb0002Len := uint32(3)
-	var zb0002Mask uint8 /* 3 bits */
-	_ = zb0002Mask
-	if z.Lease.Export == "" {
-		zb0002Len--
-		zb0002Mask |= 0x1
-	}
-	if z.Lease.Snapshot == "" {
-		zb0002Len--
-		zb0002Mask |= 0x2
-	}
-	// variable map header, size zb0002Len
-	o = append(o, 0x80|uint8(zb0002Len))
-
-	// skip if no fields are to be emitted
-	if zb0002Len != 0 {
-		if (zb0002Mask & 0x1) == 0 { // if not omitted
-			// string "Export"
-			o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
-			o = msgp.AppendString(o, string(z.Lease.Export))
-		}
-		if (zb0002Mask & 0x2) == 0 { // if not omitted
-			// string "Snapshot"
-			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-			o = msgp.AppendString(o, z.Lease.Snapshot)
-		}
-		// string "TS"
-		o = append(o, 0xa2, 0x54, 0x53)
-		o, err = z.Lease.TS.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lease", "TS")
-			return
-		}
+	o, err = z.Lease.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lease")
+		return
 	}
 	// string "Left"
 	o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
@@ -9986,49 +9900,10 @@ func (z *Remainder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Lease":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Lease.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lease")
 				return
-			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lease")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Export":
-					{
-						var zb0003 string
-						zb0003, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lease", "Export")
-							return
-						}
-						z.Lease.Export = ExportID(zb0003)
-					}
-				case "Snapshot":
-					z.Lease.Snapshot, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lease", "Snapshot")
-						return
-					}
-				case "TS":
-					bts, err = z.Lease.TS.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lease", "TS")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lease")
-						return
-					}
-				}
 			}
 		case "Left":
 			z.Left, bts, err = msgp.ReadDurationBytes(bts)
@@ -10050,7 +9925,7 @@ func (z *Remainder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Remainder) Msgsize() (s int) {
-	s = 1 + 6 + 1 + 7 + msgp.StringPrefixSize + len(string(z.Lease.Export)) + 9 + msgp.StringPrefixSize + len(z.Lease.Snapshot) + 3 + z.Lease.TS.Msgsize() + 5 + msgp.DurationSize
+	s = 1 + 6 + z.Lease.Msgsize() + 5 + msgp.DurationSize
 	return
 }
 
@@ -10062,40 +9937,10 @@ func (z Remainders) MarshalMsg(b []byte) (o []byte, err error) {
 		// map header, size 2
 		// string "Lease"
 		o = append(o, 0x82, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-		// check for omitted fields
-		zb0002Len := uint32(3)
-		var zb0002Mask uint8 /* 3 bits */
-		_ = zb0002Mask
-		if z[za0001].Lease.Export == "" {
-			zb0002Len--
-			zb0002Mask |= 0x1
-		}
-		if z[za0001].Lease.Snapshot == "" {
-			zb0002Len--
-			zb0002Mask |= 0x2
-		}
-		// variable map header, size zb0002Len
-		o = append(o, 0x80|uint8(zb0002Len))
-
-		// skip if no fields are to be emitted
-		if zb0002Len != 0 {
-			if (zb0002Mask & 0x1) == 0 { // if not omitted
-				// string "Export"
-				o = append(o, 0xa6, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
-				o = msgp.AppendString(o, string(z[za0001].Lease.Export))
-			}
-			if (zb0002Mask & 0x2) == 0 { // if not omitted
-				// string "Snapshot"
-				o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-				o = msgp.AppendString(o, z[za0001].Lease.Snapshot)
-			}
-			// string "TS"
-			o = append(o, 0xa2, 0x54, 0x53)
-			o, err = z[za0001].Lease.TS.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, za0001, "Lease", "TS")
-				return
-			}
+		o, err = z[za0001].Lease.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Lease")
+			return
 		}
 		// string "Left"
 		o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
@@ -10135,49 +9980,10 @@ func (z *Remainders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			switch msgp.UnsafeString(field) {
 			case "Lease":
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = (*z)[zb0001].Lease.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, zb0001, "Lease")
 					return
-				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, zb0001, "Lease")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Export":
-						{
-							var zb0005 string
-							zb0005, bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, zb0001, "Lease", "Export")
-								return
-							}
-							(*z)[zb0001].Lease.Export = ExportID(zb0005)
-						}
-					case "Snapshot":
-						(*z)[zb0001].Lease.Snapshot, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, zb0001, "Lease", "Snapshot")
-							return
-						}
-					case "TS":
-						bts, err = (*z)[zb0001].Lease.TS.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, zb0001, "Lease", "TS")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, zb0001, "Lease")
-							return
-						}
-					}
 				}
 			case "Left":
 				(*z)[zb0001].Left, bts, err = msgp.ReadDurationBytes(bts)
@@ -10201,8 +10007,8 @@ func (z *Remainders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Remainders) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
-	for zb0006 := range z {
-		s += 1 + 6 + 1 + 7 + msgp.StringPrefixSize + len(string(z[zb0006].Lease.Export)) + 9 + msgp.StringPrefixSize + len(z[zb0006].Lease.Snapshot) + 3 + z[zb0006].Lease.TS.Msgsize() + 5 + msgp.DurationSize
+	for zb0004 := range z {
+		s += 1 + 6 + z[zb0004].Lease.Msgsize() + 5 + msgp.DurationSize
 	}
 	return
 }

@@ -17,6 +17,7 @@ import (
 // LeaseID names the lease of an export, or else of a named snapshot.
 type LeaseID struct {
 	Export   ExportID       `msg:",omitempty"`
+	Created  base.Time      `msg:",omitempty"` // goes with Export, since a grant that was not committed can be proposed again
 	Snapshot string         `msg:",omitempty"`
 	TS       base.Timestamp `msg:",omitempty"` // goes with Snapshot, since a name can be used again
 }
@@ -30,8 +31,13 @@ type Remainder struct {
 // Remainders are those of some leases at one moment, in any order.
 type Remainders []Remainder
 
-func (e *Export) lease() LeaseID   { return LeaseID{Export: e.ID} }
+func (e *Export) lease() LeaseID   { return LeaseID{Export: e.ID, Created: e.Created} }
 func (s *Snapshot) lease() LeaseID { return LeaseID{Snapshot: s.Name, TS: s.TS} }
+
+// SameLeases reports whether two lists name the same leases, whatever they leave of them.
+func (rs Remainders) SameLeases(others Remainders) bool {
+	return maps.EqualFunc(rs.byLease(), others.byLease(), func(_, _ time.Duration) bool { return true })
+}
 
 func (rs Remainders) byLease() map[LeaseID]time.Duration {
 	left := make(map[LeaseID]time.Duration, len(rs))
@@ -52,6 +58,14 @@ func (c *Catalog) remainders(now base.Time) (rs Remainders) {
 		rs = append(rs, Remainder{s.lease(), s.Deadline.Sub(now)})
 	}
 	return rs
+}
+
+// Leases returns what was left of each lease at the last command. It has none before format 4, whose commands could lengthen them.
+func (m *Machine) Leases() Remainders {
+	if m.Format < 4 {
+		return nil
+	}
+	return m.Catalog.remainders(m.Now)
 }
 
 // Granted returns the leases that a command began. now is the time that it carried.

@@ -8,29 +8,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
-// Two voters' wall clocks hide an outage. The third times the lease to its end, and restarts before it is heard.
-func TestAVoterThatRanThroughAHiddenOutageStillShowsItAfterARestart(t *testing.T) {
-	var answer error
-	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.addCounter("counter")
-		path, third := c.lease(20*time.Second), c.Storage[2]
-		time.Sleep(time.Second)
-		c.Isolate(third)
-		hideOutage(25*time.Second, c.Storage[:2]...)
-		third.Restart()
-		c.Heal()
-		c.MustServe(HealTime)
-		Await(HealTime, func() bool { return third.Call(http.MethodGet, "/healthz", "", nil) == nil })
-		answer = third.Call(http.MethodGet, path, "", nil)
-	})
-	known.Bug(t, "lease-timer-lost", func() error {
-		if answer == nil {
-			return known.Broken("an export is served after its lease ran out in an outage")
-		}
-		return nil
-	})
-}
-
 // One of a range's nodes is cut from both of its partners, though the two other nodes reach all three.
 func TestARangeWhoseMemberIsCutFromBothPartnersServesAfterAPowerCut(t *testing.T) {
 	needLongStories(t)

@@ -297,3 +297,39 @@ func TestACopyThatWasDatedAcrossAnOutageIsNeverApplied(t *testing.T) {
 		}
 	})
 }
+
+// Two voters' wall clocks hide an outage, through which the third runs. It restarts before it is heard.
+func TestAVoterThatRanThroughAHiddenOutageStillShowsItAfterARestart(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		path, third := c.lease(20*time.Second), c.Storage[2]
+		time.Sleep(time.Second)
+		c.Isolate(third)
+		hideOutage(25*time.Second, c.Storage[:2]...)
+		cutPower(0, third)
+		c.wantLeaseEndedOnceHeard(path, third)
+	})
+}
+
+// A follower loses power at the moment of the grant, before it has saved any timer. Then it runs through an outage that the others hide.
+func TestAVoterTimesALeaseThatItHasOnlyInItsLog(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		third := c.Storage[2]
+		path := c.lease(20 * time.Second)
+		c.Isolate(third)
+		cutPower(0, third)
+		hideOutage(35*time.Second, c.Storage[:2]...)
+		c.wantLeaseEndedOnceHeard(path, third)
+	})
+}
+
+func (c *Cluster) wantLeaseEndedOnceHeard(path string, witness *Machine) {
+	c.Heal()
+	c.MustServe(HealTime)
+	Await(HealTime, func() bool { return witness.Call(http.MethodGet, "/healthz", "", nil) == nil })
+	if err := witness.Call(http.MethodGet, path, "", nil); err == nil || !strings.Contains(err.Error(), ended) {
+		c.Fatalf("the witness's first answer is %v, want %q", err, ended)
+	}
+	c.wantLease(path, ended)
+}

@@ -92,8 +92,10 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
 		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
 	})
+	n.resumeTimers()
 	go n.heartbeatLoop(m)
 	go n.timeLeases()
+	go n.keepTimers(m)
 	go n.keepFolder(m, id.LoneVoter)
 	go n.keepRoster()
 	go m.scrubber.Run(n.life)

@@ -24,6 +24,10 @@ type leaseTimers struct {
 	ran    time.Duration
 	asked  time.Duration // what ran was at the last heartbeat
 	agreed bool          // that was answered, and no timer disputed the answer
+
+	briefed time.Duration   // what ran was at the last answer
+	settled time.Duration   // and at the last that no timer disputed
+	saved   meta.Remainders // only [leaseTimers.save] uses it
 }
 
 // advance brings t.ran up to the present. The caller holds t.mu.
@@ -57,8 +61,33 @@ func (t *leaseTimers) brief(now time.Duration, c *meta.Catalog, told base.Time) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timers.KeepDisputed(t.asked, t.advance(now), c, told)
-	t.agreed = t.timers.Len() == 0
+	if t.briefed, t.agreed = t.ran, t.timers.Len() == 0; t.agreed {
+		t.settled = t.ran
+	}
 	t.timers.HearCatalog(t.ran, c, told)
+}
+
+// unbriefed returns for how long the process has run since its last briefing, or without any.
+func (t *leaseTimers) unbriefed(now time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.advance(now) - t.briefed
+}
+
+// save calls write if a lease has come or gone since the last time, or if the timers have counted a stretch that the cluster may lack.
+func (t *leaseTimers) save(now time.Duration, write func(meta.Remainders) error) error {
+	t.mu.Lock()
+	left := t.timers.Read(t.advance(now))
+	ahead := len(left) > 0 && t.ran-t.settled > meta.Agreement
+	t.mu.Unlock()
+	if !ahead && left.SameLeases(t.saved) {
+		return nil
+	}
+	err := write(left)
+	if err == nil {
+		t.saved = left
+	}
+	return err
 }
 
 // timeLeases keeps the timers counting, whatever the heartbeats are waiting for.

@@ -37,3 +37,23 @@ func TestAFastClockDisputesNothingWhileItsNodeIsBriefed(t *testing.T) {
 		must.Equal(t, "its report", timers.report(2*now), nil)
 	}
 }
+
+func TestTimersAreSavedOnlyWhenTheyHaveNews(t *testing.T) {
+	var timers leaseTimers
+	var saves []meta.Remainders
+	run := func(from, to time.Duration, c *meta.Catalog) {
+		saves = nil
+		for now := from; now < to; now += tickEvery {
+			if timers.report(now); c != nil {
+				timers.brief(now, c, base.Time(now))
+			}
+			must.Equal(t, "the error", timers.save(now, func(left meta.Remainders) error { saves = append(saves, left); return nil }), nil)
+		}
+	}
+	run(0, time.Minute, anHoursLease)
+	must.Equal(t, "while all is well", saves, []meta.Remainders{leftOfLease(time.Hour)})
+	run(time.Minute, 2*time.Minute, nil)
+	must.Equal(t, "after a minute with no answer", saves[len(saves)-1], leftOfLease(58*time.Minute+tickEvery))
+	run(2*time.Minute, 3*time.Minute, &meta.Catalog{})
+	must.Equal(t, "once the lease has ended", saves, []meta.Remainders{nil})
+}

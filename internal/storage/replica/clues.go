@@ -72,7 +72,7 @@ func (h *Host) clues(id base.RangeID, q *raftpb.Message) (answer raftpb.Message,
 	if r := h.Replica(id); r != nil {
 		r.Inspect(func(statemachine.Machine) { // so that nothing is saved meanwhile
 			for _, saved := range h.records(id, id+1) {
-				found = r.guessReplay(saved, math.MaxUint64, h.Store.NewBuffer())
+				_, found = r.guessReplay(saved, math.MaxUint64, h.Store.NewBuffer())
 			}
 		})
 	}
@@ -102,7 +102,7 @@ func (r *Replica) replayFromFounding() []recordsum.Clue {
 		return nil
 	}
 	scratch.DeleteRange("", "\xff")
-	written := r.guessReplay(decodeRecord(founding), r.Progress(), scratch)
+	_, written := r.guessReplay(decodeRecord(founding), r.Progress(), scratch)
 	for i, c := range written {
 		written[i] = recordsum.Clue{Key: c.Key, Value: scratch.Get(c.Key)}
 	}
@@ -110,7 +110,8 @@ func (r *Replica) replayFromFounding() []recordsum.Clue {
 }
 
 // guessReplay returns all that the entries after a record write, up to the last, if whatever cannot be read is taken to be absent.
-func (r *Replica) guessReplay(rec record, last uint64, scratch *store.Buffer) []recordsum.Clue {
+// It also returns the machine that they lead to, or nil if that failed on the way.
+func (r *Replica) guessReplay(rec record, last uint64, scratch *store.Buffer) (reached statemachine.Machine, written []recordsum.Clue) {
 	s := &guessingStore{Buffer: scratch}
 	_ = contain.Call(func() error { // a machine that misses a record may panic, and what it has written until then is still of use
 		machine, err := r.host.Open(r.rangeID, rec.state, s)
@@ -122,9 +123,12 @@ func (r *Replica) guessReplay(rec record, last uint64, scratch *store.Buffer) []
 				machine.Apply(e.Term, e.Data[proposalIDLen:])
 			}
 		}
+		if err == nil {
+			reached = machine
+		}
 		return err
 	})
-	return s.written
+	return reached, s.written
 }
 
 // guessingStore passes over bad blocks, and notes each write.
