@@ -55,3 +55,18 @@ With `--expect-rows` or several inputs, a pipe is first copied to a temporary fi
 ## Cost
 
 Without `--create`, a key such as `Total Recall`, or one word among keys of digits, now needs `--verbatim`. So does a CSV export with such a row that comes through a pipe.
+
+## The safeguards that were kept
+
+A load stops at these CSV lines, although the table could take them.
+
+| It may be | If |
+|---|---|
+| The header of a joined file | It names a key column and mostly other columns, in any order or spelling. |
+| Such a header with another name for the key | It has nothing but words, and most of them name columns, unless those are only two in their own places. A byte-order mark before the words counts too. |
+| The first line of a joined file | It starts with a byte-order mark. |
+| A total or a subtotal | The key has text, and the line has the sum of the values above it in a column, or as the first row that of all others. Its key must be a label such as `Total`, `Oslo total` or `All`, or else the sum must have ten terms of one sign and be 100,000 times their greatest common divisor. |
+| The header, below a title | With `--create` and without `--skip-lines`, its key is the key's own name, as in `id,Indonesian`. |
+| A label, a rule or a count | Its key is text such as `Total`, `Total assets`, `----`, `# note` or `(3 rows)`, or words in a key that is otherwise numbers. |
+| A row of units | It is the first row, and has words in columns of numbers. |
+| A footnote | It has words in its first field and nothing else, or no values at all. |
