@@ -84,7 +84,7 @@ type fetch struct {
 	// fruitless counts the compressed answers in a row that were cut within their first zstd block, of which nothing can be kept.
 	fruitless int
 	detours   int // how often a node was left for being slow
-	stalls    int // how often a connection was replaced
+	stalls    int // how many connections in a row were replaced after bringing little
 	// patient says that the last connection was replaced before it had brought anything, so the wait is probably for the node.
 	patient  bool
 	landed   bool // the window and the pace have been told that the piece has come
@@ -289,7 +289,9 @@ func (f *fetch) attempt(
 	}
 	f.client.distrustIdle(fail.err)
 	stalled := errors.Is(fail.err, errStalled)
-	if f.patient = (f.patient || stalled) && body.received.Load() == 0; stalled {
+	if f.patient = (f.patient || stalled) && body.received.Load() == 0; body.received.Load() > 2*maxBlockBytes {
+		f.stalls = 0 // so the pauses are not those of a node that paces each block
+	} else if stalled {
 		f.stalls++
 	}
 	if errors.Is(fail.err, errSlow) {
