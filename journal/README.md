@@ -13,7 +13,7 @@ The last column below says where an entry describes a mechanism that has since b
 | The reference cluster | The machines of [the performance page](../docs/performance.md), with its table and load |
 | *Experiment* | A figure from a throwaway program that was written before the product. Commit `8f126ca` holds the code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs shared, mostly once each, so gaps under about 30% mean little. |
 | The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |
-| A transaction's home | The older name for its anchor. *Home* now means only the node that caches a piece. |
+| A transaction's anchor, or home | The range that decided it, before [the meta group did](verdicts.md). *Home* now means only the node that caches a piece. |
 
 ## The job, and how it is judged
 
@@ -32,7 +32,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
-| [cost-of-correctness](cost-of-correctness.md) | What the fixes after the second and third releases cost a night | |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes after the second and third releases cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
 | [big-table](big-table.md) | A night with a table of 100 GB, and the two faults that it found | |
 | [production-counts](production-counts.md) | What pins, progress and saved state cost at production's counts | |
@@ -61,15 +61,15 @@ The last column below says where an entry describes a mechanism that has since b
 
 | Entry | Subject | Since removed or replaced |
 |---|---|---|
-| [one-pace](one-pace.md) | The governor's single pace, and what it replaced | |
+| [one-pace](one-pace.md) | The governor's single pace, and what it replaced | Repairs now have [a rate of their own](least-moves.md#rebuilding) too. |
 | [isolation](isolation.md) | The first governor, and the worker | **All of it**, by [one pace](one-pace.md) and export nodes |
 | [slow-links-and-disks](slow-links-and-disks.md) | Links and disks that fill before the CPU does | **The link's ramp and the judges of disks**, by [the I/O limit](one-pace.md) |
 | [disk-ration](disk-ration.md) | Disks that stop once they have used an allowance | **The shared ration**, by the same I/O limit |
 | [quick-reads](quick-reads.md) | Garbage collections, and partners who all start at once | The parts about the worker |
 | [background-work](background-work.md) | Pacing flushes, compactions and the trimming of the log | The flush for the worker's checkpoint |
 | [compaction-order](compaction-order.md) | Why releases of history failed the night with uniform keys | |
-| [overload](overload.md) | Bounding memory under floods, and committing steadily beyond capacity | |
-| [upgrade](upgrade.md) | Testing the upgrade with the released programs | |
+| [overload](overload.md) | Bounding memory under floods, and committing steadily beyond capacity | Leader leases and anchors, by [confirming-reads](confirming-reads.md) and [verdicts](verdicts.md) |
+| [upgrade](upgrade.md) | Testing the upgrade with the released programs | Later releases are [rolled out](rolling-upgrades.md) with no stop. |
 | [abandoned-requests](abandoned-requests.md) | An admin's request that a paused node runs late | |
 | [guarding-a-node](guarding-a-node.md) | Bounding idle connections | |
 
@@ -78,19 +78,19 @@ The last column below says where an entry describes a mechanism that has since b
 | Entry | Subject | Since removed or replaced |
 |---|---|---|
 | [ranges-or-hashing](ranges-or-hashing.md) | Why tables are split into ranges | |
-| [timestamps](timestamps.md) | The oracle, and how an instant is pinned | |
+| [timestamps](timestamps.md) | The oracle, and how an instant is pinned | A commit's timestamp from a batch of its own, by [verdicts](verdicts.md). Lease time, by [counted-time](counted-time.md) |
 | [hot-keys](hot-keys.md) | Writes that share a key | Waiting for the other holders, by [verdicts](verdicts.md) |
 | [verdicts](verdicts.md) | The meta group decides every commit, so that a hot key waits for nobody | |
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
 | [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |
-| [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | |
+| [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | Decisions in a table's range, by [verdicts](verdicts.md) |
 | [pending-deletions](pending-deletions.md) | Deletions wait for every range, so that reads need not ask the meta leader | |
 | [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | |
 | [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
 | [lease-timers](lease-timers.md) | Using the count of a node that ran through an outage, and a clock that leaps | |
-| [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each batch of reads](bug-frozen-clocks.md) |
+| [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each read](confirming-reads.md) |
 | [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by callers-declare |
 | [callers-declare](callers-declare.md) | Requiring an etag, a date and the secret, in place of guesses | |
 | [unknown-commands](unknown-commands.md) | Stopping at a command, or a field, of a later release | |
@@ -103,14 +103,14 @@ The last column below says where an entry describes a mechanism that has since b
 | [zones](zones.md) | Spreading replicas over zones, with few peers for each node | Its counts of copies, by least-moves |
 | [least-moves](least-moves.md) | Copying the least when nodes come and go, and rebuilding a node from many | |
 | [spilling-the-log](spilling-the-log.md) | Keeping what a node misses during a reboot | |
-| [catching-up](catching-up.md) | Catching up by snapshot | |
+| [catching-up](catching-up.md) | Catching up by snapshot | Snapshots after a reboot, by [spilling the log](spilling-the-log.md) |
 | [returning-node](returning-node.md) | Bringing a node back without slowing the others | |
 | [probes](probes.md) | Keeping one stuck follower from overloading its leaders | |
 | [transport](transport.md) | A transport of our own, in place of gRPC | |
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
-| [relay-grid](relay-grid.md) | Passing all calls through a third node, to save packets in large clusters | |
+| [relay-grid](relay-grid.md) | Passing all calls through a third node, to save packets in large clusters | It was not kept. |
 | [live-path](live-path.md), [live-cost](live-cost.md) | Where live traffic spends its CPU and packets | |
-| [confirming-reads](confirming-reads.md) | Confirming a read with one question to one follower | It replaces the round of heartbeats, and the meta leader's word, of [bug-frozen-clocks](bug-frozen-clocks.md). |
+| [confirming-reads](confirming-reads.md) | Confirming a read with one question to one follower | |
 | [previews](previews.md) | Answering a commit after two Raft rounds | The anchor's part, by [verdicts](verdicts.md) |
 | [live-floor](live-floor.md) | What packets and syncs cost with no work behind them, and attempts to wake less | |
 | [fewer-hand-offs](fewer-hand-offs.md) | Running Raft and writing sockets on the goroutine that is awake, and pausing only when busy | |
@@ -123,7 +123,7 @@ The last column below says where an entry describes a mechanism that has since b
 |---|---|---|
 | [row-encoding](row-encoding.md) | How a row is stored | |
 | [version-layout](version-layout.md), [history-buckets](history-buckets.md) | Where old versions are kept, and how they are grouped | |
-| [freeing-files](freeing-files.md) | Giving the disk back after a release | |
+| [freeing-files](freeing-files.md) | Giving the disk back after a release | Shelves that begin with the newest instant, by [files that hold one bucket](bug-cleanup-out-of-order.md#files-that-hold-one-bucket) |
 | [disk-budget](disk-budget.md) | A limit on the files that exports take | |
 | [memory-limit](memory-limit.md) | One limit on a node's memory | |
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
@@ -159,3 +159,4 @@ The last column below says where an entry describes a mechanism that has since b
 
 Each bug that was found in the second release, or in a fix to it, has a file `bug-NAME.md`. That says who found it, how it showed, its cause, the fix, the test and the cost.
 The bugs that are still open, wholly or in part, are the [known issues](../README.md#known-issues).
+Fixes that speak of a transaction's anchor or of its ranges' votes were replaced by [verdicts](verdicts.md), and the reads of [bug-frozen-clocks](bug-frozen-clocks.md) by [confirming-reads](confirming-reads.md).
