@@ -95,3 +95,32 @@ This command was run three times (recorded in `d40b007`), on a 32-core AMD EPYC 
 
 In run 1 a busy host doubled the baseline, so its ratios mean little.
 Holding costs reads little; releasing 40 instants in 9 s costs them more, through compactions. [A later change](compaction-order.md) slowed those compactions, and these runs were not repeated after it.
+
+## Figures against their targets
+
+These runs are from before [buckets had files of their own](bug-cleanup-out-of-order.md#files-that-hold-one-bucket). They ran on a 32-core AMD EPYC KVM guest that other jobs shared, with all data in memory.
+
+| What | Target | Measured | Method |
+|---|---|---|---|
+| Kept after the oldest, the newest or a middle export ends | Within 10% of the need | Exactly the need | `TestHistory`, against a model |
+| 40 requests within a second | Few instants, 2 s each | 1 or 2 instants, 1.4 s at most | `bench --dev 5 --rows 1000000 --writes 5000 --reads 2000 --no-download --hold 2s`, three runs |
+| `history_bytes` after a release | 10 s | Under 0.3 s, for 1 to 160 instants; 1.4 s at most under live load | `BenchmarkHistory`, 60 releases; the steady partner's runs, below |
+| Files of history 10 s after the last release | | 0, from up to 180 MB | `BenchmarkHistory` |
+| The disk that a row takes in history, against what it takes in the table | No more | 123 to 127 bytes against 126; for wide rows 1,579 to 1,582 against 1,578 | `BenchmarkHistoryOnDisk` |
+| Scans for two partners of one snapshot, the second after the first has ended | 1 | 1 | `BenchmarkOneInstant` |
+| One fast partner's 400 MB, with a cache of 1 GiB and of 32 MiB | Little cache | 1.7 and 1.3 s | `BenchmarkOneInstant` |
+| Lists of 1.7 million pieces at 40 instants, and the cache's full index | 500 MB | 245 and 222 MB | `layout.BenchmarkFortyInstants`, `cache.BenchmarkPrune` |
+| Pruning holds the cache's lock | 1 ms | 0.06 ms; 0.23 ms at p99.9; 2 ms at worst on an overloaded machine | `cache.BenchmarkPrune` |
+| `du` of the store: no instants; 40 held; 10 s after | | 125, 214 and 153 MB. The rest is overwritten rows that await compaction. | `BenchmarkHistory`, with rows of 256 bytes and uniform keys |
+| Slowest write during a release | No stall | 57 ms | `BenchmarkHistory` |
+
+    go test ./internal/rigs/e2e -run '^$' -bench History -benchtime 1x -timeout 1h
+
+[A steady partner](../docs/storage.md#what-a-steady-partner-holds) held this much:
+
+| Table | Ranges | Writes a row | Peak `held_bytes`, of the table |
+|---|--:|--:|--:|
+| 51 MB, with `--split-bytes 2097152` | 35 | 1.08 | 0.23 |
+| 128 MB, the bench's slow partner | 32 | 1.08 | 0.23 |
+| 256 MB | 27 | 1.14 | 0.26 |
+| 51 MB | 12 | 1.11 | 0.27 |
