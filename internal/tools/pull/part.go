@@ -203,6 +203,8 @@ func (p *part) checkpoint() error {
 	if err := syncFile(p.file); err != nil {
 		return err
 	}
+	p.saving.Lock()
+	defer p.saving.Unlock()
 	p.run.state.Mark = *latest
 	if err := p.run.save(); err != nil {
 		return err

@@ -11,6 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/client"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -78,4 +81,24 @@ func TestAFileOfTheNodesFramesGoesOnAfterAReboot(t *testing.T) {
 		}
 		must.Equal(p.T, "whether the old part became the target", os.SameFile(must.Get(part.Stat()), must.Get(os.Stat(p.paths.target))), false)
 	})
+}
+
+func TestACheckpointAndTheFirstOfTheNodesFramesAreBothSaved(t *testing.T) {
+	p := newSerialPullTest(t)
+	r := must.Get(p.job.newRun(p.paths.target))
+	defer r.claim.release()
+	f := must.Get(os.Create(p.paths.part))
+	defer f.Close()
+	for offset := range int64(50) {
+		r.state = state{}
+		filling := &part{run: r, file: f, transfer: &transfer{}}
+		filling.latest.Store(&mark{Position: client.Position{Offset: offset}})
+		var both errgroup.Group
+		both.Go(filling.checkpoint)
+		both.Go(filling.vary)
+		p.must(both.Wait())
+		saved := must.Get(loadState(p.paths.state))
+		must.Equal(t, "the saved offset", saved.Mark.Offset, offset)
+		must.Equal(t, "whether the state tells of the nodes' frames", saved.Writers.Varied, true)
+	}
 }
