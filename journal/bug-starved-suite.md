@@ -39,6 +39,7 @@ The model's work takes whatever it is given, so it had neither of the first two 
 **What is left.** The suite's plain partner takes the file in about 140 requests, one after another, each from a random node. It spends 45 to 65 s of its 90 waiting for the paused nodes to time out, and a pin takes up to 10 s.
 That leaves about 0.15 s for a request, on cores where the slower point reads take 0.2 s. With no pace at all a request took 0.14 s, and at the intended pace it takes 0.35 s.
 So this run passes only if exports do not make way for live traffic. We did not change the suite's limit or its partner.
+After pieces and the live path had become cheaper, one run on three cores kept the limit with both export nodes cut off, and still exceeded it with both paused.
 
 **Test.** `wait.TestWorkThatYieldsToBusyThreadsKeepsAFifthOfTheTime`, `wait.TestEachKindOfYieldNotesHowLongWorkKeepsItsCore`, `governor.TestFalseAlarmsDuringLightWorkDoNotLowerTheLimitForGood` and `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp`.
 `TestPromisesHoldWithWideRowsOnFullCores` is the run above, and is expected to fail.

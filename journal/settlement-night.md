@@ -54,3 +54,9 @@ Our first guess, that observers were missing or behind, was wrong. None was miss
 | A second observer in another zone | It would spare the voters altogether, but doubles the export nodes' disk and their work for every write. |
 
 The price of the second change is up to a quarter of a core on each storage node, beyond what its governor would allow, while an export node is away during a night.
+
+**With both changes,** one run of the same night gave 400 right copies of 400. The longest wait was 70.3 s, against a target of 75, and every range served again after 4.6 s. **The night still fails:** only 12 of 200 partners met their deadlines.
+Slices were prepared after up to 38 s, and took about 50 s where most are allowed about 21. Its latency was not judged, since the baseline's read p99 was 95 ms, and 170 ms in the night.
+
+Voters sent about 100 MB/s while they were needed. The two changes were not run apart, the build had other changes too, and the host took 3 to 6% of the CPU. The first change shows little in these figures: 1.7 GB were sorted at 15 s, against 1.2 GB at 12 s before.
+The export nodes spent about 120 s of CPU in those 15 s, and we have no profile of that. At times one of them was also held to between 0.2 and 3 cores, because a slow sync of the shared disk lowers the limit on all of its work, and not only on that which uses the disk.
