@@ -160,7 +160,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | A voter restarts while another is far behind, slow to sync, or cut off from the leader | Writes go on if the third has caught up and the leader is confirmed, but otherwise wait for the slowest of the three. |
 | The same, but the other's disk has no room even for a vote | It has room, it is demoted, or an operator vouches. |
 | After a power cut, a range waits for its last node and not its second | That node is up. |
-| After a power cut, one of a range's nodes is cut from both of the others | A link returns, or an operator vouches. Other nodes could carry its messages, so this is the known issue cut-member-after-power-cut. |
+| After a power cut, one of a range's nodes is cut from both of the others | A link returns, or an operator vouches. Other nodes could carry its messages, so this is [a known issue](#a-member-that-is-cut-from-both-partners). |
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
 | The survivor restarts after its partner was expelled, and before it has a new one | Every storage node is up, [the partner included](#a-survivor-that-restarts), or an operator vouches. |
@@ -193,3 +193,18 @@ The proofs had an independent, model-run check. It corrected the third, in which
 The first and the third assume that every node outside the range is silent, or has gone back too. In a cluster of three that costs nothing, since two old disks beside a laggard are exactly a rollback of the whole cluster, which operators make on purpose.
 In a larger cluster, the other storage nodes may have kept running, and have seen both logs go further. They cannot bring the writes back, but they [stop the range](two-old-disks.md).
 For a group of five, not waiting for all five after a full stop is likewise a choice.
+
+## A member that is cut from both partners
+
+This is the known issue cut-member-after-power-cut. After a power cut no voter is confirmed, so a quorum is all three, and one of them must exchange Raft's messages with both of the others.
+The transport passes calls around a cut link, but not one-way messages, since plain Raft can do without one follower. Heartbeats are calls, so the meta leader hears all three nodes, and has no silent one to name in `status`.
+
+A trial confirmed the cause. It sent each message that had no link as a call by the detour, and the range then served in 3 runs of 3. It was not kept, because it is unsafe.
+A node delivers no frame of an earlier run once it has heard of a later one, and [a restarted survivor](#a-survivor-that-restarts) depends on that. But a passed call arrives on the relay's connection, and its sender is judged only when the route is probed.
+
+This design changes no rule of the quorum, and has not been built:
+
+1. A passed message carries its sender's identity and run, and the addressee judges those at each delivery.
+2. Only a group with an unconfirmed voter uses a detour. Once two voters are confirmed, the third is silent to them and is demoted as usual, so no relay carries a range's writes for long.
+3. The relay passes messages on without an answer, within its bounded queue. A snapshot is a stream, so a cut member that needs one would still hold the range up.
+4. Until then, heartbeats could name the partners to which a node has no link, so that `status` shows the cause.

@@ -82,6 +82,17 @@ and 1/256 of the rows' bytes. With wide rows that is 17% of them, or 58 minutes,
 - **That the figure could ignore the catalog.** A node that has just returned, or is in the middle of a release, has history that is about to go. The first version would have ended
   a live instant for it. This was found by reading, and no test plants it.
 
+## A race in Pebble's estimates
+
+The race detector reports `EstimateDiskUsage` against the compaction picker in Pebble 2.1.7, for example in `TestBucketsThatEndOutOfOrderAreUnlinkedUnread`. What follows is from reading `internal/manifest/annotator.go` there: no wrong figure has been seen.
+
+Each node of a level's tree of files caches its sums in one slice. An append copies that slice under a lock, while another goroutine stores a sum and then its valid flag without the lock.
+The copy can lose the update, which costs one recount. Or it can pair the old sum, or zero, with the new flag, and that node then gives a wrong sum until its files change. The value's type never changes and its pointer is one word, so nothing can crash.
+
+These sums only steer. The worst is a compaction at the wrong time, room that is freed late, or a wrong count of history: too low passes the budget, and too high can end an export for it. No read uses them, and the store looks for keys before it deletes an interval that an estimate chose.
+
+A lock of ours cannot keep the picker out. `SSTables` needs no cached sums, but visits every file at each call, and cleanup estimates thousands of intervals. So the call stays. The cure is for Pebble to keep pointers in that slice.
+
 ## Left
 
 The second copy that a compaction holds of its input is not counted, and neither are files that an open scan keeps after a compaction.
