@@ -18,8 +18,10 @@ func TestAfterAnUpheavalALeaseHasItsTimeAndDeletionsComplete(t *testing.T) {
 		"a replacement": func(c *Cluster, holders []*Machine) {
 			holders[0].PowerOff()
 			holders[0].Wipe()
-			holders[0].Start()
-			time.Sleep(failoverTime)
+			before := c.Logged("started")
+			if holders[0].Start(); !Await(outageTime, func() bool { return c.Logged("started") > before }) {
+				c.Fatalf("the empty node did not join")
+			}
 		},
 		"a move": func(c *Cluster, holders []*Machine) {
 			holders[0].PowerOff()
