@@ -23,8 +23,8 @@ const (
 
 // Writes admits the transactions that a node coordinates, as fast as their leaders can commit them.
 // The rest wait, the oldest first, and if too many wait the youngest are refused. A transaction keeps its age when it is sent again,
-// so a client that goes on asking is served. One that needs a crowded range counts only against that, so a range that is hot
-// or stuck takes no places from the others. journal/overload.md has the measurements.
+// so a client that goes on asking is served. One that needs a crowded range counts only against that and any swamped leader,
+// so a range that is hot or stuck takes no places from the others. journal/overload.md has the measurements.
 type Writes struct {
 	origin time.Time
 
@@ -84,12 +84,23 @@ func (w *Writes) join(t *Turn, at Target, now time.Duration) {
 	}
 }
 
+// swamped reports whether a leader's rounds have been so slow that its window is cut.
+func (w *Writes) swamped(leader base.NodeID) bool {
+	return slices.ContainsFunc(w.lanes[leader], func(l *lane) bool { return l.Range == 0 && l.limit < usualWindow })
+}
+
 // assign gives a transaction the lane of its most crowded range, or else those of its leaders.
+// A range's lane hears only from its own leader, so it does not stand for another that is swamped.
 func (w *Writes) assign(t *Turn, now time.Duration) {
 	most := slices.MaxFunc(t.targets, func(a, b Target) int { return w.needing[a.Range] - w.needing[b.Range] })
 	if w.needing[most.Range] >= max(minWindow, w.ordinary/crowdedShare) {
-		t.targets = []Target{most}
 		w.join(t, most, now)
+		for _, at := range t.targets {
+			if at.Leader != most.Leader && w.swamped(at.Leader) {
+				w.join(t, Target{Leader: at.Leader}, now)
+			}
+		}
+		t.targets = []Target{most}
 	} else {
 		for _, at := range t.targets {
 			w.join(t, Target{Leader: at.Leader}, now)

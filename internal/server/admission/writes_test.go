@@ -253,3 +253,30 @@ func TestARangeThatIsStuckTakesNoPlacesFromOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedRangeDoesNotHideThatAnotherLeaderIsSwamped(t *testing.T) {
+	crowd := func(m *model) {
+		for time.Since(m.began) < length {
+			id := m.serial.Add(1)
+			turn, err := m.Enter(context.Background(), id, append(spread(id, 2), Target{1, 7}))
+			if err != nil {
+				time.Sleep(time.Second)
+				continue
+			}
+			m.Answered(1, m.delay)
+			round := m.occupy(2, 10*time.Second/capacity)
+			time.Sleep(round)
+			m.Answered(2, round)
+			turn.Leave(true)
+			m.mu.Lock()
+			if m.steady() {
+				m.waits[2] = append(m.waits[2], round)
+			}
+			m.mu.Unlock()
+		}
+	}
+	m := runModel(t, slices.Repeat([]func(*model){crowd}, 500)...)
+	if rate, slowest := float64(len(m.waits[2]))/(length/2).Seconds(), slices.Max(m.waits[2]); slowest > 2*longestRound || rate < 0.95*capacity/10 {
+		t.Errorf("the swamped leader's rounds took up to %v, and %.0f a second committed", slowest, rate)
+	}
+}
