@@ -241,6 +241,24 @@ func TestAKillAroundARequest(t *testing.T) {
 	}
 }
 
+func TestAPullWhoseSecretStopsWorkingKeepsItsExportForTheNewOne(t *testing.T) {
+	p := newPullTest(t)
+	p.cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if r.Method == http.MethodDelete {
+			t.Error("the pull tried to end its export")
+		}
+		if strings.HasPrefix(r.URL.Path, "/v1/") && len(p.cluster.Exports()) > 0 {
+			fake.Refuse(w, base.Errorf(base.Unauthorized, "the key has been rotated"))
+			return
+		}
+		serve(w, r)
+	})
+	_, err := p.job.ToFile(t.Context(), p.paths.target)
+	must.Equal(t, "the pull's failure", client.CodeOf(err), client.Unauthorized)
+	p.cluster.SetFault(nil)
+	p.finish(1, "")
+}
+
 func TestAKillBeforeTheRenameDoesNotPassOffTheOldFile(t *testing.T) {
 	p := newPullTest(t)
 	p.crashAt(http.MethodDelete, false)
