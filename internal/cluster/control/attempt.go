@@ -157,7 +157,8 @@ func (a *attempt) complete() ([]meta.Result, error) {
 	}
 	for _, w := range a.taken {
 		claim := w.claim
-		claim.WallTime, claim.TakenAt = claim.WallTime.Add(time.Since(w.came)), takenAt
+		claim.WallTime = claim.WallTime.Add(time.Since(w.came))
+		claim.SetTakenAt(takenAt)
 		finish.Claims = append(finish.Claims, claim)
 	}
 	result, err := a.mustApply(a.ctx, &meta.Command{FinishPin: finish})

@@ -38,6 +38,14 @@ type Firing struct {
 	Last, Due time.Time
 }
 
+// SetTakenAt dates a claim's instant. Readings of the voters' clocks can go back, but a schedule's snapshot is never taken before it is due.
+func (c *Claim) SetTakenAt(reading time.Time) {
+	c.TakenAt = reading
+	if c.Snapshot != nil && c.Snapshot.Firing != nil && reading.Before(c.Snapshot.Firing.Due) {
+		c.TakenAt = c.Snapshot.Firing.Due
+	}
+}
+
 // HasFired reports whether the schedule has taken a snapshot.
 func (s *Schedule) HasFired() bool { return !s.Last.Equal(s.Created) }
 

@@ -128,3 +128,14 @@ func TestAScheduleGrowsNeitherTheCatalogNorTheStore(t *testing.T) {
 		return false
 	})
 }
+
+func TestASchedulesSnapshotIsNotDatedBeforeItWasDue(t *testing.T) {
+	dated := func(firing *Firing, reading time.Time) int64 {
+		c := Claim{Snapshot: &SnapshotSpec{Firing: firing}}
+		c.SetTakenAt(reading)
+		return c.TakenAt.Unix()
+	}
+	must.Equal(t, "by a reading that went back", dated(&Firing{Due: night(2)}, night(1)), night(2).Unix())
+	must.Equal(t, "when late", dated(&Firing{Due: night(2)}, night(3)), night(3).Unix())
+	must.Equal(t, "a user's", dated(nil, night(1)), night(1).Unix())
+}
