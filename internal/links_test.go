@@ -32,7 +32,7 @@ func anchors(page string) (all []string) {
 
 func TestLinksInTheDocsLeadSomewhere(t *testing.T) {
 	checked := 0
-	for _, page := range append(must.Get(filepath.Glob("../*.md")), must.Get(filepath.Glob("../*/*.md"))...) {
+	for _, page := range slices.Concat(must.Get(filepath.Glob("../*.md")), must.Get(filepath.Glob("../*/*.md")), must.Get(filepath.Glob("../*/*/*.md"))) {
 		for _, link := range localLink.FindAllStringSubmatch(prose(page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {

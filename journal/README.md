@@ -124,7 +124,7 @@ The last column below says where an entry describes a mechanism that has since b
 |---|---|---|
 | [row-encoding](row-encoding.md) | How a row is stored | |
 | [version-layout](version-layout.md), [history-buckets](history-buckets.md) | Where old versions are kept, and how they are grouped | |
-| [freeing-files](freeing-files.md) | Giving the disk back after a release | Shelves that begin with the newest instant, by [files that hold one bucket](bug-cleanup-out-of-order.md#files-that-hold-one-bucket) |
+| [freeing-files](freeing-files.md) | Giving the disk back after a release | Shelves that begin with the newest instant, by [files that hold one bucket](bugs/cleanup-out-of-order.md#files-that-hold-one-bucket) |
 | [disk-budget](disk-budget.md) | A limit on the files that exports take | |
 | [memory-limit](memory-limit.md) | One limit on a node's memory | |
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
@@ -138,7 +138,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [scrubbing](scrubbing.md) | Finding bad blocks before they gather | |
 | [recovering-ranges](recovering-ranges.md) | Putting a new range in a lost one's place, and making a small cluster sound again | |
 | [restoring-the-meta-group](restoring-the-meta-group.md) | Telling which records are right when every copy of the meta group has bad blocks | |
-| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [bug-old-disk](bug-old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
+| [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [old-disk](bugs/old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
 
 ## Clients and tools
 
@@ -158,6 +158,6 @@ The last column below says where an entry describes a mechanism that has since b
 
 ## Bugs
 
-Each bug that was found in the second release, or in a fix to it, has a file `bug-NAME.md`. That says who found it, how it showed, its cause, the fix, the test and the cost.
+Each bug that was found in the second release, or in a fix to it, has a file in [bugs/](bugs/). That says who found it, how it showed, its cause, the fix, the test and the cost.
 The bugs that are still open, wholly or in part, are the [known issues](../README.md#known-issues).
-Fixes that speak of a transaction's anchor or of its ranges' votes were replaced by [verdicts](verdicts.md), and the reads of [bug-frozen-clocks](bug-frozen-clocks.md) by [confirming-reads](confirming-reads.md).
+Fixes that speak of a transaction's anchor or of its ranges' votes were replaced by [verdicts](verdicts.md), and the reads of [frozen-clocks](bugs/frozen-clocks.md) by [confirming-reads](confirming-reads.md).

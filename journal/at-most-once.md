@@ -36,5 +36,5 @@ A proxy that holds an undated copy for longer than that has it applied again. No
 
 ## Requests with no id
 
-A client's or a proxy's second bare DELETE is, byte for byte, a new one. The cluster does know one thing: whether the first was ever answered. See [the nginx bug](bug-nginx-repeats-delete.md).
+A client's or a proxy's second bare DELETE is, byte for byte, a new one. The cluster does know one thing: whether the first was ever answered. See [the nginx bug](bugs/nginx-repeats-delete.md).
 It cannot know that an answer was lost after it left the node, so the last release's client can still delete a successor in that case.

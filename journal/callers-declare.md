@@ -4,7 +4,7 @@
 
 [At most once](at-most-once.md) made a change safe if it had an id and a date, and then guessed about the rest so that older programs would go on working. It looked at `Host`, `Via` and the HTTP version
 to find proxies, asked sockets how long a request had lain in them, watched for pauses of the process, and kept undated outcomes for a day. `init` asked the kernel who owned the caller's socket.
-Each guess was right in the usual case, and three known issues said where it was not: [bare deletions](bug-bare-delete-repeats.md), [undated copies](bug-undated-late-copy.md) and [`init` through a relay](bug-init-through-proxy.md).
+Each guess was right in the usual case, and three known issues said where it was not: [bare deletions](bugs/bare-delete-repeats.md), [undated copies](bugs/undated-late-copy.md) and [`init` through a relay](bugs/init-through-proxy.md).
 Their proofs that nothing could be done all assumed that the interface could not change.
 
 A model-run review then found a fourth. A date in the future was clamped to the present, so the request never grew old. A transaction that was dated in Unix microseconds was applied again after 30 minutes, in three runs of three.

@@ -5,7 +5,7 @@
 C is down. A and B take writes, and lose power. B comes back on an old image of its disk, and starts beside C. They are a majority, and neither has the writes.
 
 Three releases tried to catch this when a node starts: peers remembered how far its log had come, starts left gaps, witnesses objected, and a node waited 3 s for silent peers.
-That took about 1,900 lines, and [still lost the writes](bug-old-disk.md) whenever the witness stayed silent for longer. That entry proves that no rule can both restart unattended without a dead node and survive an old disk.
+That took about 1,900 lines, and [still lost the writes](bugs/old-disk.md) whenever the witness stayed silent for longer. That entry proves that no rule can both restart unattended without a dead node and survive an old disk.
 The earlier releases chose the first. This one chooses the second, and has no timeout in it.
 
 ## The rule
@@ -94,7 +94,7 @@ The comparison is now made by a node that is any range's only voter, which it sa
 
 ## Pairs and survivors
 
-Two of three voters cannot confirm each other, so a silent voter is demoted to a learner. That brings back the groups of two which [an earlier fix](bug-repair-drops-returning-voter.md) removed. The cure this time is that
+Two of three voters cannot confirm each other, so a silent voter is demoted to a learner. That brings back the groups of two which [an earlier fix](bugs/repair-drops-returning-voter.md) removed. The cure this time is that
 the confirmed survivor of a pair has every committed entry.
 
 | Option for letting it go on | Against |
@@ -182,7 +182,7 @@ This covers a cluster of one, the writes that the second node of two has not yet
 **A machine is restored with its memory, while the witness is silent.** C is cut off. In one history, B is paused, A fails for good, and B resumes as C's link returns. In the other, B is saved at that moment, A and B take writes, A fails, and B resumes from what was saved.
 No process has started, and a cluster must outlast one failure and one pause. If A is up and is heard first, B simply catches up.
 
-**The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bug-old-disk.md). If the witness returns, and its replica sees that the leader contradicts a committed entry,
+**The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bugs/old-disk.md). If the witness returns, and its replica sees that the leader contradicts a committed entry,
 it logs an error and ignores its group. We first took that to keep the lost writes on its disk. Three model-run trials on real nodes showed that it does so only for some ranges: in others the witness took a snapshot over its copy, led against the other history,
 or applied that history on top of its own and stopped with a panic, as an export node did too. So copy the witness's folder before starting it. A node could stop as a whole at its first contradiction, which has not been built.
 

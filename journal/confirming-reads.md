@@ -2,7 +2,7 @@
 
 ## The problem
 
-Since [leases went](bug-frozen-clocks.md), a read took a round of Raft's heartbeats and then a batch from the meta leader. That made it five times as slow on one machine and eight times on twelve, for four times the CPU.
+Since [leases went](bugs/frozen-clocks.md), a read took a round of Raft's heartbeats and then a batch from the meta leader. That made it five times as slow on one machine and eight times on twelve, for four times the CPU.
 Safety explains little of that. In an experiment, a bare server in C that asks one peer before each answer took 65 µs a read, where a node took 309, half of it in Go's scheduler.
 
 ## The design

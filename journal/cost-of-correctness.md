@@ -19,14 +19,14 @@ The two builds ran alternately, three times each. The baselines were shorter tha
 | Rows loaded a second, thousands | 234, 384, 426 | 406, 369, 427 |
 | Verdict | Failed, passed, passed | Passed three times |
 
-Reads take twice as long, and the storage nodes use two fifths more CPU at this load. We put that down to [confirming every read with a majority](bug-frozen-clocks.md), but did not time that change alone here.
+Reads take twice as long, and the storage nodes use two fifths more CPU at this load. We put that down to [confirming every read with a majority](bugs/frozen-clocks.md), but did not time that change alone here.
 A higher baseline also makes the gate of 1.5 times easier to pass, so the better verdicts are no gain. Writes, loading and the partners' wait did not change beyond the noise.
 
-This night does not show two other costs. [Transactions over several tables](bug-lost-range-tears-other-tables.md) take more rounds, and [an export node that shares cores](bug-read-latency.md) with a storage node is slower.
+This night does not show two other costs. [Transactions over several tables](bugs/lost-range-tears-other-tables.md) take more rounds, and [an export node that shares cores](bugs/read-latency.md) with a storage node is slower.
 
 ## After the later fixes
 
-The same night ran again at `df964d0`, where [every read also waits for the meta leader](bug-frozen-clocks.md). We kept only the ratios of the latencies from these runs.
+The same night ran again at `df964d0`, where [every read also waits for the meta leader](bugs/frozen-clocks.md). We kept only the ratios of the latencies from these runs.
 
 | | `4dc95b4` | `df964d0` |
 |---|---|---|
@@ -42,7 +42,7 @@ Every copy was right. The machine is two fifths busier, as it was at `0d7a06c`. 
 
 ## With no export nodes
 
-At `2496589`, background work [loses less of its core to yields](bug-starved-suite.md), and `load` [has a window](bug-load-slow-uplink.md). This night has no export nodes, so that the storage nodes render. They had cores 0 to 18, and all else is as above.
+At `2496589`, background work [loses less of its core to yields](bugs/starved-suite.md), and `load` [has a window](bugs/load-slow-uplink.md). This night has no export nodes, so that the storage nodes render. They had cores 0 to 18, and all else is as above.
 
 | | `4dc95b4` | `2496589` |
 |---|---|---|

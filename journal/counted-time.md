@@ -3,8 +3,8 @@
 ## Problem
 
 Leases, the dates of requests and the outcomes of transactions all ran on one clock, which took the length of an outage from the nodes' wall clocks. The two uses want opposite errors: a lease is safe if
-an outage is counted too long, and an outcome only if it is counted too short. Each wrong guess got its own patch: [doubts and witnesses](bug-clock-behind-revives-lease.md), [an epoch](bug-doubt-never-settled.md),
-[a search for the doubts that add up](bug-second-doubt-ends-new-lease.md), and [outcomes that are kept after a leap](bug-clock-ahead-forgets-outcomes.md). That came to about 580 lines, two bugs were still open, and several of the patches had caused bugs of their own. `3d4643c` has that design.
+an outage is counted too long, and an outcome only if it is counted too short. Each wrong guess got its own patch: [doubts and witnesses](bugs/clock-behind-revives-lease.md), [an epoch](bugs/doubt-never-settled.md),
+[a search for the doubts that add up](bugs/second-doubt-ends-new-lease.md), and [outcomes that are kept after a leap](bugs/clock-ahead-forgets-outcomes.md). That came to about 580 lines, two bugs were still open, and several of the patches had caused bugs of their own. `3d4643c` has that design.
 
 ## Options
 
@@ -24,7 +24,7 @@ Working it through added five things to that.
 
 **Only a majority's count is followed.** We first meant to follow any node that had counted. But a node that was cut off while the others were frozen is ahead by a stretch after which the cluster ran on. To follow it is to leap over
 outcomes that are seconds old, which is what the patch that we wanted to delete was for. Every majority has a voter that worked with the last leader. For the same reason a node sends ranges no time over 4 s beyond the last that it was told.
-We had [rejected that](bug-range-clock-ahead-keeps-orphans.md) for fear of filing an outcome too early. That was a wrong guess: the ten minutes run from the first copy, and no attempt commits without a timestamp, which brings the time.
+We had [rejected that](bugs/range-clock-ahead-keeps-orphans.md) for fear of filing an outcome too early. That was a wrong guess: the ten minutes run from the first copy, and no attempt commits without a timestamp, which brings the time.
 
 **A machine's uptime is a count.** So a restart of the processes alone loses no time, whatever the wall clocks say. It still marks the leases, since a virtual machine may have been frozen meanwhile.
 

@@ -68,4 +68,4 @@ need not be the first copy's. Now only the attempt that made a decision, or its 
 
 ## When the home is lost
 
-Passing over a lost range made "purged" no proof of an abort. [That bug](bug-lost-range-tears-other-tables.md) has the fix.
+Passing over a lost range made "purged" no proof of an abort. [That bug](bugs/lost-range-tears-other-tables.md) has the fix.

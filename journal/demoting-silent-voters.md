@@ -17,7 +17,7 @@ The learner keeps its data and its place, catches up from the log when it return
 
 With a `--dead-after` of under 30 s, the 15 s become half of that. At a fixed 15 s, a node could count as dead and still vote, and a test that restarts the meta leader 8 s into a `--dead-after` of 10 s found its repair stopped.
 
-This brings back the groups of two voters that [an earlier fix](bug-repair-drops-returning-voter.md) removed. That bug was a pair that lost a disk while the third node came back with its own. Such a pair now goes on from its survivor.
+This brings back the groups of two voters that [an earlier fix](bugs/repair-drops-returning-voter.md) removed. That bug was a pair that lost a disk while the third node came back with its own. Such a pair now goes on from its survivor.
 
 **Measured** in one run, on three nodes that shared four cores, with 4,000 ranges under 1,000 reads and 200 transactions a second. The demotions took about 4 s, and ended 20 s after the kill. The median write rose from 4 to 28 ms meanwhile,
 and to 59 ms while the node caught up and was promoted, which took 6 s. No call failed. The limit was then 128 for the whole cluster. By arithmetic that would take 37 s for a zone of 37,000 ranges, so it is now for each leader.

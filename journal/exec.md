@@ -1,7 +1,7 @@
 # Telling a command that its input was cut short
 
 **The problem.** A program that reads `pull -o -` cannot see the exit code of `pull`, and the death of a pipe's writer looks like the end of the data.
-[A marker and a guard process](bug-killed-zstd-stream.md) cover most deaths. If both processes died, a reader could take a part of a table for all of it.
+[A marker and a guard process](bugs/killed-zstd-stream.md) cover most deaths. If both processes died, a reader could take a part of a table for all of it.
 
 **No rule can tell on a pipe.** The reader sees only some bytes and then the end. The interface fixes the bytes of a whole export. A CSV of one column that is cut after a line, or inside a
 number, is also the whole export of another table, and no bytes at all are the whole NDJSON of an empty table. SIGKILL can come before any write, or between any two, and lets the process do nothing more.

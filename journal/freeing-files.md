@@ -75,7 +75,7 @@ That left instants that are hours apart at about one byte read for each byte fre
 
 ## Shelves that begin with the newest instant
 
-These were replaced by [files that hold one bucket](bug-cleanup-out-of-order.md#files-that-hold-one-bucket).
+These were replaced by [files that hold one bucket](bugs/cleanup-out-of-order.md#files-that-hold-one-bucket).
 
 When instants end oldest first, a bucket is released with its newest instant. A range's own shelf began with the range, so each file had a released half and a live half.
 Now a range has a shelf for each newest instant, and its key begins with that instant (`b15ee81`). The released shelves of all ranges then lie together, and the store joins them into one deletion.

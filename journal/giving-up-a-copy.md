@@ -8,7 +8,7 @@ ended that range, although every row still had two good copies. Five bugs had th
 ## Decision
 
 Only the meta leader marks a member as lost, and a node renames its data only after that (`control/members.go`, `node/damage.go`). The leader first calls the roll: it asks every node for a heartbeat,
-and counts only those that arrive afterwards. Each range of the member must keep a majority of such voters, of which one has an undamaged store, unless the range has been [read whole from the damaged ones](bug-empty-node-kept-out.md). One lock covers the check and the command.
+and counts only those that arrive afterwards. Each range of the member must keep a majority of such voters, of which one has an undamaged store, unless the range has been [read whole from the damaged ones](bugs/empty-node-kept-out.md). One lock covers the check and the command.
 
 A refused node keeps its data where it is, logs the nodes that it waits for, and asks again every second. It waits and does not exit, so that it goes on by itself under any supervisor.
 The one way past the check is `nodes remove`, and that counts only once the node has been silent for `--dead-after`, as it does for purging a table.

@@ -6,9 +6,9 @@ A restore was "delete the table, create it, load it". A model-run trial as a par
 
 - In between, `pull` replaced a good copy of 100,001 lines with one of a single line, and exited with 0. Nothing marked a table as still loading. `load --create` had the same gap.
 - The table's schedules, snapshots and exports had to be deleted first.
-- Whoever left out the deletion got a mixture of the backup and later rows. So `load` guessed whether a file was a backup, and compared its keys with the table's. [That guess could not be made whole](bug-restore-keeps-later-rows.md).
+- Whoever left out the deletion got a mixture of the backup and later rows. So `load` guessed whether a file was a backup, and compared its keys with the table's. [That guess could not be made whole](bugs/restore-keeps-later-rows.md).
 
-Once [grants ended with their table](bug-grant-outlives-table.md), the old recipe would also have cost every partner its key.
+Once [grants ended with their table](bugs/grant-outlives-table.md), the old recipe would also have cost every partner its key.
 
 ## Options
 

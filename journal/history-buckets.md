@@ -98,7 +98,7 @@ Holding costs reads little; releasing 40 instants in 9 s costs them more, throug
 
 ## Figures against their targets
 
-These runs are from before [buckets had files of their own](bug-cleanup-out-of-order.md#files-that-hold-one-bucket). They ran on a 32-core AMD EPYC KVM guest that other jobs shared, with all data in memory.
+These runs are from before [buckets had files of their own](bugs/cleanup-out-of-order.md#files-that-hold-one-bucket). They ran on a 32-core AMD EPYC KVM guest that other jobs shared, with all data in memory.
 
 | What | Target | Measured | Method |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 Up to `3d4643c`, a node proved at its start that its folder was current. That took 1,899 lines in 14 files, with marks, gaps, hearsay of gaps, birthmarks of files,
 counted moves, a three-phase vote on lineages, and saved objections and doubts. The main function had 106 lines that mixed calls, timers and disk writes.
-About 55 of the 278 bug entries were in it. It still lost writes ([old-disk](bug-old-disk.md)), and a model-run stress test found four more bugs:
+About 55 of the 278 bug entries were in it. It still lost writes ([old-disk](bugs/old-disk.md)), and a model-run stress test found four more bugs:
 
 | Bug | What happened | Cause |
 |---|---|---|
@@ -82,7 +82,7 @@ and is then started from the image while every node that saw it after T is silen
 The same goes for the voter of two whose second was dead and empty at T, or has an empty successor, unless every such restart is to need an operator. A file's birthmark told a copied folder from an image in these cases, and told nothing of an image, so it went.
 
 **Two grown histories.** Let new nodes join that old folder. In one history this is a mistake, and the first set of nodes is the real cluster. In the other, an operator went back on purpose, and the first set are leftovers.
-Every disk and message is the same in both. A rule that stops one set therefore stops a healthy cluster in one of the two histories. The old code guessed by the time at which each had grown, and that was [strays-with-a-quorum](bug-strays-with-a-quorum.md).
+Every disk and message is the same in both. A rule that stops one set therefore stops a healthy cluster in one of the two histories. The old code guessed by the time at which each had grown, and that was [strays-with-a-quorum](bugs/strays-with-a-quorum.md).
 Now neither stops the other. They refuse each other's connections, and log that.
 
 Both proofs had an independent, model-run check. It added that only a storage node counts as a witness. An export node may have seen more too, but it sees the same when every storage node is put back on purpose, and must not stop the cluster then.

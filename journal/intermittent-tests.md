@@ -29,7 +29,7 @@ An idempotency key on the test's transaction would also have made it pass. That 
 
 ## Left open
 
-- `TestInterface` on a starved node, the tests of `internal/export` that allow no retry, and the bench's descriptors were [dealt with later](bug-flaky-tests.md).
+- `TestInterface` on a starved node, the tests of `internal/export` that allow no retry, and the bench's descriptors were [dealt with later](bugs/flaky-tests.md).
 - The fault suite takes about 600 of the end-to-end tests' 800 s. It keeps two to three cores busy and checks times, so it still runs alone.
 
 ## A close that another test's fork held back

@@ -1,6 +1,6 @@
 # Leader leases
 
-Leases have since been removed, because of the limit at the end of this entry. See [frozen clocks](bug-frozen-clocks.md).
+Leases have since been removed, because of the limit at the end of this entry. See [frozen clocks](bugs/frozen-clocks.md).
 
 ## Problem
 

@@ -24,7 +24,7 @@ Suppose that two users give it the same bytes, table and options, and mean diffe
 
 **Totals.** Take any file F with a key of text, and at least two rows. Its author means every line as a row. A second author has only the rows before the last, and a tool that appends a summary line, whose label is the last row's key and whose cells are the last row's cells.
 Nothing restricts a label, which may be a region or a person, as in `Oslo,35` after `ann,10` and `bob,25`. If summaries may be averages, balances, or sums of rows that are not shown, nothing restricts the cells either, so a safe loader stops at *every* such F.
-If only exact sums count, it must still stop at every file in which some row is the sum of the rows just above it. That includes each ranking that starts 1, 2, 3, and [26 of 400 generated files of orders](bug-load-refuses-ordinary-rows.md) even under a narrower test.
+If only exact sums count, it must still stop at every file in which some row is the sum of the rows just above it. That includes each ranking that starts 1, 2, 3, and [26 of 400 generated files of orders](bugs/load-refuses-ordinary-rows.md) even under a narrower test.
 
 **Joined files.** Take any file F for a table whose columns are all text, with at least two rows. A second author joined two files, and the second file's header is F's last row but one. Nothing restricts the names that another system gives its columns, or their order.
 So `login,surname,forename` under `user,first,last` is a header to one author and a person to the other, as `bob,Jones,Bob` may be to a third. A safe loader stops at every such F. A column of another type refuses such a line by itself, unless the name is a value of that type. With `--create` no column has a type yet, so the argument holds for any file.

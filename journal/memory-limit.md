@@ -90,8 +90,8 @@ At first every node fixed glibc's thresholds at its start. An export then kept 2
 
 ## Left
 
-Nothing refuses work by the memory that is really in use. So long headers from clients with a key can still pass the limit. Large transactions [were bounded later](bug-add-to-large-rows.md).
-So [was the queue for a slow peer](bug-slow-peers-pass-memory-limit.md).
+Nothing refuses work by the memory that is really in use. So long headers from clients with a key can still pass the limit. Large transactions [were bounded later](bugs/add-to-large-rows.md).
+So [was the queue for a slow peer](bugs/slow-peers-pass-memory-limit.md).
 
 ## The peaks
 

@@ -32,7 +32,7 @@ The filesystem often can. Each store records the change time of a file that it n
 copying tool can preserve. A store that finds it changed waits for all of its peers, or for one that is serving.
 A snapshot of the whole disk still passes, and the [operator's page](../docs/operations.md) says so.
 
-Later, [the change time gave way to the identity's own inode](bug-chmod-blocks-restart.md), [export nodes became witnesses, and a returning witness came to stop the cluster](bug-old-disk.md),
+Later, [the change time gave way to the identity's own inode](bugs/chmod-blocks-restart.md), [export nodes became witnesses, and a returning witness came to stop the cluster](bugs/old-disk.md),
 and setting data aside came to need [the cluster's consent](giving-up-a-copy.md).
 
 ## Slow disks

@@ -3,8 +3,8 @@
 ## Problem
 
 Nodes knew each other by address and by the cluster's secret. Operators reuse machines and secrets, and copy folders, so five bugs came from one gap:
-[other-cluster-answers](bug-other-cluster-answers.md), [stale-join-timestamps](bug-stale-join-timestamps.md), [reused-machine](bug-reused-machine.md),
-[moved-cluster-hangs](bug-moved-cluster-hangs.md) and [copy-and-original](bug-copy-and-original.md).
+[other-cluster-answers](bugs/other-cluster-answers.md), [stale-join-timestamps](bugs/stale-join-timestamps.md), [reused-machine](bugs/reused-machine.md),
+[moved-cluster-hangs](bugs/moved-cluster-hangs.md) and [copy-and-original](bugs/copy-and-original.md).
 
 ## Options
 
@@ -33,7 +33,7 @@ The copies still dialled the old addresses, which their catalog had. An original
 and the original cluster never formed. A move is now followed only after both verdicts.
 
 The second version still let a member that was not copied follow the copies, one id at a time. We had listed that as something that cannot be told from a move, and had not seen that
-one restart of an original is enough. It [lost acknowledged writes](bug-export-node-joins-copy.md), and led to lineages.
+one restart of an original is enough. It [lost acknowledged writes](bugs/export-node-joins-copy.md), and led to lineages.
 
 ## Lineages
 
@@ -47,7 +47,7 @@ It does not if that peer has a copy of it, if the original serves, if two copies
 | Follow a move only once the catalog has it | With one of three nodes down, the catalog cannot change until the moved node is admitted. |
 | A random lineage, committed by the meta group | The group needs connections first, so the lineage would change under running nodes. |
 | A running node takes up the lineage of a peer that it knows at the same address | Of two export nodes that were left behind, one that was brought along would pull the other after it. |
-| A count, which each moved node works out alone | Two copies of one original have the same count. It was the first design, and [lost writes](bug-two-moves-share-lineage.md). |
+| A count, which each moved node works out alone | Two copies of one original have the same count. It was the first design, and [lost writes](bugs/two-moves-share-lineage.md). |
 | A name that the moved node with the lowest id chooses | Nodes start at different times, so two can each take themselves for the lowest. |
 | **A random name, which the moved nodes propose and copy until all show the same** | A move takes three more rounds of questions. |
 
@@ -55,6 +55,6 @@ It does not if that peer has a copy of it, if the original serves, if two copies
 
 - If a storage node with replicas stays in place and vouches for the copies, they are single moves within one lineage. Their originals must stay stopped.
 - If two nodes move at once while the third is down or cut off, the two begin a lineage without it. It then needs a start with their addresses in `--join`.
-- If a moved node dies in the second in which it begins a lineage, and an unmoved node starts before any other has heard of that, the rest stay in the old lineage. The dead node may as well be a copy, so it stays apart, and is replaced like any lost node. [Two such nodes are waited for](bug-killed-move-splits-lineage.md).
+- If a moved node dies in the second in which it begins a lineage, and an unmoved node starts before any other has heard of that, the rest stay in the old lineage. The dead node may as well be a copy, so it stays apart, and is replaced like any lost node. [Two such nodes are waited for](bugs/killed-move-splits-lineage.md).
 - A copy and its original that never meet are two clusters with one id. Each is sound, and neither may be given the other's nodes.
 - A clone that keeps its original's address is caught only by the marks of its log.

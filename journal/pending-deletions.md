@@ -2,7 +2,7 @@
 
 ## The problem
 
-A read must hear from somebody whom a deletion had to reach, or [frozen nodes would serve a deleted key](bug-frozen-clocks.md). That used to be the meta leader.
+A read must hear from somebody whom a deletion had to reach, or [frozen nodes would serve a deleted key](bugs/frozen-clocks.md). That used to be the meta leader.
 So every read waited for a batch, which took 8 of its 12.8 ms in a model of a large cluster, all reads paused for the meta group's elections, and one slow machine slowed them all.
 
 A read hears from a majority of its range in any case. So we turned the duty round.

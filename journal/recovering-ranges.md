@@ -1,7 +1,7 @@
 # Putting a new range in a lost one's place
 
 **The problem.** When two of a range's three disks were lost, the third copy still existed, and no command used it. The table could not be exported, so its intact ranges could be read only by someone who knew every key.
-The remedy was to load the last backup. A range with [bad blocks on every replica](bug-bad-block-on-every-replica.md) had the same one.
+The remedy was to load the last backup. A range with [bad blocks on every replica](bugs/bad-block-on-every-replica.md) had the same one.
 
 ## A new range, and not a smaller group
 

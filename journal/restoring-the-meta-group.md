@@ -2,7 +2,7 @@
 
 ## The problem
 
-A table's range that [mending leaves stalled](bug-bad-block-on-every-replica.md#what-mending-leaves) can be recovered with a named loss. The meta group cannot, since nobody can consent to a catalog in which a repeat applies twice or a verdict is missing.
+A table's range that [mending leaves stalled](bugs/bad-block-on-every-replica.md#what-mending-leaves) can be recovered with a named loss. The meta group cannot, since nobody can consent to a catalog in which a repeat applies twice or a verdict is missing.
 So bad blocks on every copy cost the cluster, even when each record could be read somewhere.
 
 The hard part is not to find the records, but to know which are right. The copies stop at different entries. One that is behind has records that have since been deleted, one that is ahead has records that did not exist yet, and one that has lost its state cannot say how far it had come.

@@ -1,7 +1,7 @@
 # Finding bad blocks before they gather
 
 **The problem.** A bad block was found only when something read it. In a table whose old rows nobody reads, and whose exports come from observers, blocks could go bad on all three voters over months.
-The first repair would then meet them all at once, which is [the one case that can lose rows](bug-bad-block-on-every-replica.md).
+The first repair would then meet them all at once, which is [the one case that can lose rows](bugs/bad-block-on-every-replica.md).
 
 **The design.** Each node reads its tables in the order of their numbers, up to the newest that existed when the pass began, so a pass ends however fast files come. One number says how far it has come, and outlasts a restart.
 A second loop reads the manifest and the log. The two share a rate that would read the store in eight hours, or 1 MiB a second if that is more, and each step of 64 KiB also waits for the governor.

@@ -23,7 +23,7 @@ The first version hid each connection from the list that charges unfinished head
 
 ## A proxy that acknowledges and does not read
 
-The client [ends a connection that goes unacknowledged for 8 s](bug-dead-idle-connections.md), and used `TCP_USER_TIMEOUT` for it. Linux applies that behind a closed window too, so a proxy that queued an upload for 12 s failed every attempt.
+The client [ends a connection that goes unacknowledged for 8 s](bugs/dead-idle-connections.md), and used `TCP_USER_TIMEOUT` for it. Linux applies that behind a closed window too, so a proxy that queued an upload for 12 s failed every attempt.
 Lengthening the limit after each time-out would have sent every such upload twice or more.
 
 The client now reads `TCP_INFO` once a second. It gives up when a retransmission or a probe has been outstanding at every look for 8 s, and no further byte has been acknowledged.

@@ -2,17 +2,17 @@
 
 ## The problem
 
-On 64 machines, with 150,000 row writes a second and Zipf 0.99, 47% of transactions committed. [One cause](bug-hot-range-collapse.md) was the cost of waiting. The root was the waiting itself.
+On 64 machines, with 150,000 row writes a second and Zipf 0.99, 47% of transactions committed. [One cause](bugs/hot-range-collapse.md) was the cost of waiting. The root was the waiting itself.
 
 A read shows a row as it was at a timestamp, so a committed write cannot be shown while another holder of its key might still commit below it. Only that holder's coordinator and its anchor knew.
-A hot key has hundreds of holders from all nodes, so each of its writes waited for the slowest machine in the cluster. If the anchor was down, it [waited for good](bug-hot-key-504.md).
+A hot key has hundreds of holders from all nodes, so each of its writes waited for the slowest machine in the cluster. If the anchor was down, it [waited for good](bugs/hot-key-504.md).
 
 ## The rule
 
 **The meta group decides every attempt that takes locks, and gives it its timestamp in the same entry of its log.** Commits are logged in the order of their timestamps.
 So it knows of any attempt that it has committed, or that it can only commit above all that have. A range in which a commit waits asks it about the other holders, and goes on with the answer. Nobody is aborted for being slow.
 
-That one protocol has replaced two: the anchor's decision, and [the votes of a transaction over several tables](bug-lost-range-tears-other-tables.md). Both remain only to replay and settle what an earlier release has left.
+That one protocol has replaced two: the anchor's decision, and [the votes of a transaction over several tables](bugs/lost-range-tears-other-tables.md). Both remain only to replay and settle what an earlier release has left.
 
 ## Options
 

@@ -11,7 +11,7 @@ import (
 
 // A catalog of more than a page goes to the nodes in parts, which are named by their hashes. Each heartbeat says which parts the node
 // has, and each briefing brings a page of those that it lacks. So no message is large, a change costs only the parts around it,
-// and what has arrived is kept across newer versions and other leaders. See journal/bug-catalog-slow-link.md.
+// and what has arrived is kept across newer versions and other leaders. See journal/bugs/catalog-slow-link.md.
 const (
 	leastPartBytes, mostPartBytes = 16 << 10, 128 << 10
 	// A part ends where a hash of the last 64 bytes begins with cutBits zeros, or failing that where it is lowest. An edit therefore moves no cut that is far from it.

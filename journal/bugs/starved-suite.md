@@ -1,0 +1,48 @@
+# With wide rows on starved cores, downloads outlast the fault suite's limit
+Still open in part. Exports now get their pace, but at that pace the suite's plain partner can still need over 90 s.
+
+**Found by** the fault suite, in [runs with a memory limit](../memory-limit.md#wide-rows-under-faults).
+
+**How it showed.** While export nodes are struck, the suite wants a commit, a pin and two downloads of 17 MB within 90 s. No answer was wrong, and nothing was lost.
+Seven nodes, the clients and two busy loops shared four cores of a machine that had other heavy work.
+
+    faults --seed 70108 --duration 0 --wait-limit 0 --wide --faults export-pause,export-isolate \
+        --node-flags "--split-bytes 16MiB --memory-limit 512MiB"
+
+A node with no idle time is meant to give exports 50 millicores. The five storage nodes allowed 3 to 10 each, and used 0 to 5. In some runs the export nodes still lacked observers after two minutes.
+
+**Causes.** A trace of every period of the governors, on real nodes, showed three.
+
+1. **Work gave its core away.** Rendering calls `sched_yield` every 100 µs, and flushes and compactions every 200 µs, so that a request which is queued behind them can run. A busy thread takes that offer too, and keeps the core for a whole time slice.
+   A loop that yields in that way got 4.5% of a core beside one busy process, and 1.2% beside four, where 50% and 20% are fair. So work could not use even a low limit, and the limit grows only while it is used.
+   Flushes fell behind as well, and each node logged about 30 times in two minutes that live writes were waiting for the store.
+2. **The I/O limit was a ratchet.** Any queue lowered it while there was any work at all, but light work never raised it. One node's went from 50 to 6 millicores in 100 s, while it used 2.
+3. **False alarms were believed.** On full cores a round trip takes 20 to 130 ms, by chance. Each slow stretch was taken for the pace that fills the link, near which the limit grows by only 2% a second.
+
+**Fix.**
+
+1. After a yield, work keeps its core for a quarter of the time that the yield took, up to 10 ms. A request that takes the core for up to 400 µs changes nothing. The same loop now gets 22% and 15%.
+2. A limit that is not used grows back to its first value of 20 millicores, unless there is a queue.
+3. A queue still lowers the limit at once. But if the machine has no idle time, and such a queue has also appeared in the last 30 s without background work, the limit grows back at its quick rate.
+
+| Seed 70108 | Before | With the first fix | With all three, in two runs | With no pace and no yields |
+|---|---|---|---|---|
+| Millicores that a node may use, in means of 20 s | 3 to 10, in the end | 4 to 50 | 16 to 50 | |
+| Millicores that it uses while the export nodes are away | 0 to 5 | 12 to 27 | 7 to 27 | |
+| The Go client, for 17 MB | 52 to 112 s | 7 to 18 s, but 56 s once the limit had fallen | 6 to 25 s, and once 40 s | 1 to 5 s |
+| Both export nodes are cut off | Over 90 s | Within the limit | Within it once, and once not | Within it |
+| Both are paused | Over 90 s | Over 90 s | Over 90 s in the run that got so far | Within it, by a few seconds |
+
+**An attempt that failed.** We had the governor learn for how many periods in a row each signal is often slow, and lower the limit only for a longer stretch. That cured the governor's model, and did nothing on real nodes.
+The model's work takes whatever it is given, so it had neither of the first two causes. Holding the limit at 50 millicores is no fix either, since that would swamp a link of 100 Mbit/s.
+
+**What is left.** The suite's plain partner takes the file in about 140 requests, one after another, each from a random node. It spends 45 to 65 s of its 90 waiting for the paused nodes to time out, and a pin takes up to 10 s.
+That leaves about 0.15 s for a request, on cores where the slower point reads take 0.2 s. With no pace at all a request took 0.14 s, and at the intended pace it takes 0.35 s.
+So this run passes only if exports do not make way for live traffic. We did not change the suite's limit or its partner.
+After pieces and the live path had become cheaper, one run on three cores kept the limit with both export nodes cut off, and still exceeded it with both paused.
+
+**Test.** `wait.TestWorkThatYieldsToBusyThreadsKeepsAFifthOfTheTime`, `wait.TestEachKindOfYieldNotesHowLongWorkKeepsItsCore`, `governor.TestFalseAlarmsDuringLightWorkDoNotLowerTheLimitForGood` and `governor.TestWorkGoesOnWhenNothingIsIdleAndPeersAreOftenHeldUp`.
+`TestPromisesHoldWithWideRowsOnFullCores` is the run above, and is expected to fail.
+
+**Cost.** On crowded cores, background work now takes the share that it was meant to have, and can keep a core for a quarter as long as it last had to wait for one.
+The second fix at first made work [swamp a slow link after each rest](slow-link-pacing-worse.md).
