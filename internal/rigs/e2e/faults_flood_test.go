@@ -23,7 +23,7 @@ import (
 
 const (
 	floodRowMemory = 64 << 20
-	// floodMemoryCap is what docs/operations.md promises for that --memory-bytes.
+	// floodMemoryCap is what docs/sizing.md promises for that --memory-bytes.
 	floodMemoryCap = 3*floodRowMemory + 1<<30
 
 	wideRows = 64
