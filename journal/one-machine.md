@@ -224,3 +224,25 @@ One node on four cores sent 3 million rows to one curl, in three alternating pai
 
 The old build's second download probably found its rendering cached, and its worker was another process, so the last column may not compare like with like. 
 We suspected that giving way kept a second thread spinning, and that was wrong. On a busy machine, 2 million rows cost 11.9 to 13.0 s of CPU with it, and 11.2 to 13.2 s without.
+
+## Quicker reads and pulls
+
+`c85bb36` [confirms reads between pairs of nodes](confirming-reads.md), has [the meta group decide commits](verdicts.md), makes [fewer hand-offs](fewer-hand-offs.md), and [sends pieces in batches](export-tier.md) to a quicker client.
+Those entries say what each gained. Here the two builds took turns on a fresh 32-core AMD EPYC guest that ran nothing else, each under its own bench.
+
+    tidemark bench --dev 5 --export-nodes 2 --rows 3000000 --warmup 5s --baseline 25s --after 10s \
+        --storage-cpus 0-15 --export-cpus 16-18 --load-cpus 19-21 --partner-cpus 22-27
+
+| | `3d4643c` | `c85bb36` | Target |
+|---|---|---|--:|
+| Longest wait for a copy, s | 16.2, 13.1, 12.9 | 12.7, 10.1, 11.0 | 8 |
+| The partners' CPU, s a GB | 2.84, 2.24, 2.20 | 2.10, 1.66, 1.76 | |
+| Median read without exports, ms | 1.80, 1.76, 1.70 | 0.64, 0.61, 0.61 | 0.4 |
+| Read p99 without exports, ms | 3.63, 3.49, 3.29 | 1.52, 1.49, 1.46 | |
+| Read p99 in the night, ms | **6.62**, 3.71, 3.68 | **5.76**, 1.76, 1.66 | |
+| Write p99 in the night, ms | 15.0, 11.3, 11.1 | **27.1**, 10.9, 10.6 | |
+| Storage nodes' busy cores without exports | 11.2, 11.1, 10.8 | 8.4, 7.9, 8.0 | 6 |
+| Seconds for which the guest waited for its host's CPU | 7.3, 1.3, 1.0 | 11.8, 0.4, 0.3 | |
+| Verdict | Failed, passed, passed | Failed, passed, passed | |
+
+All 240 copies were right, and every target is still missed. Five nodes with 500,000 rows on six cores had given a median read of 0.21 ms, and we took that for the target being met. We do not yet know why this night's is three times as long.
