@@ -567,7 +567,17 @@ func TestDownloadResumesOnlyTheSameStack(t *testing.T) {
 func TestDownloadReportsExpiry(t *testing.T) {
 	t.Parallel()
 	d := newDownload(t, 30, 1000)
-	err := d.run(client.DownloadOptions{OnPiece: func(client.Position) error { d.Expire(base.EndLease); return nil }})
+	expired := make(chan struct{})
+	expire := sync.OnceFunc(func() { d.Expire(base.EndLease); close(expired) })
+	defer expire()
+	// The client fetches ahead, and could otherwise have every piece before it has written the first.
+	d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if r.URL.Query().Get("offset") != "0" {
+			<-expired
+		}
+		serve(w, r)
+	})
+	err := d.run(client.DownloadOptions{OnPiece: func(client.Position) error { expire(); return nil }})
 	if client.CodeOf(err) != client.SnapshotExpired {
 		t.Errorf("got %v", err)
 	}
