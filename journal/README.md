@@ -23,6 +23,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [baseline](baseline.md) | The first whole product, and its figures | It describes only `38ff094`. |
 | [latency-gates](latency-gates.md) | Telling harm to live traffic from noise | |
 | [modelled-cluster](modelled-cluster.md) | Delay and stolen CPU on one machine, beside the real ones | |
+| [nights-on-machines](nights-on-machines.md) | The new reads and commits, on separate machines | |
 | [table-shapes](table-shapes.md) | Tables to tune on, and tables only to report on | |
 | [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | |
 | [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
