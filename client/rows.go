@@ -37,6 +37,18 @@ func (op Op) If(version Timestamp) Op {
 	return op
 }
 
+// AtLeast returns an [Add] on the condition that its sum is not below least.
+func (op Op) AtLeast(least int64) Op {
+	op.Min = strconv.AppendInt(nil, least, 10)
+	return op
+}
+
+// AtLeastDecimal is [Op.AtLeast] for an [AddDecimal].
+func (op Op) AtLeastDecimal(least string) Op {
+	op.Min = gjson.AppendJSONString(nil, least)
+	return op
+}
+
 // Get reads the row with a key, given as a JSON object. The read is linearizable.
 // An absent row is an error with the code [RowNotFound].
 func (c *Client) Get(ctx context.Context, table string, key json.RawMessage) (Row, error) {
@@ -173,7 +185,7 @@ func encodeTransaction(ops []Op) ([]byte, error) {
 	const overheadPerOp = 96
 	size := overheadPerOp
 	for _, op := range ops {
-		size += overheadPerOp + len(op.Table) + len(op.Row) + len(op.Key) + len(op.Column) + len(op.Delta)
+		size += overheadPerOp + len(op.Table) + len(op.Row) + len(op.Key) + len(op.Column) + len(op.Delta) + len(op.Min)
 	}
 	b := append(make([]byte, 0, size), `{"ops":[`...)
 	for i, op := range ops {
@@ -188,7 +200,7 @@ func encodeTransaction(ops []Op) ([]byte, error) {
 		for _, member := range [...]struct {
 			name  string
 			value json.RawMessage
-		}{{"row", op.Row}, {"key", op.Key}, {"delta", op.Delta}} {
+		}{{"row", op.Row}, {"key", op.Key}, {"delta", op.Delta}, {"min", op.Min}} {
 			if member.value == nil {
 				continue
 			}

@@ -29,6 +29,7 @@ type Op struct {
 	Key       json.RawMessage `json:"key,omitempty"`
 	Column    string          `json:"column,omitempty"`
 	Delta     json.RawMessage `json:"delta,omitempty"`
+	Min       json.RawMessage `json:"min,omitempty"` // the least that an add may leave
 	IfVersion *Timestamp      `json:"if_version,omitempty,string"`
 	// AllowYearZero lets a put write back a time in the year 0000, which only the first release took from anyone.
 	AllowYearZero bool `json:"allow_year_zero,omitempty"`

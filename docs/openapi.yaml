@@ -47,7 +47,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listTables
-      summary: List the tables that the key may use (admin, writer, partner)
+      summary: List the tables that the key may use (admin, writer, reader, partner)
       responses:
         "200":
           description: The tables that the key may use.
@@ -63,7 +63,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Table"}]
     get:
       operationId: getTable
-      summary: Describe a table (admin, writer, partner)
+      summary: Describe a table (admin, writer, reader, partner)
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
@@ -80,7 +80,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Table"}]
     get:
       operationId: getRow
-      summary: Read one row (admin, writer)
+      summary: Read one row (admin, writer, reader)
       parameters:
         - name: key
           in: query
@@ -106,7 +106,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Table"}]
     get:
       operationId: listRanges
-      summary: Say which nodes hold which keys (admin, writer)
+      summary: Say which nodes hold which keys (admin, writer, reader)
       responses:
         "200":
           description: The ranges in key order. Each ends where the next begins.
@@ -203,7 +203,7 @@ paths:
   /v1/stream:
     get:
       operationId: openStream
-      summary: Upgrade the connection to one that carries many reads and transactions at once (admin, writer)
+      summary: Upgrade the connection to one that carries many reads and transactions at once (admin, writer, reader)
       parameters:
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/2]}}
       responses:
@@ -964,6 +964,7 @@ components:
         key: {type: object, description: For delete and add.}
         column: {type: string, description: For add.}
         delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
+        min: {description: "For add, in the form of delta. A sum below it gives condition_failed.", oneOf: [{type: integer, format: int64}, {type: string}]}
         if_version: {$ref: "#/components/schemas/Timestamp"}
         allow_year_zero: {type: boolean, description: For a put that writes back a time in the year 0000.}
     Grant:
@@ -1110,7 +1111,7 @@ components:
       required: [name, role]
       properties:
         name: {type: string}
-        role: {type: string, enum: [admin, monitor, writer, partner]}
+        role: {type: string, enum: [admin, monitor, reader, writer, partner]}
         tables: {type: array, items: {type: string}}
         grants:
           type: array

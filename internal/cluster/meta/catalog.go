@@ -103,6 +103,7 @@ type Role string
 const (
 	Admin   Role = "admin"
 	Monitor Role = "monitor"
+	Reader  Role = "reader"
 	Writer  Role = "writer"
 	Partner Role = "partner"
 )
@@ -116,7 +117,7 @@ type Key struct {
 	Name       string
 	Hash       [32]byte // SHA-256 of the secret
 	Role       Role
-	Tables     []string // the tables that a partner may export, or that a writer may use
+	Tables     []string // the tables that a partner may export, or that a reader or writer may use
 	MaxExports int      // active at once; zero means no limit of its own
 
 	Grants   []Grant       `msg:",omitempty"` // the other tables that a partner may export, in part

@@ -25,6 +25,9 @@ func numberOf(v int64) Number { return Number{Hi: v >> 63, Lo: uint64(v)} }
 // Negative reports whether n is below zero.
 func (n Number) Negative() bool { return n.Hi < 0 }
 
+// Less reports whether n is below o.
+func (n Number) Less(o Number) bool { return n.Hi < o.Hi || n.Hi == o.Hi && n.Lo < o.Lo }
+
 func (n Number) negate() Number {
 	lo, borrow := bits.Sub64(0, n.Lo, 0)
 	return Number{Hi: -n.Hi - int64(borrow), Lo: lo}

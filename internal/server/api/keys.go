@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
-var everyRole = []meta.Role{meta.Admin, meta.Monitor, meta.Writer, meta.Partner}
+var everyRole = []meta.Role{meta.Admin, meta.Monitor, meta.Reader, meta.Writer, meta.Partner}
 
 // setSecret gives a key a secret, of which it keeps only the hash.
 // The text has 130 random bits, so a fast hash is enough.
@@ -35,7 +35,7 @@ func (s *server) createKey(c *call) error {
 	case req.Key != "":
 		return base.Errorf(base.BadRequest, `"key" cannot be given: the server chooses the secret`)
 	case !slices.Contains(everyRole, key.Role):
-		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, writer or partner", key.Role)
+		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, reader, writer or partner", key.Role)
 	case key.Role == meta.Partner && len(key.Tables)+len(req.Grants) == 0:
 		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables" or "grants"`)
 	}

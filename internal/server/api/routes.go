@@ -40,9 +40,10 @@ func (s *server) routes() []route {
 	var (
 		admins     = []meta.Role{meta.Admin}
 		monitors   = []meta.Role{meta.Admin, meta.Monitor}
+		readers    = []meta.Role{meta.Admin, meta.Writer, meta.Reader}
 		writers    = []meta.Role{meta.Admin, meta.Writer}
 		partners   = []meta.Role{meta.Admin, meta.Partner}
-		tableUsers = []meta.Role{meta.Admin, meta.Writer, meta.Partner}
+		tableUsers = []meta.Role{meta.Admin, meta.Writer, meta.Reader, meta.Partner}
 	)
 	commit := s.commit
 	if s.Forward != nil {
@@ -59,14 +60,14 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables", roles: tableUsers, handle: s.listTables},
 		{pattern: "GET /v1/tables/{table}", roles: tableUsers, handle: s.getTable},
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
-		{pattern: "GET /v1/tables/{table}/ranges", roles: writers, handle: s.refreshed(s.listRanges)},
+		{pattern: "GET /v1/tables/{table}/ranges", roles: readers, handle: s.refreshed(s.listRanges)},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},
 		{pattern: "POST /v1/tables/{table}/count", roles: writers, handle: s.refreshed(s.countRows)},
 		{pattern: "GET /v1/tables/{table}/recovery", roles: admins, handle: s.refreshed(s.planRecovery)},
 		{pattern: "POST /v1/tables/{table}/recovery", roles: admins, handle: s.beginRecovery},
-		{pattern: readPattern, roles: writers, handle: s.readRow, hot: true, observe: s.ObserveRead},
+		{pattern: readPattern, roles: readers, handle: s.readRow, hot: true, observe: s.ObserveRead},
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
-		{pattern: "GET " + stream.Path, roles: writers, handle: s.openStream},
+		{pattern: "GET " + stream.Path, roles: readers, handle: s.openStream},
 
 		{pattern: "POST /v1/loads", roles: admins, handle: s.beginLoad},
 		{pattern: "GET /v1/loads", roles: admins, handle: s.refreshed(s.listLoads)},

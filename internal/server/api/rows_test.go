@@ -13,6 +13,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/input"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
@@ -110,6 +112,7 @@ var badTransactions = map[string]string{
 	opsOf(`{"op":"put","table":"ledger","row":{"id":1,"id":2,"balance":1}}`):        "id",
 	opsOf(`{"op":"put","table":"ledger","row":{"id":1,"memo":"` + "\xff" + `"}}`):   "UTF-8",
 	opsOf(`{"op":"delete","table":"ledger","key":{"id":1,"id":2}}`):                 "id",
+	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"min":1}`):                `does not take "min"`,
 	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"delta":1}`):              `does not take "delta"`,
 	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"ifversion":"1"}`):        "ifversion",
 	opsOf(`{"op":"delete","table":"ledger","key":{"id":1},"if_version":1}`):         "if_version",
@@ -257,4 +260,24 @@ func BenchmarkHotPaths(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnAddTakesAMinimumOfItsColumnsType(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	debit := func(least string) response {
+		return n.do("POST", "/v1/txn", opsOf(`{"op":"add","table":"ledger","key":{"id":1},"column":"balance","delta":-1,"min":`+least+`}`))
+	}
+	for least, want := range map[string]*schema.Number{"0": {}, "7": {Lo: 7}, "null": nil} {
+		debit(least).want(200)
+		must.Equal(t, "the minimum", n.cluster.takeLast().(txn.Request).Ops[0].Min, want)
+	}
+	debit("0.5").wantError(400, base.BadRequest, `ops[0]: "min": `)
+}
+
+func TestAReaderCannotCommitOnAStream(t *testing.T) {
+	t.Parallel()
+	s := startNode(t, smallTable).withNewKey(`{"name":"r","role":"reader"}`).dialStream()
+	s.call(stream.Read, 1, "ledger", "id=1").answerTo(1).want(200)
+	s.call(stream.Commit, 2, "", deleteOne).answerTo(2).wantError(403, base.Forbidden, "reader")
 }

@@ -39,7 +39,8 @@ func TestRoles(t *testing.T) {
 	n := startNode(t, smallTable)
 	allowed := map[string]*regexp.Regexp{
 		"monitor": regexp.MustCompile(`^GET (/v1/status|/v1/nodes/can-stop|/metrics)$`),
-		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/txn|GET /v1/stream|POST .*/(split|count))$`),
+		"reader":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/read|GET /v1/stream)$`),
+		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/(txn|read)|GET /v1/stream|POST .*/(split|count))$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(deliveries|snapshots|tables|tables/ledger))$`),
 	}
 	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "POST /v1/init"}

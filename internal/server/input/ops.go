@@ -26,12 +26,13 @@ const (
 	keyField
 	columnField
 	deltaField
+	minField
 	ifVersionField
 	yearZeroField
 	opFields
 )
 
-var opFieldNames = [opFields]string{"op", "table", "row", "key", "column", "delta", "if_version", "allow_year_zero"}
+var opFieldNames = [opFields]string{"op", "table", "row", "key", "column", "delta", "min", "if_version", "allow_year_zero"}
 
 // rawOp is an operation's members as they stand in the body. One that is absent or null is empty.
 type rawOp [opFields][]byte
@@ -254,7 +255,14 @@ func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
 			return op, err
 		}
 		op.Column, op.Delta, err = t.Schema.ParseDelta(string(column), raw[deltaField])
-		return op, err
+		if err != nil || len(raw[minField]) == 0 {
+			return op, err
+		}
+		_, least, err := t.Schema.ParseDelta(string(column), raw[minField])
+		if err != nil {
+			return op, base.Errorf(base.BadRequest, `"min": %s`, base.AsError(err).Message)
+		}
+		op.Min = &least
 	}
 	return op, nil
 }
@@ -269,11 +277,11 @@ func (raw *rawOp) kind() (txn.Kind, error) {
 	if !ok {
 		return 0, base.Errorf(base.BadRequest, "unknown op %.100q: use put, delete or add", name)
 	}
-	for field := rowField; field <= deltaField; field++ {
+	for field := rowField; field <= minField; field++ {
 		switch needed, given := slices.Contains(shape.needs, field), len(raw[field]) > 0; {
 		case needed && !given:
 			return 0, base.Errorf(base.BadRequest, "%s needs %q", name, opFieldNames[field])
-		case given && !needed:
+		case given && !needed && (field != minField || shape.kind != txn.Add):
 			return 0, base.Errorf(base.BadRequest, "%s does not take %q", name, opFieldNames[field])
 		}
 	}

@@ -4,19 +4,29 @@ package ranges
 
 import (
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Add) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Column)
 	o, err = z.Delta.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Delta")
 		return
+	}
+	if z.Min == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Min.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Min")
+			return
+		}
 	}
 	return
 }
@@ -46,6 +56,25 @@ func (z *Add) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Min = nil
+		} else {
+			if z.Min == nil {
+				z.Min = new(schema.Number)
+			}
+			bts, err = z.Min.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Min")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -61,6 +90,11 @@ func (z *Add) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Add) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + z.Delta.Msgsize()
+	if z.Min == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Min.Msgsize()
+	}
 	return
 }
 
@@ -4080,12 +4114,9 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Adds)))
 	for za0001 := range z.Adds {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt(o, z.Adds[za0001].Column)
-		o, err = z.Adds[za0001].Delta.MarshalMsg(o)
+		o, err = z.Adds[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Adds", za0001, "Delta")
+			err = msgp.WrapError(err, "Adds", za0001)
 			return
 		}
 	}
@@ -4142,36 +4173,10 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Adds = make([]Add, zb0002)
 		}
 		for za0001 := range z.Adds {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Adds[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Adds", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Adds[za0001].Column, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Adds", za0001, "Column")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Adds[za0001].Delta.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Adds", za0001, "Delta")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4215,7 +4220,7 @@ func (z *Write) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Adds {
-		s += 1 + msgp.IntSize + z.Adds[za0001].Delta.Msgsize()
+		s += z.Adds[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.Row)
 	return

@@ -166,6 +166,7 @@ type Write struct {
 type Add struct {
 	Column int
 	Delta  schema.Number
+	Min    *schema.Number // if not nil, the least that the sum may be
 }
 
 // Status says how a command went.

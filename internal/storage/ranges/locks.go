@@ -69,6 +69,9 @@ func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
 	mode = w.mode()
 	l := r.locks[w.Key]
 	if l != nil && l.mode.SharesWith(mode) && !r.fitsInAnyOrder(l, w) {
+		if fallsShort(r.table, l.writes(), w) {
+			return OK, mode // it fails on the present row too, and need not drive the holders out first
+		}
 		mode = Exclusive
 	}
 	if c, ok := r.claims[w.Key]; ok && c.Until > r.state.Now && c.Age < age && !c.Mode.SharesWith(mode) {

@@ -97,6 +97,9 @@ func addAll(table *schema.Table, key base.Key, row schema.Row, adds []Add) (sche
 		if sums[i].value, fits = table.Sum(a.Column, sums[i].value, a.Delta); !fits {
 			return fail(base.Overflow, "the sum does not fit")
 		}
+		if a.Min != nil && sums[i].value.Less(*a.Min) {
+			return fail(base.ConditionFailed, `the sum would be below its "min"`)
+		}
 	}
 	for _, s := range sums {
 		row = table.WithNumber(row, s.column, s.value)

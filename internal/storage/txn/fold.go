@@ -35,7 +35,7 @@ func absorb(w *ranges.Write, op Op) (failure *base.Error) {
 		}
 		w.IfVersion = op.IfVersion
 	}
-	add := ranges.Add{Column: op.Column, Delta: op.Delta}
+	add := ranges.Add{Column: op.Column, Delta: op.Delta, Min: op.Min}
 	switch {
 	case op.Kind == Put:
 		w.Replace, w.Row = true, op.Row

@@ -22,9 +22,10 @@ type Op struct {
 	Kind      Kind
 	Table     *schema.Table
 	Key       base.Key
-	Row       schema.Row    // for Put
-	Column    int           // for Add
-	Delta     schema.Number // for Add
+	Row       schema.Row     // for Put
+	Column    int            // for Add
+	Delta     schema.Number  // for Add
+	Min       *schema.Number // for Add; optional
 	IfVersion *base.Timestamp
 }
 

@@ -67,6 +67,7 @@ func newKeysCreateCommand(flags *clientFlags) *cobra.Command {
 
   admin    everything
   monitor  status and metrics
+  reader   reads
   writer   reads and transactions
   partner  its own exports of the tables in --tables
 
@@ -77,7 +78,7 @@ With --columns or --where, a partner gets only that slice of each of those table
 		Args: exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			if key.Name = args[0]; key.Role == "" {
-				return usageErrorf("give the key a --role: admin, monitor, writer or partner")
+				return usageErrorf("give the key a --role: admin, monitor, reader, writer or partner")
 			}
 			if cmd.Flags().Changed("tables") && len(key.Tables) == 0 {
 				return usageErrorf("--tables is empty") // an unset variable must not mean every table
@@ -99,13 +100,13 @@ With --columns or --where, a partner gets only that slice of each of those table
 			return printSecret(cmd, flags, created)
 		}),
 	}
-	cmd.Flags().StringVar(&key.Role, "role", "", "admin, monitor, writer or partner")
-	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export, or that a writer is confined to")
+	cmd.Flags().StringVar(&key.Role, "role", "", "admin, monitor, reader, writer or partner")
+	cmd.Flags().StringSliceVar(&key.Tables, "tables", nil, "the `tables` that a partner may export, or that a reader or writer is confined to")
 	cmd.Flags().IntVar(&key.MaxExports, "max-exports", 0, "the most exports that the key may have at once (default 64 for a partner)")
 	cmd.Flags().DurationVar(&maxLease, "max-lease", 0, "the longest lease or idle limit that a partner may ask for (default 8h)")
 	slice.addSliceFlags(cmd)
 	expiry.addTo(cmd)
-	roles := []string{"admin", "monitor", "writer", "partner"}
+	roles := []string{"admin", "monitor", "reader", "writer", "partner"}
 	_ = cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
 }
