@@ -11,8 +11,8 @@ The hard part is not to find the records, but to know which are right. The copie
 
 **A replica gathers every version of its hidden keys that any member can find, and takes those that match the sum in its own state.**
 
-The meta group's state has a sum of all its records: the exclusive or of a 1,024-bit hash of each, in one of 32 lanes (`storage/recordsum`). The sum is linear, so Gaussian elimination finds the one subset of the candidates that gives it, with no search.
-At most 896 candidates in a lane are in question, which leaves 128 bits as the check. The result is summed once more before it replaces the replica's files, in one atomic step.
+The sum lists a 72-bit fingerprint of each record, key and value together, and ends with the exclusive or of their whole SHA-256 digests (`storage/recordsum`). So each candidate is judged by itself, however many there are.
+The result is summed once more before it replaces the replica's files, in one atomic step.
 
 So no candidate has to be trusted, and they can come from anywhere (`replica/clues.go`): every readable block of every file, replaced versions included; `before-salvage`, on a node that has lost its state;
 a replay of each member's log that takes unreadable records for absent; and the founder's replay from the founding state.
@@ -28,6 +28,22 @@ A restored replica applies its log, and the others then find their records on it
 | Keep all records in the state | They grow to hundreds of megabytes, and the state is saved whole. |
 | Store everything twice on each node | It makes the case rarer, and leaves it open. |
 
+## The first sum had a fixed size, and so a cap
+
+It was the exclusive or of a 1,024-bit hash of each record, in one of 32 lanes, and Gaussian elimination found the subset of the candidates that gave it. Its last commit is `2d55d9d`.
+It took only 4 KiB, but could question only 896 candidates in a lane, or about 28,000 in all, and took the rest as found. One bad index of a large file hides more than that.
+
+No sum of a fixed size can do. Let a copy that is behind have 2n records, of which a later copy has deleted any n, and let the log between them be gone. Telling those cases apart takes nearly 2n bits, and only the later copy's state can have them.
+
+| Way to lift the cap | Why not |
+|---|---|
+| Let the entries between the copies name the suspects | A copy can be behind by more than any log keeps. And one sweep of verdicts can make more suspects than the cap. |
+| A sum for each span of keys, or more lanes as the records grow | The cap is on the candidates, and another copy can have any number of them in a span where this one has few. |
+| A sketch of the difference, as in set reconciliation | It caps the difference in place of the candidates. |
+| Fingerprints of 32 bits, with elimination for those that collide | It would take 3 bytes a record in place of 8, but keeps both mechanisms, and by arithmetic a cap at about 7 million. |
+
+None of these was built. `replica.TestTheMetaGroupGoesOnHoweverManyRecordsAreHidden` has 80,000 candidates for the bad blocks of each later copy, of which half are wrong.
+
 ## What the test of whole nodes found
 
 `whole.TestAMetaGroupWithBadBlocksOnEveryCopyComesBackByItself` stops one node early under load, and then spoils blocks on all three until each sound one has the last copy of some record. That is about 17 blocks of 26.
@@ -38,13 +54,12 @@ The cases are in `replica/restore_test.go`, and `recordsum.TestAPuzzleGivesTheRe
 
 ## Cost
 
-The state is 4 KiB larger. Each write of a meta record first reads the old one, which most commands did already. So a deletion can now stall at a bad block, where it used to pass over it.
+The state is larger by 8 bytes a record, and is saved whole every 5 s. That is nothing at ten thousand records, and 1.6 MB a second at a million, where adding or dropping a fingerprint takes 1.5 µs.
+Each write of a meta record first reads the old one, which most commands did already. So a deletion can now stall at a bad block, where it used to pass over it.
 The first command of format 4 reads all records once. A restore holds them all in memory, and the replica applies nothing while it reads, solves and writes them. Peers have one more question.
 
 ## What is left
 
 The group comes back if some copy can read its state, and each record that belongs to that state is among the candidates. Otherwise every copy lacks its state or a record that can be read nowhere, and the cluster needs a backup.
 
-If the bad blocks of a copy hide more than about 28,000 versions, as a large file's bad index can, only so many are questioned: first those that a log names, then those that have another version. The rest are taken as found.
-If one of those is wrong, the sum does not match and that copy changes nothing. That takes a record which was created or deleted between two copies' entries, with no trace in any file or in the entries after a saved state.
-The logs' earlier entries could name it, so this limit is a choice, and is the known issue large-meta-restore.
+A wrong candidate whose fingerprint matches by chance fails the last check, and that copy changes nothing. With ten million records and as many wrong candidates, that happens in one restore of 47 million.

@@ -11924,7 +11924,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Sum"
 			o = append(o, 0xa3, 0x53, 0x75, 0x6d)
-			o = msgp.AppendBytes(o, z.Sum)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sum)))
+			for za0006 := range z.Sum {
+				o = msgp.AppendBytes(o, z.Sum[za0006])
+			}
 		}
 	}
 	return
@@ -12130,10 +12133,23 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Sum":
-			z.Sum, bts, err = msgp.ReadBytesBytes(bts, z.Sum)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sum")
 				return
+			}
+			if cap(z.Sum) >= int(zb0009) {
+				z.Sum = (z.Sum)[:zb0009]
+			} else {
+				z.Sum = make([][]byte, zb0009)
+			}
+			for za0006 := range z.Sum {
+				z.Sum[za0006], bts, err = msgp.ReadBytesBytes(bts, z.Sum[za0006])
+				if err != nil {
+					err = msgp.WrapError(err, "Sum", za0006)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -12169,7 +12185,10 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Commits {
 		s += z.Commits[za0005].Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 4 + msgp.BytesPrefixSize + len(z.Sum)
+	s += 10 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize
+	for za0006 := range z.Sum {
+		s += msgp.BytesPrefixSize + len(z.Sum[za0006])
+	}
 	return
 }
 

@@ -58,7 +58,7 @@ type State struct {
 	Verdicts   Verdicts
 	Commits    []ranges.Verdict `msg:",omitempty"` // only in the encoding: see [Machine.Unfinished]
 	Evictions  uint64           `msg:",omitempty"` // see [Machine.noteEviction]
-	Sum        []byte           `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
+	Sum        [][]byte         `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.

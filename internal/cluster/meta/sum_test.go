@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -21,8 +22,8 @@ func TestTheSumCoversTheRecordsOfAnEarlierFormatAndAllLaterChanges(t *testing.T)
 	for _, c := range []Command{{Format: CurrentFormat}, end("half"), {DeleteSnapshot: "live"}} {
 		r.expect("", c)
 		r.restart()
-		must.Equal(t, "the sum", r.RecordSum(), recordsum.Of(r.store, r.Intervals()[0]))
-		seen[string(r.Sum)] = true
+		must.Equal(t, "whether the sum is right", r.RecordSum().Equal(recordsum.Of(r.store, r.Intervals()[0])), true)
+		seen[string(slices.Concat(r.Sum...))] = true
 	}
 	must.Equal(t, "different sums", len(seen), 3)
 }

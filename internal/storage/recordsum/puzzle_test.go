@@ -2,6 +2,7 @@ package recordsum
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -54,10 +55,11 @@ func TestAPuzzleGivesTheRecordsOfItsMomentOrNone(t *testing.T) {
 				store.DeleteRange(key, key+"5")
 			default:
 				store.Set(key, fmt.Append(nil, step))
-				clues = append(clues, Clue{key, now[key], Source(rng.IntN(3))})
+				clues = append(clues, Clue{key, now[key]})
 			}
 			if step == moment {
-				then, sum = maps.Clone(now), bytes.Clone(m.sum)
+				then, sum = maps.Clone(now), Of(now, everything)
+				must.Equal(t, "whether the store has kept the sum", m.sum.Equal(sum), true)
 			}
 		}
 		gone, puzzle := clues[rng.IntN(len(clues))], Puzzle{}
@@ -67,23 +69,40 @@ func TestAPuzzleGivesTheRecordsOfItsMomentOrNone(t *testing.T) {
 			}
 			puzzle.Add(c)
 		}
-		got, solved := puzzle.Solve(sum, records{})
+		got, solved := puzzle.Solve(sum)
 		if must.Equal(t, "whether it is solved", solved, !bytes.Equal(then[gone.Key], gone.Value)); solved {
 			must.Equal(t, "the records", records(got), then)
 		}
 	}
 }
 
-func TestAPuzzleOfMoreRecordsThanChoicesQuestionsThoseThatALogNames(t *testing.T) {
+func TestAPuzzleIsSolvedHoweverManyCluesAreWrong(t *testing.T) {
 	want, puzzle := records{}, Puzzle{}
-	for i := range 2 * lanes * mostChoices {
-		key := fmt.Sprint(i)
-		if puzzle.Add(Clue{key, []byte{1}, Current}); i%100 == 0 {
-			puzzle.Add(Clue{key, nil, Replayed})
-		} else {
-			want[key] = []byte{1}
+	for i := range 200_000 {
+		key := fmt.Sprint(i / 2)
+		value := []byte{byte(i % 2)}
+		if puzzle.Add(Clue{key, value}); i%3 == 0 {
+			want[key] = value
 		}
 	}
-	got, solved := puzzle.Solve(Of(want, everything), records{})
+	got, solved := puzzle.Solve(Of(want, everything))
 	must.Equal(t, "whether it is solved", solved && maps.EqualFunc(got, want, bytes.Equal), true)
+}
+
+func TestAFingerprintThatMatchesByChanceSolvesNothing(t *testing.T) {
+	sum, puzzle := Of(records{"key": {1}}, everything), Puzzle{}
+	sum[lanes][sha256.Size-1]++ // as for another record, whose digest begins alike
+	puzzle.Add(Clue{"key", []byte{1}})
+	_, solved := puzzle.Solve(sum)
+	must.Equal(t, "whether it is solved", solved, false)
+}
+
+func BenchmarkAChangeAmongAMillionRecords(b *testing.B) {
+	sum, value, i := empty(), make([]byte, 200), 0
+	for ; i < 1_000_000; i++ {
+		sum.toggle(fmt.Sprint(i), value)
+	}
+	for ; b.Loop(); i++ {
+		sum.toggle(fmt.Sprint(i/2), value)
+	}
 }

@@ -42,7 +42,7 @@ func (r *Replica) addCluesOf(node base.NodeID, hidden []statemachine.Interval, p
 				return err
 			}
 			for pair := range slices.Chunk(answer.Entries, 2) {
-				puzzle.Add(recordsum.Clue{Key: string(pair[0].Data), Value: pair[1].Data, Source: recordsum.Source(pair[0].Index)})
+				puzzle.Add(recordsum.Clue{Key: string(pair[0].Data), Value: pair[1].Data})
 			}
 			in.Start = string(answer.Context)
 		}
@@ -63,7 +63,7 @@ func (r *Replica) askForClues(node base.NodeID, q *raftpb.Message) (raftpb.Messa
 }
 
 // clues answers a question whose two entries are the ends of an interval, even if the replica here has lost its state.
-// The answer is like a tile, but may have a key several times. Each key's entry has its [recordsum.Source] as its index.
+// The answer is like a tile, but may have a key several times.
 func (h *Host) clues(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
 	if len(q.Entries) != 2 {
 		return answer, errShortFrame
@@ -87,7 +87,7 @@ func (h *Host) clues(id base.RangeID, q *raftpb.Message) (answer raftpb.Message,
 			next = c.Key
 			break
 		}
-		answer.Entries = append(answer.Entries, raftpb.Entry{Index: uint64(c.Source), Data: []byte(c.Key)}, raftpb.Entry{Data: c.Value})
+		answer.Entries = append(answer.Entries, raftpb.Entry{Data: []byte(c.Key)}, raftpb.Entry{Data: c.Value})
 		size += len(c.Key) + len(c.Value) + 2*entryOverhead
 	}
 	answer.Context = []byte(next)
@@ -155,7 +155,7 @@ func (s *guessingStore) Scan(start, end string, yield func(key, value []byte) bo
 }
 
 func (s *guessingStore) Set(key string, value []byte) {
-	s.written = append(s.written, recordsum.Clue{Key: key, Value: value, Source: recordsum.Replayed})
+	s.written = append(s.written, recordsum.Clue{Key: key, Value: value})
 	s.Buffer.Set(key, value)
 }
 

@@ -56,7 +56,10 @@ func (r *Replica) Restore() error {
 		r.save()
 		h.Store.Flush()
 		readable, _ := h.readFiles(in)
-		if records, solved := puzzle.Solve(m.(recordsum.Machine).RecordSum(), readable); !solved {
+		for key, value := range readable {
+			puzzle.Add(recordsum.Clue{Key: key, Value: value})
+		}
+		if records, solved := puzzle.Solve(m.(recordsum.Machine).RecordSum()); !solved {
 			err = errors.Join(errRecordGone, unheard)
 		} else if err = h.replaceSpace(in.Start[0], records); err == nil {
 			h.Logger.Info("restored the meta group's records around bad blocks", "records", len(records), "entry", r.applied.Index)

@@ -1,13 +1,18 @@
 package replica
 
 import (
-	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -16,19 +21,46 @@ import (
 )
 
 // register is a notebook that stands in for the meta group. The text that it keeps is summedMark, and then its sum.
-type register struct{ *notebook }
+type register struct {
+	*notebook
+	sum recordsum.Sum
+}
 
 const summedMark, registerRows = "summed", 40
 
 func openRegister(n *notebook) register {
-	r := register{n}
-	n.kept, n.store = bytes.Clone(n.kept), metaRecords{recordsum.Store{Store: n.store, Machine: r}}
+	r := register{notebook: n}
+	must.Do(json.Unmarshal(n.kept[len(summedMark):], &r.sum))
+	n.kept, n.store = []byte(summedMark), metaRecords{recordsum.Store{Store: n.store, Machine: r}}
 	return r
 }
 
-func (r register) RecordSum() recordsum.Sum { return r.kept[len(summedMark):] }
+func (r register) AppendState(dst []byte) []byte {
+	return append(r.notebook.AppendState(dst), must.Get(json.Marshal(r.sum))...)
+}
+
+func (r register) RecordSum() recordsum.Sum { return r.sum }
 func (register) Intervals() []statemachine.Interval {
 	return []statemachine.Interval{{Start: statemachine.MetaSpace, End: statemachine.MetaSpace + "\xff"}}
+}
+
+const crowd = 200_000
+
+func crowdRow(i int) string { return fmt.Sprintf("c%06d", i) }
+
+// Apply adds two commands to the notebook's: one writes a crowd of rows, and one erases every other of those.
+func (r register) Apply(term uint64, command []byte) (out statemachine.Outcome) {
+	for i := range crowd {
+		switch string(command) {
+		case "crowd":
+			out = r.notebook.Apply(term, []byte(crowdRow(i)+" ."))
+		case "thin":
+			out = r.notebook.Apply(term, []byte("erase "+crowdRow(i|1)))
+		default:
+			return r.notebook.Apply(term, command)
+		}
+	}
+	return out
 }
 
 // MayChange hides the notebook's, since the meta group is no [statemachine.Forecaster].
@@ -57,7 +89,7 @@ func withRegister(t *testing.T, nodes base.NodeID, test func(registerRig)) {
 		}
 		for id := nodes; id > 0; id-- {
 			none := recordsum.Of(r.host(id).Store.NewBuffer(), wholeSpace(statemachine.MetaSpace))
-			r.host(id).Bootstrap(d, slices.Concat(statemachine.Encode(nil, &d), []byte(summedMark), none))
+			r.host(id).Bootstrap(d, slices.Concat(statemachine.Encode(nil, &d), []byte(summedMark), must.Get(json.Marshal(none))))
 		}
 		for i := range registerRows {
 			key, value := wideRow(i)
@@ -81,9 +113,11 @@ func (r registerRig) apply(commands ...string) {
 			})
 		})
 		r.check(propose(leader, command))
-		if word, rest, _ := strings.Cut(command, " "); word == "erase" {
+		switch word, rest, _ := strings.Cut(command, " "); word {
+		case "erase":
 			delete(r.want, statemachine.MetaSpace+rest)
-		} else {
+		case "crowd", "thin": // the test says what these leave
+		default:
 			r.want[statemachine.MetaSpace+word] += rest
 		}
 	}
@@ -130,7 +164,7 @@ func (r registerRig) goesOnWhole() {
 	for range 2 {
 		for id := range r.disks {
 			if got := r.records(id); !maps.Equal(got, r.want) || got == nil {
-				r.t.Fatalf("node %d has the records %q, or other values than it should", id, slices.Sorted(maps.Keys(got)))
+				r.t.Fatalf("node %d can read %d records of %d, or has other values than it should", id, len(got), len(r.want))
 			}
 			r.restart(id)
 		}
@@ -172,13 +206,49 @@ func TestTheMetaGroupGoesOnWhileEachRecordCanBeReadSomewhere(t *testing.T) {
 	}
 }
 
+// hideCrowd stops a node, and spoils every block from one row of the crowd to another.
+func (r registerRig) hideCrowd(id base.NodeID, from, to int) {
+	r.spoil(id)
+	for _, name := range must.Get(r.disks[id].List("/store")) {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		file := must.Get(r.disks[id].OpenReadWrite("/store/"+name, vfs.WriteCategoryUnspecified))
+		table := must.Get(sstable.NewMemReader(must.Get(io.ReadAll(file)), sstable.ReaderOptions{}))
+		offset := func(row int) int64 {
+			return int64(must.Get(table.EstimateDiskUsage(nil, []byte(statemachine.MetaSpace+crowdRow(row)), sstable.NoReadEnv)))
+		}
+		must.Get(file.WriteAt(make([]byte, offset(to)-offset(from)), offset(from)))
+		must.Do(table.Close(), file.Sync(), file.Close())
+	}
+}
+
+// Node 1 has twice the records that the others have lost, and no file or later entry says which of them were deleted.
+func TestTheMetaGroupGoesOnHoweverManyRecordsAreHidden(t *testing.T) {
+	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
+		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
+	}
+	withRegister(t, 3, func(r registerRig) {
+		r.apply("crowd")
+		r.hideCrowd(1, crowd*1/20, crowd*9/20)
+		r.apply("thin")
+		for i := 0; i < crowd; i += 2 {
+			r.want[statemachine.MetaSpace+crowdRow(i)] = "."
+		}
+		r.hideCrowd(2, crowd*11/20, crowd*19/20)
+		r.hideCrowd(3, crowd*11/20, crowd*19/20)
+		r.startAll()
+		r.goesOnWhole()
+	})
+}
+
 func TestTheMetaGroupTakesRecordsFromACopyThatHasLostItsState(t *testing.T) {
 	withRegister(t, 2, func(r registerRig) {
-		var sum recordsum.Sum
-		r.host(1).Replica(base.MetaRange).Inspect(func(m statemachine.Machine) { sum = bytes.TrimLeft(m.(register).RecordSum(), "\x00") })
+		var state []byte
+		r.host(1).Replica(base.MetaRange).Inspect(func(m statemachine.Machine) { state = m.AppendState(nil) })
 		r.spoil(2, 20)
 		r.spoil(1, 10)
-		flip(t, r.disks[1], string(sum[40:56]))
+		flip(t, r.disks[1], string(state[len(state)-30:][:16]))
 		r.startAll()
 		r.goesOnWhole()
 	})

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
@@ -13,14 +12,7 @@ import (
 func (s *Store) Versions(in statemachine.Interval, room int) (clues []recordsum.Clue, next string) {
 	add := func(files *Store) {
 		m := files.mergeFilesLike(merger{in: in, keepsAll: true}, room)
-		current, page := m.result()
-		for _, clue := range m.all {
-			if !bytes.Equal(clue.Value, current[clue.Key]) || clue.Value == nil {
-				clue.Source = recordsum.Replaced
-			}
-			clues = append(clues, clue)
-		}
-		in.End = page.Next
+		clues, in.End = append(clues, m.all...), m.in.End
 	}
 	add(s)
 	s.keepsake.Lock()
