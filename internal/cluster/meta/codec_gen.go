@@ -4288,6 +4288,84 @@ func (z ETag) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Earlier) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Snapshot"
+	o = append(o, 0x83, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o = msgp.AppendString(o, z.Snapshot)
+	// string "TS"
+	o = append(o, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Needs"
+	o = append(o, 0xa5, 0x4e, 0x65, 0x65, 0x64, 0x73)
+	o, err = z.Needs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Needs")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Earlier) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Needs":
+			bts, err = z.Needs.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Needs")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Earlier) Msgsize() (s int) {
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 3 + z.TS.Msgsize() + 6 + z.Needs.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EndExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -4529,8 +4607,8 @@ func (z *Expel) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -4540,41 +4618,45 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Measured == nil {
+	if z.Since.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.SHA256 == "" {
+	if z.Measured == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800
 	}
-	if z.CreatedAt == (time.Time{}) {
+	if z.SHA256 == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.EndedAt == (time.Time{}) {
+	if z.CreatedAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Sent == 0 {
+	if z.EndedAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Verified == false {
+	if z.Sent == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.CrossedGap == false {
+	if z.Verified == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Leeway == 0 {
+	if z.CrossedGap == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Doubt == 0 {
+	if z.Leeway == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4628,31 +4710,36 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Recipe == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "ID"
-				o = append(o, 0x83, 0xa2, 0x49, 0x44)
-				o, err = z.Recipe.ID.MarshalMsg(o)
+				o, err = z.Recipe.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recipe", "ID")
-					return
-				}
-				// string "Granted"
-				o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
-				o, err = z.Recipe.Granted.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Recipe", "Granted")
-					return
-				}
-				// string "Asked"
-				o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x64)
-				o, err = z.Recipe.Asked.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Recipe", "Asked")
+					err = msgp.WrapError(err, "Recipe")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Since"
+			o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+			// map header, size 3
+			// string "Snapshot"
+			o = append(o, 0x83, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Since.Snapshot)
+			// string "TS"
+			o = append(o, 0xa2, 0x54, 0x53)
+			o, err = z.Since.TS.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Since", "TS")
+				return
+			}
+			// string "Needs"
+			o = append(o, 0xa5, 0x4e, 0x65, 0x65, 0x64, 0x73)
+			o, err = z.Since.Needs.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Since", "Needs")
+				return
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Measured"
 			o = append(o, 0xa8, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65, 0x64)
 			if z.Measured == nil {
@@ -4722,42 +4809,42 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ended")
 			return
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "SHA256"
 			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
 			o = msgp.AppendString(o, z.SHA256)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "CreatedAt"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.CreatedAt)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "EndedAt"
 			o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.EndedAt)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendInt64(o, z.Sent)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Verified"
 			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Verified)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "CrossedGap"
 			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
 			o = msgp.AppendBool(o, z.CrossedGap)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Leeway"
 			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
 			o = msgp.AppendDuration(o, z.Leeway)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -4857,44 +4944,50 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recipe == nil {
 					z.Recipe = new(Recipe)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Recipe.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recipe")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
+			}
+		case "Since":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+			for zb0004 > 0 {
+				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Since")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Snapshot":
+					z.Since.Snapshot, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Recipe")
+						err = msgp.WrapError(err, "Since", "Snapshot")
 						return
 					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						bts, err = z.Recipe.ID.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Recipe", "ID")
-							return
-						}
-					case "Granted":
-						bts, err = z.Recipe.Granted.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Recipe", "Granted")
-							return
-						}
-					case "Asked":
-						bts, err = z.Recipe.Asked.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Recipe", "Asked")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Recipe")
-							return
-						}
+				case "TS":
+					bts, err = z.Since.TS.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Since", "TS")
+						return
+					}
+				case "Needs":
+					bts, err = z.Since.Needs.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Since", "Needs")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Since")
+						return
 					}
 				}
 			}
@@ -5047,9 +5140,9 @@ func (z *Export) Msgsize() (s int) {
 	if z.Recipe == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 3 + z.Recipe.ID.Msgsize() + 8 + z.Recipe.Granted.Msgsize() + 6 + z.Recipe.Asked.Msgsize()
+		s += z.Recipe.Msgsize()
 	}
-	s += 9
+	s += 6 + 1 + 9 + msgp.StringPrefixSize + len(z.Since.Snapshot) + 3 + z.Since.TS.Msgsize() + 6 + z.Since.Needs.Msgsize() + 9
 	if z.Measured == nil {
 		s += msgp.NilSize
 	} else {
@@ -5090,8 +5183,8 @@ func (z ExportID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExportProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, string(z.ID))
 	o = msgp.AppendInt64(o, z.Confirmed)
 	o, err = z.Needs.MarshalMsg(o)
@@ -5102,6 +5195,16 @@ func (z *ExportProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.SinceNeeds.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SinceNeeds")
+		return
+	}
+	o, err = z.SinceFrom.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SinceFrom")
 		return
 	}
 	return
@@ -5152,6 +5255,22 @@ func (z *ExportProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SinceNeeds.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SinceNeeds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SinceFrom.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SinceFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5166,7 +5285,7 @@ func (z *ExportProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportProgress) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.Int64Size + z.Needs.Msgsize() + z.From.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.Int64Size + z.Needs.Msgsize() + z.From.Msgsize() + z.SinceNeeds.Msgsize() + z.SinceFrom.Msgsize()
 	return
 }
 
@@ -5174,12 +5293,16 @@ func (z *ExportProgress) Msgsize() (s int) {
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
+	if z.Since == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
 	if z.CountOnly == false {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5205,6 +5328,11 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Snapshot"
 		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 		o = msgp.AppendString(o, z.Snapshot)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Since"
+			o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+			o = msgp.AppendString(o, z.Since)
+		}
 		// string "Slice"
 		o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
 		o, err = z.Slice.MarshalMsg(o)
@@ -5231,7 +5359,7 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Repeat"
 		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74)
 		o = msgp.AppendString(o, z.Repeat)
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "CountOnly"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x4f, 0x6e, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.CountOnly)
@@ -5296,6 +5424,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Since":
+			z.Since, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
 		case "Slice":
 			bts, err = z.Slice.UnmarshalMsg(bts)
 			if err != nil {
@@ -5352,7 +5486,7 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
 	return
 }
 
@@ -9632,27 +9766,45 @@ func (z RangeMap) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recipe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Changes == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Granted"
-	o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
-	o, err = z.Granted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Granted")
-		return
-	}
-	// string "Asked"
-	o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x64)
-	o, err = z.Asked.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Asked")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Granted"
+		o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
+		o, err = z.Granted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Granted")
+			return
+		}
+		// string "Asked"
+		o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x64)
+		o, err = z.Asked.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Asked")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Changes"
+			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.Changes)
+		}
 	}
 	return
 }
@@ -9693,6 +9845,12 @@ func (z *Recipe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Asked")
 				return
 			}
+		case "Changes":
+			z.Changes, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9707,7 +9865,7 @@ func (z *Recipe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Recipe) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 8 + z.Granted.Msgsize() + 6 + z.Asked.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 8 + z.Granted.Msgsize() + 6 + z.Asked.Msgsize() + 8 + msgp.BoolSize
 	return
 }
 
