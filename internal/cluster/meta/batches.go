@@ -47,10 +47,10 @@ func (m *Machine) vetExports(c Claim) (tables []base.TableID, _ *Result) {
 	return slices.Compact(tables), m.checkLimits(c)
 }
 
-// WholeTables returns the tables of those of a claim's exports that are not slices. The claim has been vetted.
+// WholeTables returns the tables of those of a claim's exports that are neither slices nor changes. The claim has been vetted.
 func (m *Machine) WholeTables(c Claim) (tables []base.TableID) {
 	for _, spec := range c.Exports() {
-		if spec.Slice.IsZero() && m.key(spec.Owner).Granted(spec.Table).IsZero() {
+		if spec.Since == "" && spec.Slice.IsZero() && m.key(spec.Owner).Granted(spec.Table).IsZero() {
 			table, _ := m.vetExport(spec)
 			tables = append(tables, table)
 		}

@@ -192,6 +192,7 @@ type Export struct {
 	TakenAt   time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
 
 	Recipe   *Recipe      `msg:",omitempty"` // nil for a whole table
+	Since    Earlier      `msg:",omitzero"`
 	Measured *base.Totals `msg:",omitempty"` // of the recipe's rows; until it is set, Rows and Size are unknown
 	Rows     int64
 	Size     base.Size // of the whole file, a CSV header included
@@ -227,6 +228,7 @@ type ExportSpec struct {
 	Table    string
 	Format   base.Format
 	Snapshot string       // optional
+	Since    string       `msg:",omitempty"` // with Snapshot, it asks for the changes since this earlier one
 	Slice    schema.Slice `msg:",omitempty"`
 	Lease    time.Duration
 	Idle     time.Duration

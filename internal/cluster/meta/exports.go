@@ -66,7 +66,10 @@ func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 		}
 		then := m.tableIn(s, spec.Table)
 		if then == nil {
-			return 0, new(failure(base.BadRequest, "snapshot %q does not cover table %q", s.Name, spec.Table))
+			return 0, notCovered(s, spec.Table)
+		}
+		if refusal := m.vetSince(spec, s, *then); refusal != nil {
+			return 0, refusal
 		}
 		tables[0] = *then
 	}
@@ -148,15 +151,11 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 	}
 	if named != nil {
 		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
+		e.endWith(named)
 	}
-	if named != nil && named.Deadline < e.Deadline {
-		e.Deadline, e.ExpiresAt, e.Leeway = named.Deadline, named.ExpiresAt, named.Leeway
-	}
-	if named != nil {
-		e.Doubt = max(0, e.Deadline.Sub(named.Deadline.Add(-named.Doubt)))
-	}
-	if e.CrossedGap = named != nil && named.CrossedGap; e.CrossedGap && named.ExpiresAt.Add(named.Leeway).Before(e.ExpiresAt.Add(e.Leeway)) {
-		e.ExpiresAt, e.Leeway = named.ExpiresAt, named.Leeway
+	if earlier, _ := m.earlierSnapshot(spec); earlier != nil {
+		e.Since = Earlier{Snapshot: earlier.Name, TS: earlier.TS, Needs: e.Needs}
+		e.endWith(earlier)
 	}
 	if m.size(&e, spec); m.Format >= 4 {
 		e.CreatedAt = c.WallTime
@@ -180,13 +179,14 @@ func (m *Machine) confirm(c *Confirm) Result {
 		return Result{}
 	}
 	e := find(m.Catalog.Exports, func(e Export) bool { return e.ID == c.ID })
-	e.Confirmed, e.Needs = c.Offset, m.firstNeeded(e, c.Offset)
+	e.Confirmed = c.Offset
+	m.need(e, m.firstNeeded(e, c.Offset))
 	m.releaseUnneeded()
 	m.progressed(c.ID)
 	return Result{}
 }
 
-// firstNeeded returns the start of the first section that an export needs from offset on.
+// firstNeeded returns a key in the first section that an export needs from offset on.
 // That includes the last whole row before offset, whose key goes into a resume token.
 func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
 	if offset == e.Size.Bytes {
@@ -202,7 +202,7 @@ func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
 			needs, end = s.Span.Start, end+bytes
 		}
 	}
-	return m.sectionStart(e, needs)
+	return needs
 }
 
 func (m *Machine) expireLeases() {

@@ -213,7 +213,7 @@ func (m *Machine) finishPin(c *FinishPin) Result {
 
 func (m *Machine) evictPin(ts base.Timestamp) {
 	m.endSnapshots(base.EndBudget, func(s Snapshot) bool { return s.TS == ts })
-	m.endExports(base.EndBudget, func(e Export) bool { return e.TS == ts })
+	m.endExports(base.EndBudget, func(e Export) bool { return e.TS == ts || e.Since.TS == ts })
 }
 
 // trimPins follows a change to which exports and snapshots there are.
@@ -226,9 +226,11 @@ func (m *Machine) trimPins() {
 func (m *Machine) releaseUnneeded() {
 	needs := map[sectionsKey]base.Key{}
 	for _, e := range m.Catalog.Exports {
-		key := sectionsKey{e.TS, e.Table}
-		if from, ok := needs[key]; e.Ended == "" && (!ok || e.Needs < from) {
-			needs[key] = e.Needs
+		for ts, needed := range e.Holds {
+			key := sectionsKey{ts, e.Table}
+			if from, ok := needs[key]; e.Ended == "" && (!ok || needed < from) {
+				needs[key] = needed
+			}
 		}
 	}
 	for _, s := range m.Catalog.Snapshots {

@@ -21,6 +21,8 @@ type ExportProgress struct {
 	ID          ExportID
 	Confirmed   int64
 	Needs, From base.Key
+	// These are the same at its earlier instant, if it has one.
+	SinceNeeds, SinceFrom base.Key
 }
 
 // confirmations records the catalog's changes since the last one that was not a confirmation.
@@ -59,7 +61,11 @@ func (m *Machine) ProgressSince(version CatalogVersion) *Progress {
 	p := &Progress{Version: m.Catalog.Version}
 	for i := range m.Catalog.Exports {
 		if e := &m.Catalog.Exports[i]; m.confirmations.at[e.ID] > version {
-			p.Exports = append(p.Exports, ExportProgress{e.ID, e.Confirmed, e.Needs, m.Catalog.Pinned(e.TS, e.Table).From})
+			made := ExportProgress{ID: e.ID, Confirmed: e.Confirmed, Needs: e.Needs, From: m.Catalog.Pinned(e.TS, e.Table).From}
+			if !e.Since.IsZero() {
+				made.SinceNeeds, made.SinceFrom = e.Since.Needs, m.Catalog.Pinned(e.Since.TS, e.Table).From
+			}
+			p.Exports = append(p.Exports, made)
 		}
 	}
 	return p
@@ -75,7 +81,9 @@ func (v *View) With(p *Progress) *View {
 	for _, made := range p.Exports {
 		e := next.Export(made.ID)
 		e.Confirmed, e.Needs = made.Confirmed, made.Needs
-		next.Pinned(e.TS, e.Table).From = made.From
+		if next.Pinned(e.TS, e.Table).From = made.From; !e.Since.IsZero() {
+			e.Since.Needs, next.Pinned(e.Since.TS, e.Table).From = made.SinceNeeds, made.SinceFrom
+		}
 	}
 	return &next
 }

@@ -66,5 +66,5 @@ func TestProgressNamesOnlyTheExportsThatHaveMoved(t *testing.T) {
 	seen := r.Catalog.Version
 	r.expect("", Command{Confirm: &Confirm{ID: "b", Offset: 250}})
 	all := sections()
-	must.Equal(t, "the progress", r.ProgressSince(seen), &Progress{seen + 1, []ExportProgress{{"b", 250, all[3].Span.Start, all[2].Span.Start}}})
+	must.Equal(t, "the progress", r.ProgressSince(seen), &Progress{seen + 1, []ExportProgress{{ID: "b", Confirmed: 250, Needs: all[3].Span.Start, From: all[2].Span.Start}}})
 }

@@ -22,11 +22,17 @@ type Recipe struct {
 	ID base.RecipeID
 	// Granted is what the owner's key may see, and Asked what it wants of that. Both are dropped when the export ends.
 	Granted, Asked schema.Slice
+	// Changes says that it makes the slice's changes since the export's earlier instant. That instant is in its id.
+	Changes bool `msg:",omitempty"`
 }
 
 // Select compiles the recipe for its table.
 func (r *Recipe) Select(table *schema.Table) (*schema.Selection, error) {
-	return table.Select(r.Granted, r.Asked)
+	selection, err := table.Select(r.Granted, r.Asked)
+	if err != nil || !r.Changes {
+		return selection, err
+	}
+	return selection.Changes()
 }
 
 // Measurement is the size of a recipe's rows at an instant. It follows from those rows alone, so any node may report it.
@@ -57,18 +63,22 @@ func (e *Export) Preparing() bool { return e.Ended == "" && !e.Sized() }
 
 // recipeFor returns the recipe of an export of a table, and its selection. Both are nil if the export is whole.
 func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID) (*Recipe, *schema.Selection, error) {
-	r := &Recipe{Asked: spec.Slice}
+	r := &Recipe{Asked: spec.Slice, Changes: spec.Since != ""}
 	if owner := m.key(spec.Owner); owner != nil {
 		r.Granted = owner.Granted(spec.Table)
 	}
-	if r.Asked.IsZero() && r.Granted.IsZero() {
+	if r.Asked.IsZero() && r.Granted.IsZero() && !r.Changes {
 		return nil, nil, nil
 	}
 	selection, err := r.Select(mustCompile(m.pinnedTable(table).Definition))
 	if err != nil || selection.IsWhole() {
 		return nil, nil, err
 	}
-	sum := sha256.Sum256(selection.AppendIdentity([]byte(base.TableSpan(table).Start)))
+	identity := selection.AppendIdentity([]byte(base.TableSpan(table).Start))
+	if earlier, _ := m.earlierSnapshot(spec); earlier != nil {
+		identity = append(identity, " since "+earlier.TS.String()...)
+	}
+	sum := sha256.Sum256(identity)
 	r.ID = base.RecipeID(sum[:16])
 	return r, selection, nil
 }
@@ -101,7 +111,7 @@ func (m *Machine) size(e *Export, spec *ExportSpec) {
 		return
 	}
 	if keys := selection.KeySpans(e.Table); len(keys) > 0 {
-		e.Needs = m.sectionStart(e, keys[0].Start)
+		m.need(e, keys[0].Start)
 	}
 	if i := slices.IndexFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) && o.Sized() }); i >= 0 {
 		e.setMeasured(selection, *m.Catalog.Exports[i].Measured)
@@ -125,9 +135,12 @@ func (e *Export) setMeasured(selection *schema.Selection, rows base.Totals) {
 	e.setSize(selection.Table(), rows)
 }
 
-// sectionStart returns where the table's section that holds a key begins, at an export's instant.
-func (m *Machine) sectionStart(e *Export, key base.Key) base.Key {
-	sections := m.Sections(e.TS, e.Table)
+// sectionStart returns where the table's section that holds a key begins, at an instant. It leaves the table's end as it is.
+func (m *Machine) sectionStart(ts base.Timestamp, table base.TableID, key base.Key) base.Key {
+	if key == base.TableSpan(table).End {
+		return key
+	}
+	sections := m.Sections(ts, table)
 	return sections[sort.Search(len(sections), func(i int) bool { return sections[i].Span.End > key })].Span.Start
 }
 

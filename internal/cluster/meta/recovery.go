@@ -53,7 +53,11 @@ func (c *Catalog) Retirer(old base.Descriptor) *Recovery {
 // EndedBy returns the exports and the snapshots that some recoveries end. A recovered range has no history, so it serves no earlier instant.
 func (c *Catalog) EndedBy(plan []Recovery) (exports []ExportID, snapshots []string) {
 	for _, e := range c.Exports {
-		if e.Ended == "" && slices.ContainsFunc(plan, func(r Recovery) bool { return r.Table() == e.Table && e.Needs < r.Range.Span.End }) {
+		first := e.Needs
+		for _, needed := range e.Holds {
+			first = min(first, needed)
+		}
+		if e.Ended == "" && slices.ContainsFunc(plan, func(r Recovery) bool { return r.Table() == e.Table && first < r.Range.Span.End }) {
 			exports = append(exports, e.ID)
 		}
 	}

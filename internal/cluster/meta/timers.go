@@ -84,7 +84,7 @@ func (r *Result) Granted(now base.Time) (rs Remainders) {
 	return rs
 }
 
-// shorten brings forward the deadlines that some timers disprove, and reports whether there were any. An export also goes by its snapshot's timer.
+// shorten brings forward the deadlines that some timers disprove, and reports whether there were any. An export also goes by its snapshots' timers.
 func (c *Catalog) shorten(now base.Time, timers Remainders) (shortened bool) {
 	remainders := timers.byLease()
 	limit := func(deadline *base.Time, lease LeaseID) {
@@ -98,6 +98,7 @@ func (c *Catalog) shorten(now base.Time, timers Remainders) (shortened bool) {
 	for i := range c.Exports {
 		if e := &c.Exports[i]; e.Ended == "" {
 			limit(&e.Deadline, LeaseID{Snapshot: e.Snapshot, TS: e.TS})
+			limit(&e.Deadline, LeaseID{Snapshot: e.Since.Snapshot, TS: e.Since.TS})
 			limit(&e.Deadline, e.lease())
 		}
 	}

@@ -121,6 +121,8 @@ func (r rows) Vacant() bool { return false }
 
 func (r rows) Written(base.Timestamp) ([]base.Key, bool) { return nil, true }
 
+func (r rows) Replaced(base.Timestamp) ([]schema.Row, bool) { return nil, true }
+
 func (r rows) LookUp([]base.Key, base.Timestamp, func(base.Key, schema.Row) error) error { return nil }
 
 func (r rows) Scan(part base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) error {

@@ -131,7 +131,10 @@ func (l *Layouts) Retain(v *meta.View) {
 	active := map[Instant]bool{}
 	for i := range v.Exports {
 		if e := &v.Exports[i]; e.Ended == "" {
-			active[InstantOf(e)], active[InstantOf(e).Whole()] = true, true
+			active[InstantOf(e)] = true
+			for ts := range e.Holds {
+				active[Instant{TS: ts, Table: e.Table}] = true
+			}
 		}
 	}
 	for at := range l.sections.Range {

@@ -44,6 +44,10 @@ type Request struct {
 	// StandIn says that an export node asks a voter for stored rows, since no observer can give them.
 	StandIn bool
 
+	// Since asks a replica for the stored versions that only that earlier instant sees, or only TS. The span has Gain more rows at TS, and Want has the bytes of both.
+	Since base.Timestamp
+	Gain  int64
+
 	SortedBy string `msg:"-"` // see [ID]
 }
 

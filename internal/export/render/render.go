@@ -80,7 +80,7 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 			return piece.Result{}, nil
 		}
 	}
-	if req.From != req.Span.Start { // a piece may span thousands of ranges that have none of its rows, and those need not queue
+	if req.From != req.Span.Start && req.Since == 0 { // a piece may span thousands of ranges that have none of its rows, and those need not queue
 		var vacant piece.Result
 		err := n.source.Scan(req.TS, req.Rest(), func(rows Rows) error {
 			if rows.Vacant() {
@@ -154,6 +154,8 @@ func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) 
 	switch {
 	case r.req.Divide:
 		return r.divide(ctx)
+	case r.req.Since != 0:
+		return r.versionsSince(ctx)
 	case r.req.Offer.List:
 		return r.list(ctx)
 	}

@@ -40,4 +40,6 @@ type Rows interface {
 	// Written returns, in order, the keys that were written between this instant and another.
 	// Only a running replica can know that, and only of recent instants.
 	Written(other base.Timestamp) (keys []base.Key, known bool)
+	// Replaced returns, in key order, the rows of an earlier instant that were replaced or deleted before this one, unless the replica does not hold that.
+	Replaced(earlier base.Timestamp) (rows []schema.Row, held bool)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -82,11 +83,15 @@ func (s *Supplier) sectionOf(ctx context.Context, req piece.Request) (base.Exten
 // Each slice opens each copy twice, so longer ones cost less, but a copy is sorted in memory.
 const batchBytes, sortBytes = 16 << 20, 64
 
+func sortingWeight(t base.Totals) int64 { return t.In[base.NDJSON].Bytes + sortBytes*t.Rows }
+
 // batch is consecutive pieces of a table, which are sorted together.
 type batch struct {
 	base.Extent
 	section    *layout.Tiling
 	first, end int // its pieces in that
+
+	stretches []stretch // take the place of its pieces and totals, for a recipe of changes
 }
 
 func (b batch) pieces(yield func(base.Extent) bool) {
@@ -99,6 +104,9 @@ func (b batch) pieces(yield func(base.Extent) bool) {
 
 // numbers bounds the places in the batch of the rows in a span.
 func (b batch) numbers(span base.Span) (first, end int64) {
+	if b.stretches != nil {
+		return 0, math.MaxInt64
+	}
 	for p := range b.pieces {
 		if p.Span.End <= span.Start {
 			first += p.Totals.Rows
@@ -118,9 +126,14 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 		return nil, nil, err
 	}
 	defer pace.Waiting(ctx)()
-	pieces, err := s.layouts.Pieces(ctx, layout.Instant{TS: req.TS, Table: req.From.Table()}, sections.Extent(sections.Holding(req.From)))
+	section := sections.Extent(sections.Holding(req.From))
+	pieces, err := s.layouts.Pieces(ctx, layout.Instant{TS: req.TS, Table: req.From.Table()}, section)
 	if err != nil {
 		return nil, nil, err
+	}
+	if recipe.since != 0 {
+		wanted, err = s.changedBatches(ctx, req, recipe, section.Span, pieces)
+		return recipe, wanted, err
 	}
 	var current batch
 	var end int64
@@ -144,7 +157,7 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 			current.Totals.Add(p.Totals)
 		}
 		start := end
-		if end += p.Totals.In[base.NDJSON].Bytes + sortBytes*p.Totals.Rows; !has || end/batchBytes != start/batchBytes {
+		if end += sortingWeight(p.Totals); !has || end/batchBytes != start/batchBytes {
 			finish()
 		}
 	}

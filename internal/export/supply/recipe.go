@@ -22,7 +22,8 @@ type Recipe struct {
 	// Keys runs from the first key that it may select to the end of the table.
 	Keys base.Span
 
-	keys      []base.Span // outside which it selects nothing
+	since     base.Timestamp // of the earlier instant, if it makes changes
+	keys      []base.Span    // outside which it selects nothing
 	order     schema.Order
 	orderName string
 	sortKeys  []base.Span // the same in that order, if there is one
@@ -44,13 +45,18 @@ func (s *Supplier) Recipe(v *meta.View, id base.RecipeID) (*Recipe, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Recipe{Selection: selection, ID: id, Keys: base.TableSpan(e.Table), keys: selection.KeySpans(e.Table)}
+	r := newRecipe(id, e.Table, selection, e.Since.TS)
+	s.recipes.Store(id, r)
+	return r, nil
+}
+
+func newRecipe(id base.RecipeID, table base.TableID, selection *schema.Selection, since base.Timestamp) *Recipe {
+	r := &Recipe{Selection: selection, ID: id, Keys: base.TableSpan(table), since: since, keys: selection.KeySpans(table)}
 	if r.order, r.sortKeys = selection.Order(); len(r.keys) > 0 {
 		r.Keys.Start = r.keys[0].Start
 	}
-	r.orderName = fmt.Sprint(r.order)
-	s.recipes.Store(id, r)
-	return r, nil
+	r.orderName = fmt.Sprint(r.order, since)
+	return r
 }
 
 // recipeAt returns a request's recipe, and the sections of its table. It refreshes the node's view if that is behind the asker's.
@@ -79,8 +85,10 @@ func (r *Recipe) within(span base.Span) []base.Span {
 	return r.keys[from:max(from, to)]
 }
 
-// mayHave reports whether an extent of the table may hold rows that the recipe selects.
-func (r *Recipe) mayHave(e base.Extent) bool { return e.Totals.Rows > 0 && len(r.within(e.Span)) > 0 }
+// mayHave reports whether an extent of the table may hold rows that the recipe selects, or may have lost some.
+func (r *Recipe) mayHave(e base.Extent) bool {
+	return (e.Totals.Rows > 0 || r.since != 0) && len(r.within(e.Span)) > 0
+}
 
 // Sources returns, in order, a request for each of the table's sections that a recipe's rows in a span are taken from.
 func (s *Supplier) Sources(ctx context.Context, ts base.Timestamp, id base.RecipeID, span base.Span) (r *Recipe, requests []piece.Request, _ error) {

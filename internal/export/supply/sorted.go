@@ -91,17 +91,21 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 		}
 		return kept, sifting.Add(ctx, len(row))
 	}
+	changes := netter{sieve: sieve, yield: yield}
 	project := func(row schema.Row) error {
 		if length > 0 {
 			expect(length)
 			length = 0
+		}
+		if recipe.since != 0 {
+			return changes.add(row)
 		}
 		return yield(sieve.Project(row))
 	}
 	if err := reader.Read(b.Frames, keep, project); err != nil {
 		return err
 	}
-	return sifting.Finish(ctx)
+	return errors.Join(changes.finishKey(nil), sifting.Finish(ctx))
 }
 
 // loadBins puts into b those bins of a batch's sorted copy that may have a request's rows, and perhaps others. It reports whether the cache had the copy, and otherwise makes it.
@@ -127,7 +131,10 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 	}
 	made := false
 	fill := func(ctx context.Context, whole piece.Request, b *piece.Buffer) (*piece.Contents, error) {
-		err := slot.enter(ctx, s.lanes.sorting)
+		err := s.total(ctx, whole.TS, recipe, from)
+		if err == nil {
+			err = slot.enter(ctx, s.lanes.sorting)
+		}
 		if err == nil {
 			err = s.sortBatch(ctx, whole.TS, recipe, from, b)
 		}
@@ -169,21 +176,37 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		builder.Add(key, row)
 		return sorting.Add(ctx, len(row))
 	}
-	for p := range from.pieces {
-		req := piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[base.CSV]}, Format: base.CSV}
-		for had := builder.Len(); ; req.Round++ {
-			got, err := s.scanStored(ctx, table, req, add)
-			if err != nil {
+	// checked repeats a scan until its rows match their totals.
+	checked := func(span base.Span, scan func(round int) (got, want piece.Tally, _ error)) error {
+		had := builder.Len()
+		for round := range scanRounds {
+			got, want, err := scan(round)
+			if err != nil || got == want {
 				return err
-			} else if got == req.Want {
-				break
 			}
 			builder.Truncate(had)
 			s.metrics.Mismatches.Inc()
-			s.log.Error("a scanned piece does not match its totals", "ts", ts, "start", fmt.Sprintf("%x", p.Span.Start), "got", got, "want", req.Want)
-			if req.Round+1 == scanRounds {
-				return fmt.Errorf("the rows from key %x do not match their totals", p.Span.Start)
-			}
+			s.log.Error("a scanned piece does not match its totals", "ts", ts, "start", fmt.Sprintf("%x", span.Start), "got", got, "want", want)
+		}
+		return fmt.Errorf("the rows from key %x do not match their totals", span.Start)
+	}
+	for p := range from.pieces {
+		err := checked(p.Span, func(round int) (got, want piece.Tally, err error) {
+			req := piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: asCSV(p.Totals), Format: base.CSV, Round: round}
+			got, err = s.scanStored(ctx, table, req, add)
+			return got, req.Want, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, st := range from.stretches {
+		err := checked(st.span, func(round int) (got, want piece.Tally, err error) {
+			sum, err := s.scanVersions(ctx, ts, recipe, st, round, add)
+			return asCSV(sum), asCSV(st.totals[later]), err
+		})
+		if err != nil {
+			return err
 		}
 	}
 	packing := s.pacer.NewMeter(pace.Packing)
@@ -192,6 +215,8 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 	}
 	return errors.Join(sorting.Finish(ctx), packing.Finish(ctx))
 }
+
+func asCSV(t base.Totals) piece.Tally { return piece.Tally{Rows: t.Rows, Size: t.In[base.CSV]} }
 
 // scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
 func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
@@ -202,15 +227,22 @@ func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piec
 		return yield(row)
 	}
 	for req.Unfinished() {
-		b := new(piece.Buffer)
-		part, _, err := s.renderAnywhere(ctx, req, b)
-		if err == nil {
-			err = render.EachStored(b.Rows, count)
-		}
-		if b.Recycle(); err != nil {
+		part, err := s.fetchStored(ctx, req, count)
+		if err != nil {
 			return piece.Tally{}, err
 		}
 		req.From = part.End
 	}
 	return req.Done, nil
+}
+
+// fetchStored yields what the range that holds req.From answers to a request for stored rows.
+func (s *Supplier) fetchStored(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
+	b := new(piece.Buffer)
+	defer b.Recycle()
+	part, _, err := s.renderAnywhere(ctx, req, b)
+	if err != nil {
+		return part, err
+	}
+	return part, render.EachStored(b.Rows, yield)
 }

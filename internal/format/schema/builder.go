@@ -90,7 +90,8 @@ func (b *Builder) AppendRow(dst []byte) (Row, error) {
 	}
 	// An escape makes at most six bytes of one, so nearly all rows are known to fit unrendered.
 	if row := dst[start:]; t.fixedBytes+6*len(row) > MaxRowBytes {
-		if n := len(bytes.TrimSuffix(t.appendNDJSON(nil, row), []byte("\n"))); n-t.addedBytes(row) > MaxRowBytes {
+		_, free := t.def.uncounted()
+		if n := len(bytes.TrimSuffix(t.appendNDJSON(nil, row), []byte("\n"))); n-free-t.addedBytes(row) > MaxRowBytes {
 			return nil, base.Errorf(base.TooLarge, "the row takes %d bytes as JSON; the limit is %d", n, MaxRowBytes)
 		}
 	}

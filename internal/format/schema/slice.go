@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ const (
 // Selection is a table seen through some slices. It is immutable and safe for concurrent use.
 type Selection struct {
 	source, table *Table
+	changes       *Table // see [Selection.Changes]
 	shown         []bool // by the source's column
 	tests         []test // in the order of the source's columns, and at most one for each
 }
@@ -99,10 +101,12 @@ func (t *Table) project(names []string) (*Table, error) {
 func (s *Selection) Source() *Table { return s.source }
 
 // Table returns the table that the selected rows make. It has the source's primary key.
-func (s *Selection) Table() *Table { return s.table }
+func (s *Selection) Table() *Table { return cmp.Or(s.changes, s.table) }
 
-// IsWhole reports whether the selection has every column, and no condition.
-func (s *Selection) IsWhole() bool { return len(s.tests) == 0 && s.table.Width() == s.source.Width() }
+// IsWhole reports whether the selection has just the source's rows, with every column.
+func (s *Selection) IsWhole() bool {
+	return len(s.tests) == 0 && s.table.Width() == s.source.Width() && s.changes == nil
+}
 
 // AppendIdentity appends bytes that two selections of one table share only if they select the same. How the conditions were ordered or spelt makes no difference.
 func (s *Selection) AppendIdentity(dst []byte) []byte {

@@ -95,7 +95,7 @@ func Compile(def Definition) (*Table, error) {
 	if !tableName.MatchString(def.Name) {
 		return nil, badRequest("table name %s: use 1 to 128 ASCII letters, digits, '_', '-' or '.', and do not start with '-' or '.'", Excerpt(def.Name))
 	}
-	if len(def.Columns) == 0 || len(def.Columns) > MaxColumns {
+	if free, _ := def.uncounted(); len(def.Columns) == 0 || len(def.Columns)-free > MaxColumns {
 		return nil, badRequest("a table has 1 to %d columns, not %d", MaxColumns, len(def.Columns))
 	}
 	t := &Table{def: def.clone(), byName: make(map[string]int, len(def.Columns))}

@@ -27,10 +27,16 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	k.filling.read(k.Host.Store.Written(), k.uptime())
 	k.cpu.read(int64(k.ProcessCPU()), k.uptime())
 
-	exportsAt := map[base.Timestamp][]*meta.Export{}
+	type hold struct {
+		*meta.Export
+		from base.Key
+	}
+	exportsAt := map[base.Timestamp][]hold{}
 	for i := range view.Exports {
 		if e := &view.Exports[i]; e.Ended == "" {
-			exportsAt[e.TS] = append(exportsAt[e.TS], e)
+			for ts, from := range e.Holds {
+				exportsAt[ts] = append(exportsAt[ts], hold{e, from})
+			}
 		}
 	}
 	survey := &control.Survey{Ranges: leaderless, Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
@@ -61,7 +67,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 		}
 		for _, pin := range w.report.Pins {
 			for _, e := range exportsAt[pin.TS] {
-				if e.Table == d.Span.Start.Table() && e.Needs < d.Span.End {
+				if e.Table == d.Span.Start.Table() && e.from < d.Span.End {
 					held[e.ID] += pin.Held
 				}
 			}

@@ -21,6 +21,7 @@ type Instant struct {
 	buckets []Bucket         // all of the range's
 	later   []base.Span      // in order: those whose current rows were all written after the instant
 	unready []base.Timestamp // the pins that writes may still join
+	ready   []base.Timestamp // the others
 	written keylog.Log
 }
 
@@ -31,7 +32,9 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	}
 	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone()}
 	for _, p := range r.state.Pins {
-		if !p.Ready {
+		if p.Ready {
+			in.ready = append(in.ready, p.TS)
+		} else {
 			in.unready = append(in.unready, p.TS)
 		}
 	}

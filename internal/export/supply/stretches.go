@@ -1,0 +1,72 @@
+package supply
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/layout"
+)
+
+// The two instants of some changes, as indexes.
+const earlier, later = 0, 1
+
+// stretch is some keys whose changes are listed and checked together. Mostly it is one piece, at both instants.
+// It ends where a piece ends at both, unless that would make it too long, or take it past its section.
+type stretch struct {
+	span   base.Span
+	pieces [2][]batch     // those with rows that overlap it at each instant, each as a batch of its own
+	totals [2]base.Totals // of its rows, once [Supplier.total] has found them
+}
+
+// weight bounds the memory that the stretch's rows take at either instant.
+func (s *stretch) weight() (most int64) {
+	for _, pieces := range s.pieces {
+		var sum base.Totals
+		for _, p := range pieces {
+			sum.Add(p.Totals)
+		}
+		most = max(most, sortingWeight(sum))
+	}
+	return most
+}
+
+// stretchesOf tiles a span, given pieces that cover it at each instant. It leaves out the stretches that have rows at neither.
+func stretchesOf(span base.Span, pieces [2]*layout.Tiling) (all []stretch) {
+	current := stretch{span: span}
+	for at := span.Start; at < span.End; {
+		var ends [2]base.Key
+		for instant, tiling := range pieces {
+			i := tiling.Holding(at)
+			p := tiling.Extent(i)
+			if ends[instant] = p.Span.End; p.Totals.Rows > 0 && (at == p.Span.Start || at == current.span.Start) {
+				current.pieces[instant] = append(current.pieces[instant], batch{Extent: p, section: tiling, first: i, end: i + 1})
+			}
+		}
+		if at = min(ends[earlier], ends[later], span.End); ends[earlier] != ends[later] && at < span.End && current.weight() < batchBytes {
+			continue
+		}
+		if current.span.End = at; current.weight() > 0 {
+			all = append(all, current)
+		}
+		current = stretch{span: base.Span{Start: at}}
+	}
+	return all
+}
+
+// batchesOfStretches joins the stretches in which a recipe may select keys, as [Supplier.batchesOf] joins pieces.
+func batchesOfStretches(recipe *Recipe, stretches []stretch) (all []batch) {
+	var end int64
+	open := false
+	for _, s := range stretches {
+		has := len(recipe.within(s.span)) > 0
+		if has {
+			if !open {
+				all = append(all, batch{Extent: base.Extent{Span: s.span}})
+			}
+			last := &all[len(all)-1]
+			last.Span.End, last.stretches = s.span.End, append(last.stretches, s)
+		}
+		start := end
+		end += s.weight()
+		open = has && end/batchBytes == start/batchBytes
+	}
+	return all
+}
