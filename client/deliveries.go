@@ -16,6 +16,7 @@ type Delivery struct {
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
+	Since        string    `json:"since,omitempty"` // the earlier snapshot, if it took changes
 
 	// Columns and Where are as the request gave them. Grant is what the key was confined to then, and is shown only to an admin.
 	Columns []string    `json:"columns,omitempty"`

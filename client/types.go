@@ -56,6 +56,9 @@ type ExportRequest struct {
 	IdleSeconds        *float64 `json:"idle_s,omitempty"`
 	StorageBudgetBytes *int64   `json:"storage_budget_bytes,omitempty"`
 	Snapshot           string   `json:"snapshot,omitempty"`
+	// Since asks for the net changes from this earlier snapshot to Snapshot, in key order. Each row then
+	// begins with a column "_op", which is "upsert" or "delete". A delete has only its key, and nulls.
+	Since string `json:"since,omitempty"`
 	// Wait is how long the client waits for a Snapshot that a schedule has yet to take. One that will never come fails at once.
 	Wait time.Duration `json:"-"`
 
@@ -91,6 +94,10 @@ type Export struct {
 	BytesPerSecond     int64   `json:"bytes_per_s"`
 	// LimitedBy is what holds a download back: "link", "cluster" or "disk". It is empty while there is none.
 	LimitedBy string `json:"limited_by,omitempty"`
+
+	// Since and SinceTS are the earlier snapshot of an export of changes.
+	Since   string    `json:"since,omitempty"`
+	SinceTS Timestamp `json:"since_ts,omitempty,string"`
 
 	// SHA256 is the hash of the export's bytes, if the client that finished it gave one. See [Client.FinishExport].
 	SHA256 string `json:"sha256,omitempty"`

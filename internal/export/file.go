@@ -195,13 +195,15 @@ func (f *File) sectionAt(ctx context.Context, offset int64) (sections *layout.Ti
 	if err != nil {
 		return nil, 0, 0, f.explain(err, f.Size())
 	}
-	v, _, err := f.service.active(f.export.ID)
+	v, e, err := f.service.active(f.export.ID)
 	if err != nil {
 		return nil, 0, 0, err
 	}
 	i, start = sections.Find(f.id.format, offset-int64(len(f.header)))
-	if pinned := v.Pinned(f.id.TS, f.id.Table); pinned != nil && sections.Extent(i).Span.Start < pinned.From {
-		return nil, 0, 0, errReleased
+	for ts := range e.Holds {
+		if pinned := v.Pinned(ts, f.id.Table); pinned != nil && sections.Extent(i).Span.Start < pinned.From {
+			return nil, 0, 0, errReleased
+		}
 	}
 	return sections, i, start + int64(len(f.header)), nil
 }

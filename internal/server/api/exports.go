@@ -57,6 +57,9 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 	var content []byte
 	for _, spec := range specs {
 		content = appendSlice(fmt.Appendf(content, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice)
+		if spec.Since != "" {
+			content = fmt.Appendf(content, " since %q", spec.Since)
+		}
 	}
 	repeat := c.change.repeat(c.key, content)
 	for i := range specs {
@@ -74,6 +77,9 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 		if e.Recipe != nil {
 			details = append(details, "slice", true, "asked", jsonText(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Asked})),
 				"grant", jsonText(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Granted})))
+		}
+		if !e.Since.IsZero() {
+			details = append(details, "since", e.Since.Snapshot)
 		}
 		if e.Sized() {
 			details = append(details, "rows", e.Rows, "bytes", e.Size.Bytes)
@@ -93,9 +99,12 @@ func (c *call) statusOfNew(exports []meta.Export) int {
 }
 
 func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, err error) {
-	spec = meta.ExportSpec{Table: req.Table, Snapshot: req.Snapshot}
+	spec = meta.ExportSpec{Table: req.Table, Snapshot: req.Snapshot, Since: req.Since}
 	if req.Table == "" {
 		return spec, base.Errorf(base.BadRequest, `an export needs a "table"`)
+	}
+	if req.Since != "" && req.Snapshot == "" {
+		return spec, base.Errorf(base.BadRequest, `"since" needs "snapshot", which names the later of the two snapshots`)
 	}
 	if spec.Format, err = base.ParseFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
 		return spec, err
@@ -197,6 +206,7 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 		State: stateOf(e), Reason: string(e.Ended),
 		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
 		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
+		Since: e.Since.Snapshot, SinceTS: e.Since.TS,
 	}
 	if e.Sized() {
 		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)

@@ -64,6 +64,7 @@ type exportFlags struct {
 	formats     []string
 	format      string
 	snapshot    string
+	since       string
 	lease, idle time.Duration
 	budget      byteSize
 }
@@ -74,6 +75,7 @@ func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))
 	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's latest, instead of the present")
+	flags.StringVar(&f.since, "since", "", "export only the changes from the earlier snapshot with this `name` to --snapshot; a first column, _op, says upsert or delete")
 	flags.DurationVar(&f.lease, "lease", 0, "hold the snapshot for at most this long (default 8h, or the key's limit if that is less)")
 	flags.DurationVar(&f.idle, "idle", 0, "end the export after this long without a download (default 30m)")
 	flags.Var(&f.budget, "storage-budget", "end the export if it holds more old versions than this, such as 50GB")
@@ -82,7 +84,7 @@ func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 
 // request returns all of a request but its conditions.
 func (f *exportFlags) request(cmd *cobra.Command, table string) (req client.ExportRequest, err error) {
-	req = client.ExportRequest{Table: table, Format: cmp.Or(f.format, "ndjson"), Snapshot: f.snapshot, Columns: f.columns}
+	req = client.ExportRequest{Table: table, Format: cmp.Or(f.format, "ndjson"), Snapshot: f.snapshot, Since: f.since, Columns: f.columns}
 	if err := f.check(cmd); err != nil {
 		return req, err
 	}
@@ -91,6 +93,9 @@ func (f *exportFlags) request(cmd *cobra.Command, table string) (req client.Expo
 	}
 	if cmd.Flags().Changed("snapshot") && f.snapshot == "" {
 		return req, usageErrorf("--snapshot is empty") // an unset variable must not mean the present
+	}
+	if cmd.Flags().Changed("since") && (f.since == "" || f.snapshot == "") {
+		return req, usageErrorf("--since needs the name of the earlier snapshot, and --snapshot that of the later")
 	}
 	if f.budget > 0 {
 		req.StorageBudgetBytes = new(int64(f.budget))

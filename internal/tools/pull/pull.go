@@ -75,6 +75,7 @@ type Result struct {
 	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
 	Snapshot     string           `json:"snapshot,omitempty"`
+	Since        string           `json:"since,omitempty"`
 	Rows         int64            `json:"rows"`
 	Bytes        int64            `json:"bytes"`
 	Checksum     string           `json:"checksum"`
@@ -84,7 +85,7 @@ type Result struct {
 }
 
 func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
-	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load()}
+	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load()}
 }
 
 // request returns the request with its conditions.

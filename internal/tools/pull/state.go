@@ -41,7 +41,7 @@ type mark struct {
 
 // serves reports whether the saved run asked for the same bytes as this one. Limits such as the lease may differ.
 func (s *state) serves(req client.ExportRequest, container Container) bool {
-	return s.Request.Table == req.Table && s.Request.Format == req.Format &&
+	return s.Request.Table == req.Table && s.Request.Format == req.Format && s.Request.Since == req.Since &&
 		s.Request.Snapshot == req.Snapshot && s.Container == container && sameJSON(s.Request.Columns, req.Columns) && sameJSON(s.Request.Where, req.Where)
 }
 
@@ -71,7 +71,7 @@ func loadState(path string) (state, error) {
 // If it succeeds, any run that takes over later will find this state.
 func (r *run) save() error {
 	r.state.Version = max(r.state.Version, stateVersion)
-	if s := r.state; s.Request.Columns != nil || s.Request.Where != nil || s.Export != nil && s.Export.Preparing() {
+	if s := r.state; s.Request.Columns != nil || s.Request.Where != nil || s.Request.Since != "" || s.Export != nil && s.Export.Preparing() {
 		r.state.Version = sliceVersion
 	}
 	data, err := json.Marshal(r.state)
