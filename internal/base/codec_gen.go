@@ -356,169 +356,6 @@ func (z Expulsion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, string(z.Span.Start))
-	o = msgp.AppendString(o, string(z.Span.End))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Totals.Rows)
-	o = msgp.AppendArrayHeader(o, uint32(2))
-	for za0001 := range z.Totals.In {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt64(o, z.Totals.In[za0001].Bytes)
-		o = msgp.AppendUint64(o, z.Totals.In[za0001].Checksum)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Span")
-			return
-		}
-		for zb0002 > 0 {
-			{
-				var zb0003 string
-				zb0003, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Span", "Start")
-					return
-				}
-				z.Span.Start = Key(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			{
-				var zb0004 string
-				zb0004, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Span", "End")
-					return
-				}
-				z.Span.End = Key(zb0004)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Totals")
-			return
-		}
-		for zb0005 > 0 {
-			z.Totals.Rows, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Totals", "Rows")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Totals", "In")
-				return
-			}
-			if zb0006 != uint32(2) {
-				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0006}
-				return
-			}
-			for za0001 := range z.Totals.In {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Totals", "In", za0001)
-					return
-				}
-				for zb0007 > 0 {
-					z.Totals.In[za0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Totals", "In", za0001, "Bytes")
-						return
-					}
-					if zb0007--; zb0007 == 0 {
-						break
-					}
-					z.Totals.In[za0001].Checksum, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Totals", "In", za0001, "Checksum")
-						return
-					}
-					if zb0007--; zb0007 == 0 {
-						break
-					}
-					for ; zb0007 > 0; zb0007-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Extent) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(string(z.Span.Start)) + msgp.StringPrefixSize + len(string(z.Span.End)) + 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (2 * (16 + msgp.Int64Size + msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Format) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -1032,6 +869,34 @@ func (z *ReplicaID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReplicaID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Revision) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint16(o, uint16(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Revision) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint16
+		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Revision(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Revision) Msgsize() (s int) {
+	s = msgp.Uint16Size
 	return
 }
 

@@ -53,20 +53,3 @@ func (t *Totals) Sub(o Totals) {
 		t.In[f].Checksum -= o.In[f].Checksum
 	}
 }
-
-// Extent is a span with the totals of its rows.
-type Extent struct {
-	Span   Span
-	Totals Totals
-}
-
-// Tile reports whether the extents, in order, cover a span with no gap and no overlap.
-func Tile(extents []Extent, span Span) bool {
-	for _, e := range extents {
-		if e.Span.Start != span.Start {
-			return false
-		}
-		span.Start = e.Span.End
-	}
-	return span.Start == span.End
-}

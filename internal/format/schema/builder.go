@@ -98,19 +98,24 @@ func (b *Builder) AppendRow(dst []byte) (Row, error) {
 	return dst, nil
 }
 
-// addedBytes returns how much longer row's JSON is than if every number that can be added to were zero.
-// The limit leaves those bytes out, so that a row stays within it whatever is added, and can always be read and put again.
+// addedBytes returns how much longer row's JSON is than if every number that can be added to were zero, and it ended with its last value.
+// The limit leaves those bytes out, so that a row stays within it whatever numbers or columns are added, and can always be read and put again.
 func (t *Table) addedBytes(row Row) (n int) {
 	var scratch [maxScalarBytes]byte
+	nulls := 0
 	for i := range t.columns {
 		c := &t.columns[i]
-		if value, ok := c.present(row); ok && !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
+		value, ok := c.present(row)
+		if nulls += len(c.prefix) + len("null"); ok {
+			nulls = 0
+		}
+		if ok && !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
 			text, _ := c.appendText(scratch[:0], value)
 			n += len(text) - len(appendDecimal(scratch[:0], Number{}, c.scale))
 		}
 		row = c.skip(row)
 	}
-	return n
+	return n + nulls
 }
 
 // checkKey checks that the key is whole and within its limit.

@@ -7,6 +7,110 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Add"
+	o = append(o, 0x82, 0xa3, 0x41, 0x64, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Add)))
+	for za0001 := range z.Add {
+		o, err = z.Add[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Add", za0001)
+			return
+		}
+	}
+	// string "Drop"
+	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Drop)))
+	for za0002 := range z.Drop {
+		o = msgp.AppendString(o, z.Drop[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Add":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Add")
+				return
+			}
+			if cap(z.Add) >= int(zb0002) {
+				z.Add = (z.Add)[:zb0002]
+			} else {
+				z.Add = make([]Column, zb0002)
+			}
+			for za0001 := range z.Add {
+				bts, err = z.Add[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Add", za0001)
+					return
+				}
+			}
+		case "Drop":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drop")
+				return
+			}
+			if cap(z.Drop) >= int(zb0003) {
+				z.Drop = (z.Drop)[:zb0003]
+			} else {
+				z.Drop = make([]string, zb0003)
+			}
+			for za0002 := range z.Drop {
+				z.Drop[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Change) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.Add {
+		s += z.Add[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Drop {
+		s += msgp.StringPrefixSize + len(z.Drop[za0002])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Column) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4

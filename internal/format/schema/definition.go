@@ -37,6 +37,12 @@ type Definition struct {
 	Columns    []Column `json:"columns"`
 }
 
+// Change drops some of a table's columns, and then adds some at the end. An added column is nullable.
+type Change struct {
+	Add  []Column `json:"add_columns,omitempty"`
+	Drop []string `json:"drop_columns,omitempty"`
+}
+
 // Number is the value of an int64 column, or of a decimal column without its point,
 // as a signed 128-bit integer.
 //

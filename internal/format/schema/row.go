@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Row is a stored row: one cell for each column, in table order, key columns included.
+// Row is an encoded row: one cell for each column, in table order, key columns included.
 // A nullable column's cell starts with a byte that says whether a value follows. The values:
 //
 //	int64      zigzag varint
@@ -128,7 +128,13 @@ func (t *Table) seek(row Row, column int) []byte {
 
 // Number returns the value of an int64 or decimal column, or false if it is null.
 func (t *Table) Number(row Row, column int) (n Number, ok bool) {
-	return t.columns[column].number(t.seek(row, column))
+	for i := 0; i < column && len(row) > 0; i++ {
+		row = t.columns[i].skip(row)
+	}
+	if len(row) == 0 { // it was stored before the column was added
+		return Number{}, false
+	}
+	return t.columns[column].number(row)
 }
 
 func (c *column) number(cell []byte) (n Number, ok bool) {

@@ -110,7 +110,9 @@ func (s *Selection) IsWhole() bool {
 
 // AppendIdentity appends bytes that two selections of one table share only if they select the same. How the conditions were ordered or spelt makes no difference.
 func (s *Selection) AppendIdentity(dst []byte) []byte {
-	dst = fmt.Append(dst, s.shown)
+	if dst = fmt.Append(dst, s.shown); s.source.revision > 0 {
+		dst = fmt.Appendf(dst, "@%d ", s.source.revision)
+	}
 	for _, t := range s.tests {
 		dst = fmt.Appendf(dst, "%d %t %q %q %q %q", t.column, t.listed, t.values, t.from, t.to, t.except)
 	}

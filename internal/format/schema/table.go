@@ -22,7 +22,7 @@ import (
 
 // Limits on tables and rows.
 const (
-	MaxRowBytes = 1 << 20 // as NDJSON, without the LF, and with each int64 and decimal outside the key as zero
+	MaxRowBytes = 1 << 20 // as NDJSON, without the LF or the nulls that end it, and with each int64 and decimal outside the key as zero
 	MaxKeyBytes = 2 << 10 // a string counts its bytes, a UUID 16, and any other type 8
 	MaxColumns  = 1600
 
@@ -88,6 +88,12 @@ type Table struct {
 	csvHeader []byte
 	// fixedBytes bounds the part of an NDJSON line that is not the text of strings.
 	fixedBytes int
+
+	// These are zero unless the table comes from [Table.Alter].
+	revision base.Revision
+	lineage  *lineage
+	stored   *Table // see [Table.Places]
+	places   []int  // see [Table.Place]
 }
 
 // Compile checks a definition and prepares it for use.
@@ -133,22 +139,19 @@ func (t *Table) addColumn(def *Column) error {
 	if !ok {
 		return badRequest("column %q has unknown type %s: use int64, decimal, float64, bool, string, timestamp, date, uuid, json or bytes", name, Excerpt(def.Type))
 	}
-	c := column{name: name, kind: k, nullable: def.Nullable}
 	switch {
 	case k == kindDecimal:
 		if def.Scale == nil {
 			def.Scale = new(defaultScale)
 		}
-		if c.scale = *def.Scale; c.scale < 0 || c.scale > MaxDigits {
-			return badRequest("column %q has scale %d: use 0 to %d", name, c.scale, MaxDigits)
+		if *def.Scale < 0 || *def.Scale > MaxDigits {
+			return badRequest("column %q has scale %d: use 0 to %d", name, *def.Scale, MaxDigits)
 		}
 	case def.Scale != nil:
 		return badRequest("column %q has a scale but is not a decimal", name)
 	}
 
-	text := []byte(name)
-	c.member = string(appendJSONString(nil, text, textFlags(text)))
-	c.prefix = "," + c.member + ":"
+	c, text := newColumn(*def), []byte(name)
 	if len(t.columns) == 0 {
 		c.prefix = "{" + c.prefix[1:]
 	}
@@ -157,6 +160,17 @@ func (t *Table) addColumn(def *Column) error {
 	t.byName[name] = len(t.columns)
 	t.columns = append(t.columns, c)
 	return nil
+}
+
+func newColumn(def Column) column {
+	c := column{name: def.Name, kind: kinds[def.Type], nullable: def.Nullable}
+	if def.Scale != nil {
+		c.scale = *def.Scale
+	}
+	text := []byte(def.Name)
+	c.member = string(appendJSONString(nil, text, textFlags(text)))
+	c.prefix = "," + c.member + ":"
+	return c
 }
 
 func (t *Table) addKeyColumn(name string) error {
