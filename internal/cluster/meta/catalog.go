@@ -94,6 +94,8 @@ type Table struct {
 	Succeeded base.Time `msg:",omitempty"`
 	// Until is set once a load has replaced it. A repeat of one of its transactions may come until then.
 	Until base.Time `msg:",omitempty"`
+	// Lineage is nil until its columns change.
+	Lineage *Lineage `msg:",omitempty"`
 }
 
 // Role is what an API key may do.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -7395,6 +7396,127 @@ func (z *LeaseID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "First"
+	o = append(o, 0x83, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	// string "Changes"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0001 := range z.Changes {
+		o, err = z.Changes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0001)
+			return
+		}
+	}
+	// string "Ceilings"
+	o = append(o, 0xa8, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ceilings)))
+	for za0002 := range z.Ceilings {
+		o, err = z.Ceilings[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceilings", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "First":
+			bts, err = z.First.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		case "Changes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+			if cap(z.Changes) >= int(zb0002) {
+				z.Changes = (z.Changes)[:zb0002]
+			} else {
+				z.Changes = make([]schema.Change, zb0002)
+			}
+			for za0001 := range z.Changes {
+				bts, err = z.Changes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0001)
+					return
+				}
+			}
+		case "Ceilings":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceilings")
+				return
+			}
+			if cap(z.Ceilings) >= int(zb0003) {
+				z.Ceilings = (z.Ceilings)[:zb0003]
+			} else {
+				z.Ceilings = make([]base.Timestamp, zb0003)
+			}
+			for za0002 := range z.Ceilings {
+				bts, err = z.Ceilings[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ceilings", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Lineage) Msgsize() (s int) {
+	s = 1 + 6 + z.First.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Changes {
+		s += z.Changes[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Ceilings {
+		s += z.Ceilings[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -12382,9 +12504,13 @@ func (z Subject) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
+	if z.Lineage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -12424,6 +12550,19 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Until")
 			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Lineage"
+			o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+			if z.Lineage == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Lineage.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -12477,6 +12616,23 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Until")
 				return
 			}
+		case "Lineage":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lineage = nil
+			} else {
+				if z.Lineage == nil {
+					z.Lineage = new(Lineage)
+				}
+				bts, err = z.Lineage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12491,7 +12647,12 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Table) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 8 + z.Created.Msgsize() + 10 + z.Succeeded.Msgsize() + 6 + z.Until.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 8 + z.Created.Msgsize() + 10 + z.Succeeded.Msgsize() + 6 + z.Until.Msgsize() + 8
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lineage.Msgsize()
+	}
 	return
 }
 

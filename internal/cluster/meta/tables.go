@@ -9,8 +9,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-func mustCompile(def schema.Definition) *schema.Table {
+func mustCompile(def schema.Definition, changes ...schema.Change) *schema.Table {
 	table, err := schema.Compile(def)
+	if err == nil {
+		table, err = table.Alter(changes...)
+	}
 	if err != nil {
 		panic(fmt.Sprintf("the catalog holds an invalid table: %v", err))
 	}

@@ -37,6 +37,7 @@ type OpenTable struct {
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
 	Predecessors []Predecessor
 	closing      bool
+	lineage      *Lineage
 }
 
 // NewView indexes a catalog, which the caller must not change afterwards.
@@ -55,7 +56,7 @@ func NewView(c Catalog) *View {
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	open := func(t Table) *OpenTable {
-		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: mustCompile(t.Definition), Succeeded: t.Succeeded, ETag: t.ETag()}
+		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: t.Schema(), lineage: t.Lineage, Succeeded: t.Succeeded, ETag: t.ETag()}
 		return v.byID[t.ID]
 	}
 	for _, t := range c.Tables {

@@ -69,7 +69,7 @@ func (s *server) standing(key *meta.Key) error {
 	return err
 }
 
-// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since.
+// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since, or if the table's columns have changed.
 func (s *server) stillHas(c *call, table base.TableID) error {
 	view, err := s.Cluster.View()
 	switch {
@@ -79,6 +79,8 @@ func (s *server) stillHas(c *call, table base.TableID) error {
 		return errNoKey
 	case !view.Serves(table):
 		return base.Errorf(base.TableNotFound, "table %q has been deleted or replaced", c.view.TableByID(table).Schema.Definition().Name)
+	case view.TableByID(table).Schema.Revision() != c.view.TableByID(table).Schema.Revision():
+		return base.ErrColumnsChanged
 	}
 	return nil
 }
@@ -154,16 +156,16 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)
 }
 
-// mostTries bounds how many deletions or swaps of tables one request outlasts.
+// mostTries bounds how many changes, deletions or swaps of tables one request outlasts.
 const mostTries = 4
 
-// onCurrentTables runs work. If the error is one that a table which was replaced, or deleted and created
+// onCurrentTables runs work. If the error is one that a table which was altered, replaced, or deleted and created
 // again, would cause, it runs work again on a fresh view. Such a failure has written nothing.
 func (s *server) onCurrentTables(c *call, work func() error) error {
 	for try := 1; ; try++ {
 		seen := c.view.Edition
 		err := work()
-		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest {
+		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest && !errors.Is(err, base.ErrColumnsChanged) {
 			return err
 		}
 		if err := s.refresh(c); err != nil {

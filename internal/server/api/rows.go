@@ -42,6 +42,9 @@ func (s *server) readRow(c *call) error {
 		if row == nil {
 			return errNoRow
 		}
+		if row, err = shown(t, row); err != nil {
+			return err
+		}
 		small := smallBuffers.Get().(*[smallBytes]byte)
 		defer smallBuffers.Put(small)
 		b := t.Schema.AppendLine(append(small[:0], `{"row":`...), base.NDJSON, row)
