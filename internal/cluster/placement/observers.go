@@ -27,6 +27,7 @@ func PlanObservers(storage, export []Node, ranges []Range, starting []Move) (mov
 		taken[m.Range.ID] = true
 	}
 	// Partners read a table in key order, so neighbouring ranges go to the nodes in turn, as far as that evens them out.
+	// The zones take turns too, so that the other observers have work while voters stand in for those of a lost zone.
 	for _, inTurn := range []bool{true, false} {
 		for n, r := range scattered(ranges) {
 			d := r.Descriptor
@@ -67,7 +68,7 @@ type observerPlanner struct {
 
 func newObserverPlanner(export []Node, ranges []Range) *observerPlanner {
 	p := &observerPlanner{staying: map[base.NodeID]bool{}, totals: map[base.NodeID]int{}, shares: map[share]int{}, tables: map[base.TableID]int{}}
-	for _, n := range export {
+	for _, n := range base.InTurns(export, func(n Node) string { return n.Zone }) {
 		if p.staying[n.ID] = !n.Leaving; n.takes() {
 			p.takers = append(p.takers, n.ID)
 		}

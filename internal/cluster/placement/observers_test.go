@@ -114,3 +114,20 @@ func TestObserversWaitForOtherMovesAndSkipTheMetaGroup(t *testing.T) {
 	moves := PlanObservers(c.nodes, exportNodes(1), c.ranges, []Move{{Range: c.ranges[2].Descriptor}})
 	must.Equal(t, "moves", moves, []Move{{Range: c.ranges[3].Descriptor, Observer: new(base.NodeID(101))}})
 }
+
+func TestALostZoneTakesNoLongRunOfNeighbouringObservers(t *testing.T) {
+	c, export, zones := newCluster(t, 3, 480), exportNodes(24), map[base.NodeID]string{}
+	for i := range export { // which were started one zone after another
+		export[i].Zone = "abc"[i/8 : i/8+1]
+		zones[export[i].ID] = export[i].Zone
+	}
+	c.observe(export)
+	c.wantShared(c.ranges, len(export))
+	for some := range slices.Chunk(c.ranges, 3) {
+		in := map[string]int{}
+		for _, r := range some {
+			in[zones[r.Descriptor.Observer]]++
+		}
+		must.Equal(t, "the zones of three neighbours", in, map[string]int{"a": 1, "b": 1, "c": 1})
+	}
+}

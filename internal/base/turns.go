@@ -1,0 +1,17 @@
+package base
+
+import "slices"
+
+// InTurns returns items in an order in which their groups take turns. Each group keeps its own order.
+func InTurns[Item any, Group comparable](items []Item, groupOf func(Item) Group) []Item {
+	var rounds [][]Item
+	turns := map[Group]int{}
+	for _, item := range items {
+		turn := turns[groupOf(item)]
+		if turns[groupOf(item)]++; turn == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[turn] = append(rounds[turn], item)
+	}
+	return slices.Concat(rounds...)
+}
