@@ -2,7 +2,7 @@
 //
 // There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit leaves most of the
 // machine's idle time unused. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
-// Sending passes a second I/O limit too, which only sending can raise.
+// Sending passes a second I/O limit too, which only sending can raise. On a dedicated node, writing to the disk has a third.
 // Background work asks for permission in slices of under a millisecond, and parties that wait take fair turns.
 // Repairs have a rate of their own besides. With no live traffic there is no limit. The reasons are in journal/one-pace.md.
 package governor
@@ -57,6 +57,7 @@ type Governor struct {
 	machine             Machine
 	queue               queue
 	link                queue // sending passes through this one as well
+	disk                queue // and writing through this one
 	repairOut, repairIn *rate.Limiter
 	standIn             *rate.Limiter
 	streams             *streams // nil unless the node is dedicated
@@ -80,12 +81,14 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{})}
 	g.queue.init()
 	g.link.init()
+	g.disk.init()
 	g.repairOut, g.repairIn = rate.NewLimiter(repairRate, repairBurst), rate.NewLimiter(repairRate, repairBurst)
 	g.standIn = rate.NewLimiter(repairRate, repairBurst)
 	g.writeBytes.Store(MaxWrite)
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
 		g.streams = &streams{parties: map[Party]*partyStreams{}}
+		go g.disk.run(ctx, g.machine.NewAlarm())
 	}
 	go g.queue.run(ctx, g.machine.NewAlarm())
 	go g.link.run(ctx, g.machine.NewAlarm())
@@ -100,6 +103,14 @@ func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) er
 		return g.atLeast(ctx, g.standIn, int(cost/standInCost), cost)
 	}
 	return g.queue.wait(ctx, party, cost)
+}
+
+// Store is [Governor.Wait] for work that writes to the disk.
+func (g *Governor) Store(ctx context.Context, party Party, cost time.Duration) error {
+	if err := g.Wait(ctx, party, cost); err != nil {
+		return err
+	}
+	return g.disk.wait(ctx, party, cost)
 }
 
 // Send divides a transfer of the given length into parts, and calls write for each part once the pace allows it.
@@ -178,6 +189,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var taken [signals][]time.Duration
 	var lastTraffic time.Time
 	var givingWay bool
+	var diskReads int64
 	repairs := repairLimit{rate: repairRate}
 	for last, serial := time.Now(), 0; wait.For(ctx, period) == nil; serial++ {
 		now := time.Now()
@@ -193,6 +205,9 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		}
 		o.latency = periodLatencies(taken)
 		if g.streams != nil {
+			before := diskReads
+			diskReads = g.machine.DiskReads()
+			o.stored, o.readsDisk = float64(g.disk.account())/float64(now.Sub(last)), diskReads-before > lightReadBytes
 			if o.narrow(g.Shared()); givingWay == o.ownCores {
 				givingWay = !o.ownCores
 				g.machine.GiveWay(givingWay)
@@ -208,6 +223,8 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		g.queue.setShare(pace, burstAt(pace))
 		sendPace := steering.sendPace(pace)
 		g.link.setShare(sendPace, burstAt(sendPace))
+		storePace := steering.storePace()
+		g.disk.setShare(storePace, burstAt(storePace))
 		limit := repairs.note(o.live && steering.io.slowed(Peer, o))
 		g.repairOut.SetLimit(limit)
 		g.repairIn.SetLimit(limit)

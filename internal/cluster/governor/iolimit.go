@@ -134,6 +134,9 @@ func (l *ioLimit) showsQueue(o observation) bool {
 
 // slowed reports whether a signal is slower than waiting for the CPU explains.
 func (l *ioLimit) slowed(signal Signal, o observation) bool {
+	if o.excused[signal] {
+		return false
+	}
 	usual := base.Quantile(l.usual[signal], usualQuantile)
 	return usual > 0 && o.latency[signal]-cpuWaits*o.latency[Wake] > time.Duration(queueFactor*float64(usual))+queueMargin
 }

@@ -11,6 +11,8 @@ import (
 type Machine interface {
 	// ProcessCPU returns the CPU time that the process has used.
 	ProcessCPU() time.Duration
+	// DiskReads does what [host.DiskReads] does.
+	DiskReads() int64
 	// IdleTime returns for how long the process's cores have been idle in all, if that is known.
 	IdleTime() (time.Duration, bool)
 	// Seat returns the seat of the process, whose files are in dir.
@@ -26,6 +28,9 @@ type ThisMachine struct{}
 
 // ProcessCPU implements [Machine].
 func (ThisMachine) ProcessCPU() time.Duration { return host.ProcessCPU() }
+
+// DiskReads implements [Machine].
+func (ThisMachine) DiskReads() int64 { return host.DiskReads() }
 
 // IdleTime implements [Machine].
 func (ThisMachine) IdleTime() (time.Duration, bool) { return machineIdleTime() }

@@ -33,7 +33,7 @@ func (s Seat) With(other Seat) (shared Sharing) {
 }
 
 // Share tells a dedicated node's governor what to make way for, until the next call. With shared cores it
-// paces as any other does. With only a disk, it heeds only the [Sync] signal, and the limit that follows from that.
+// has the CPU limit and the limit on sending. With a shared disk, it heeds the [Sync] signal.
 func (g *Governor) Share(shared Sharing) { g.shared.Store(uint32(shared)) }
 
 // Shared returns what [Governor.Share] was last told.
@@ -41,10 +41,27 @@ func (g *Governor) Shared() Sharing { return Sharing(g.shared.Load()) }
 
 // narrow leaves in a dedicated node's observation what bears on its neighbours.
 func (o *observation) narrow(shared Sharing) {
+	o.dedicated = true
 	if o.live, o.ownCores = shared != 0, shared&SharesCores == 0; o.ownCores {
 		o.latency[Read], o.latency[Peer] = 0, 0
 	}
 	if shared&SharesDisk == 0 {
 		o.latency[Sync] = 0
 	}
+}
+
+// lightReadBytes is the most that a node reads from its disk in a period without being blamed for slow syncs.
+const lightReadBytes = 256 << 10
+
+// byUse returns what the limits on all work, on sending and on writing each go by. On a dedicated node, a queue holds back only
+// the work that can have made it. A slow peer or a slow sync would otherwise all but stop the rendering, for which every partner waits.
+func (o observation) byUse() (all, sending, storing observation) {
+	all, sending, storing = o, o, o
+	sending.used, storing.used = o.sent, o.stored
+	storing.excused = [signals]bool{Read: true, Peer: true, Sync: o.stored <= quietUse}
+	if o.dedicated { // its reads are answered by other nodes
+		all.excused = [signals]bool{Read: true, Peer: true, Sync: !o.readsDisk}
+		sending.excused = [signals]bool{Read: true, Sync: true}
+	}
+	return all, sending, storing
 }

@@ -24,7 +24,7 @@ func TestADedicatedNodeMakesWayOnlyForWhatItShares(t *testing.T) {
 		s := newSteering(true)
 		step := func(used float64, sync time.Duration) (pace float64) {
 			for range 2 * learnPeriods {
-				o := observation{live: true, used: used}
+				o := observation{live: true, used: used, readsDisk: true}
 				o.latency[Wake], o.latency[Sync] = time.Microsecond, sync
 				o.narrow(shared)
 				pace = s.step(o)
@@ -39,5 +39,31 @@ func TestADedicatedNodeMakesWayOnlyForWhatItShares(t *testing.T) {
 	must.Equal(t, "sharing cores", []float64{quiet, slow}, []float64{minCPULimit, minCPULimit})
 	if quiet, slow = paces(SharesDisk); quiet != unlimited || slow <= 0 || slow >= 1 {
 		t.Errorf("sharing a disk, the pace is %v, and %v once that is slow", quiet, slow)
+	}
+}
+
+func TestOnADedicatedNodeAQueueHoldsBackOnlyTheWorkThatCanMakeIt(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		slow   Signal
+		stored float64
+		want   [3]float64 // the paces of all work, of sending and of writing
+	}{
+		{"slow peers", Peer, 0.01, [3]float64{minCPULimit, minPace, unlimited}},
+		{"slow reads at other nodes", Read, 0.01, [3]float64{minCPULimit, unlimited, unlimited}},
+		{"slow syncs", Sync, 0.01, [3]float64{minCPULimit, unlimited, minPace}},
+		{"slow syncs, and next to no writing", Sync, minPace, [3]float64{minCPULimit, unlimited, unlimited}},
+	} {
+		s := newSteering(true)
+		var pace float64
+		for i := range 100 {
+			o := observation{live: true, latency: [signals]time.Duration{time.Microsecond, time.Millisecond, time.Millisecond, time.Millisecond}}
+			if i > learnPeriods {
+				o.used, o.sent, o.stored, o.latency[c.slow] = minCPULimit, 0.01, c.stored, 50*time.Millisecond
+			}
+			o.narrow(SharesCores | SharesDisk)
+			pace = s.step(o)
+		}
+		must.Equal(t, "the paces with "+c.name, [3]float64{pace, s.sendPace(pace), s.storePace()}, c.want)
 	}
 }

@@ -55,6 +55,11 @@ type observation struct {
 	idleKnown bool
 	cores     float64 // that the node may use, idle or not
 	ownCores  bool    // the live traffic runs on others
+
+	dedicated bool    // the live traffic is that of other nodes on the machine; only then are the next two known
+	stored    float64 // the part of used which was writing to the disk
+	readsDisk bool
+	excused   [signals]bool // the work cannot have slowed these
 }
 
 // steering decides the pace. It has no clock: it is given an observation for each period.
@@ -62,24 +67,25 @@ type steering struct {
 	cpu     cpuLimit
 	io      ioLimit
 	link    ioLimit // for sending alone, since a pace that rendering has filled says nothing about the link
+	disk    ioLimit // for writing alone, on a dedicated node
 	starved int     // periods in a row in which work was held near the lowest pace
 }
 
 func newSteering(loopback bool) *steering {
-	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback), link: newIOLimit(loopback)}
+	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback), link: newIOLimit(loopback), disk: newIOLimit(true)}
 }
 
 // step returns the pace for the next period, in cores.
 func (s *steering) step(o observation) float64 {
 	if !o.live {
-		s.starved, s.cpu = 0, newCPULimit() // the next traffic may be nothing like the last
+		s.starved, s.cpu, s.disk = 0, newCPULimit(), newIOLimit(true) // the next traffic may be nothing like the last
 		return unlimited
 	}
 	s.cpu.note(o)
-	s.io.note(o, s.cpu.full)
-	sending := o
-	sending.used = o.sent
+	all, sending, storing := o.byUse()
+	s.io.note(all, s.cpu.full)
 	s.link.note(sending, s.cpu.full)
+	s.disk.note(storing, s.cpu.full)
 	if s.starved++; !s.io.starves(o.used) && !s.link.starves(o.sent) {
 		s.starved = 0
 	}
@@ -104,6 +110,14 @@ func (s *steering) sendPace(pace float64) float64 {
 	return s.link.limit
 }
 
+// storePace returns the limit on writing.
+func (s *steering) storePace() float64 {
+	if math.IsInf(s.disk.limit, 1) {
+		return unlimited
+	}
+	return s.disk.limit
+}
+
 func (s *steering) crowded() bool { return s.starved >= crowdedPeriods }
 
 // explain adds the pace, and what holds it there, to a report of the work done.
@@ -116,4 +130,7 @@ func (s *steering) explain(r *Report, pace float64) {
 	r.Share, r.Crowded = pace, s.crowded()
 	r.Saturated = pace > 0 && (r.Used >= fullUse*pace || binding == &s.link)
 	r.DiskBound = r.Saturated && binding.atDisk && binding.limit < s.cpu.limit
+	if s.disk.used >= fullUse*s.disk.limit {
+		r.Saturated, r.DiskBound = true, true
+	}
 }

@@ -32,6 +32,9 @@ func (g gate) Wait(context.Context, governor.Party, time.Duration) error {
 	}
 	return nil
 }
+func (g gate) Store(ctx context.Context, p governor.Party, cost time.Duration) error {
+	return g.Wait(ctx, p, cost)
+}
 func (gate) Send(context.Context, governor.Party, int64, func(from, to int64) error) error {
 	return errors.ErrUnsupported
 }

@@ -35,6 +35,11 @@ func (g *Governor) Wait(ctx context.Context, _ governor.Party, cost time.Duratio
 	return err
 }
 
+// Store implements [pace.Governor].
+func (g *Governor) Store(ctx context.Context, party governor.Party, cost time.Duration) error {
+	return g.Wait(ctx, party, cost)
+}
+
 // Send implements [pace.Governor].
 func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write func(from, to int64) error) (err error) {
 	for from, to := int64(0), int64(0); from < bytes && err == nil; from = to {

@@ -17,6 +17,8 @@ import (
 // Governor says when background work may go on.
 type Governor interface {
 	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
+	// Store is Wait for work that writes to the disk.
+	Store(ctx context.Context, party governor.Party, cost time.Duration) error
 	Send(ctx context.Context, party governor.Party, bytes int64, write func(from, to int64) error) error
 	// Limited reports whether there is live traffic to make way for.
 	Limited() bool
@@ -173,7 +175,11 @@ func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
 		return err
 	}
 	defer Waiting(ctx)()
-	return p.governor.Wait(ctx, w.party(ctx), time.Duration(nanosPerByte[w]*float64(bytes)))
+	cost := time.Duration(nanosPerByte[w] * float64(bytes))
+	if w == ToCache {
+		return p.governor.Store(ctx, w.party(ctx), cost)
+	}
+	return p.governor.Wait(ctx, w.party(ctx), cost)
 }
 
 // party returns the party that the work is charged to. That is the client's, unless the work serves all clients.

@@ -91,6 +91,7 @@ func (c processClocks) Now() (d time.Duration) {
 type idleCores struct{}
 
 func (idleCores) ProcessCPU() time.Duration       { return 0 }
+func (idleCores) DiskReads() int64                { return 0 }
 func (idleCores) IdleTime() (time.Duration, bool) { return 0, false }
 func (idleCores) Seat(string) governor.Seat       { return governor.Seat{} }
 func (idleCores) GiveWay(bool)                    {}

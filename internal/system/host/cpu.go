@@ -38,3 +38,11 @@ func ProcessCPU() time.Duration {
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// DiskReads returns how many bytes this process has read from disks, and not from the kernel's cache.
+func DiskReads() int64 {
+	const blockBytes = 512
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return blockBytes * usage.Inblock
+}
