@@ -23,6 +23,19 @@ paths:
               schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/public-key:
+    get:
+      operationId: getPublicKey
+      summary: Give the Ed25519 key that checks the cluster's manifests
+      security: []
+      responses:
+        "200":
+          description: The key, which never changes.
+          content:
+            application/json:
+              schema: {type: object, required: [public_key], properties: {public_key: {type: string, pattern: "^[0-9a-f]{64}$"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/init:
     post:
       operationId: init

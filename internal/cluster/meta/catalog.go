@@ -42,6 +42,8 @@ type Catalog struct {
 
 	// ClusterVersion is the one that every node takes.
 	ClusterVersion base.Version
+	// SigningKey is the seed of the Ed25519 key that signs manifests. It is empty until that is first needed.
+	SigningKey []byte `msg:",omitempty"`
 
 	Doubt *Doubt `msg:",omitempty"` // only in format 3
 }

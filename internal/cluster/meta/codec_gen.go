@@ -446,8 +446,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -473,9 +473,13 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Doubt == nil {
+	if z.SigningKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Doubt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -661,6 +665,11 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "SigningKey"
+			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
+			o = msgp.AppendBytes(o, z.SigningKey)
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -996,6 +1005,12 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "SigningKey":
+			z.SigningKey, bts, err = msgp.ReadBytesBytes(bts, z.SigningKey)
+			if err != nil {
+				err = msgp.WrapError(err, "SigningKey")
+				return
+			}
 		case "Doubt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1075,7 +1090,7 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0012 := range z.Recoveries {
 		s += z.Recoveries[za0012].Msgsize()
 	}
-	s += 15 + z.ClusterVersion.Msgsize() + 6
+	s += 15 + z.ClusterVersion.Msgsize() + 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 6
 	if z.Doubt == nil {
 		s += msgp.NilSize
 	} else {
@@ -1323,8 +1338,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(59)
-	var zb0001Mask uint64 /* 59 bits */
+	zb0001Len := uint32(60)
+	var zb0001Mask uint64 /* 60 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1478,37 +1493,41 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Recover == nil {
+	if z.SigningKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.FinishRecovery == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Join == nil {
+	if z.FinishRecovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
+	if z.Join == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
+	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000000
+		zb0001Mask |= 0x10000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000000
+		zb0001Mask |= 0x40000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000000
+		zb0001Mask |= 0x200000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000000
+		zb0001Mask |= 0x400000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000000
+		zb0001Mask |= 0x800000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2011,6 +2030,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+			// string "SigningKey"
+			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
+			o = msgp.AppendBytes(o, z.SigningKey)
+		}
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -2022,7 +2046,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2049,7 +2073,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2069,7 +2093,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2081,7 +2105,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2100,7 +2124,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2112,7 +2136,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2134,7 +2158,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2944,6 +2968,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "SigningKey":
+			z.SigningKey, bts, err = msgp.ReadBytesBytes(bts, z.SigningKey)
+			if err != nil {
+				err = msgp.WrapError(err, "SigningKey")
+				return
+			}
 		case "Recover":
 			var zb0019 uint32
 			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3315,7 +3345,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 5 + z.Cordon.Node.Msgsize() + 4 + msgp.DurationSize
 	}
-	s += 8 + msgp.ArrayHeaderSize
+	s += 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 8 + msgp.ArrayHeaderSize
 	for za0006 := range z.Recover {
 		s += z.Recover[za0006].Msgsize()
 	}

@@ -78,6 +78,9 @@ type Command struct {
 	Slowness     *Slowness    `msg:",omitempty"`
 	Cordon       *Cordon      `msg:",omitempty"`
 
+	// SigningKey becomes the catalog's, unless that has one.
+	SigningKey []byte `msg:",omitempty"`
+
 	Recover        []Recovery      `msg:",omitempty"`
 	FinishRecovery *FinishRecovery `msg:",omitempty"`
 

@@ -245,6 +245,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		m.forgetVerdicts(c.ForgetVerdicts)
 	case c.RaiseVersion != 0:
 		return m.raiseVersion(c.RaiseVersion)
+	case len(c.SigningKey) > 0:
+		m.adoptSigningKey(c.SigningKey)
 	case c.Cordon != nil:
 		return m.cordon(c.Cordon)
 	case c.Slowness != nil:

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/ed25519"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -72,6 +73,8 @@ type Exports interface {
 	// UsageOf returns only the time, and the figures of one or more exports.
 	UsageOf(ctx context.Context, ids []meta.ExportID) (meta.Usage, error)
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
+	// SigningKey returns the key that signs manifests, which is the same on every node and never changes.
+	SigningKey(ctx context.Context) (ed25519.PrivateKey, error)
 	CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
 	DeleteSnapshot(ctx context.Context, o *meta.Origin, name string) error
 	CreateSchedule(ctx context.Context, o *meta.Origin, wanted meta.Schedule) (s meta.Schedule, created bool, err error)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +51,10 @@ func (f *fakeCluster) failed() (err error) {
 const fakeNow = base.Time(time.Hour)
 
 func (f *fakeCluster) Now() base.Time { return fakeNow }
+
+func (f *fakeCluster) SigningKey(context.Context) (ed25519.PrivateKey, error) {
+	return ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil
+}
 
 func (f *fakeCluster) View() (stale *meta.View, _ error) {
 	if f.set(func() { stale = f.stale }); stale != nil {

@@ -55,6 +55,7 @@ func (s *server) routes() []route {
 		{pattern: "GET /status.js", handle: stock(statuspage.Script)},
 		{pattern: "GET /healthz", handle: s.health},
 		{pattern: "POST /v1/init", handle: s.initCluster},
+		{pattern: "GET /v1/public-key", handle: s.getPublicKey},
 
 		{pattern: "POST /v1/tables", roles: admins, handle: s.createTable},
 		{pattern: "GET /v1/tables", roles: tableUsers, handle: s.listTables},

@@ -43,7 +43,7 @@ func TestRoles(t *testing.T) {
 		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/(txn|read)|GET /v1/stream|POST .*/(split|count))$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(deliveries|snapshots|tables|tables/ledger))$`),
 	}
-	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "POST /v1/init"}
+	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "POST /v1/init", "GET /v1/public-key"}
 	for role, mayCall := range allowed {
 		user := n.withNewKey(`{"name":"` + role + `","role":"` + role + `","tables":["ledger"]}`)
 		for _, r := range n.server.routes() {
