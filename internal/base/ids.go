@@ -19,6 +19,9 @@ type RangeID uint64
 // MetaRange is the Raft group that holds the oracle and the catalog.
 const MetaRange RangeID = 1
 
+// RangeIDOf makes an id for a table's range of some random bits.
+func RangeIDOf(random uint64) RangeID { return MetaRange + 1 + RangeID(random>>2) }
+
 // TableID names a table. It is never reused, even when the name is.
 type TableID uint32
 

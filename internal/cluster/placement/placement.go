@@ -3,7 +3,6 @@
 package placement
 
 import (
-	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -177,30 +176,6 @@ func scattered(ranges []Range) iter.Seq2[int, Range] {
 			}
 		}
 	}
-}
-
-// First returns the nodes for a new table's range, or nil if too few are up. The first of them should lead.
-// Nodes that are leaving make up the number, since one may yet return, and a group of two would need both.
-func First(nodes []Node, ranges []Range, want int) []base.NodeID {
-	p := newPlanner(Sets{}, Liveness{}, nodes, ranges)
-	nodes = slices.Clone(nodes)
-	slices.SortStableFunc(nodes, func(a, b Node) int {
-		return cmp.Or(trueFirst(!a.Leaving, !b.Leaving), trueFirst(a.Up, b.Up), p.replicas(a.ID)-p.replicas(b.ID))
-	})
-	var chosen []base.NodeID
-	up := 0
-	for _, n := range nodes {
-		if len(chosen) == want || !p.zones.admit(n.ID, chosen, want) {
-			continue
-		}
-		if chosen = append(chosen, n.ID); n.Up {
-			up++
-		}
-	}
-	if up <= want/2 || !nodes[0].Up {
-		return nil
-	}
-	return chosen
 }
 
 // hasSoundVoters reports whether a range may be handed over for balance. To move for balance, it must also have no learner.

@@ -110,7 +110,7 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 	for _, s := range f.stretches {
 		in := filedUnder(statemachine.RowSpace, s.Span)
 		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte) error {
-			f.state.AddRow(key, value)
+			f.state.AddRow([]byte(key), value)
 			return set(key, value)
 		})
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 // Rebuild makes the state of a recovered range from those of the copies that were left, and from the rows that were taken from them.
 // The range has no pins and no history. Its totals are measured afresh, so they are right whatever the copies lacked.
+// A part of a load gets its state in the same way, from its rows alone.
 type Rebuild struct {
 	state     State
 	table     *schema.Table
@@ -94,7 +95,7 @@ func joinParts(a, b *Prepared) *Prepared {
 }
 
 // AddRow counts the next record of the range's rows.
-func (b *Rebuild) AddRow(key string, value []byte) {
+func (b *Rebuild) AddRow(key, value []byte) {
 	s := &b.state
 	if 2*s.Segments[len(s.Segments)-1].bytes() > s.SegmentBytes {
 		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):])})
@@ -114,6 +115,18 @@ func (b *Rebuild) OutcomePrefixes() (prefixes []string) {
 	}
 	return prefixes
 }
+
+// StateAs is [Rebuild.State] for a range whose descriptor was not yet known when its rows came.
+func (b *Rebuild) StateAs(d base.Descriptor) []byte {
+	b.state.Descriptor = d
+	return b.State()
+}
+
+// RowsOf returns the records of the current rows in a span.
+func RowsOf(s base.Span) statemachine.Interval { return within(statemachine.RowSpace, s) }
+
+// RecordPrefix returns what comes before the row in the record of a version.
+func RecordPrefix(ts base.Timestamp) []byte { return Version{TS: ts}.encode() }
 
 // State returns the encoded state. Its prepared attempts are settled like any whose coordinator has gone.
 func (b *Rebuild) State() []byte {

@@ -18,7 +18,7 @@ func rebuilt(without int, parts ...*rig) *rig {
 	r := parts[0]
 	r.buffer.Delete(statemachine.RowSpace + string(key(without)))
 	r.buffer.Commit()
-	r.buffer.Scan(statemachine.RowSpace, "d", func(key, value []byte) bool { b.AddRow(string(key), value); return true })
+	r.buffer.Scan(statemachine.RowSpace, "d", func(key, value []byte) bool { b.AddRow(key, value); return true })
 	return openRig(r.t, r.db, b.State())
 }
 

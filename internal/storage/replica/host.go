@@ -137,6 +137,7 @@ type Host struct {
 	briefing        atomic.Pointer[[]base.Expulsion] // the last that [Host.Brief] was given
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
+	arriving  sync.Map   // see [Host.isArriving]
 	mu        sync.RWMutex
 	byID      map[base.RangeID]*Replica
 	byKey     []*Replica // in key order, without the meta group

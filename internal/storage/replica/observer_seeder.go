@@ -44,7 +44,7 @@ func (f *Feed) Seeded() int64 { return f.seeder.seeded.Load() }
 
 // lacks reports whether a range needs a seed. One that overlaps an observer does not: it will split off from that.
 func (s *seeder) lacks(d base.Descriptor) bool {
-	return s.feed.host.Replica(d.ID) == nil && !s.feed.host.overlapsOther(d)
+	return !s.feed.host.isArriving(d.ID) && s.feed.host.Replica(d.ID) == nil && !s.feed.host.overlapsOther(d)
 }
 
 func (s *seeder) look() {

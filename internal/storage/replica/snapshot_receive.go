@@ -84,12 +84,7 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	if in.err != nil {
 		return in.err
 	}
-	for key, value := range rec.values(d.ID) {
-		if err := files.Set([]byte(key), value); err != nil {
-			return err
-		}
-	}
-	if err := files.Finish(); err != nil {
+	if err := finishWith(files, d.ID, rec); err != nil {
 		return err
 	}
 	if !files.Admit() { // the history of the replica that it replaces may be what is in the way
@@ -106,7 +101,7 @@ func (h *Host) importSnapshot(body io.Reader) error {
 // hasVacancy reports whether a member is missing here, and no split can still make it.
 func (h *Host) hasVacancy(q *raftpb.Message) bool {
 	var d base.Descriptor
-	if _, err := d.UnmarshalMsg(q.Context); err != nil || h.overlapsOther(d) { // first, since a split ends the overlap as it makes the member
+	if _, err := d.UnmarshalMsg(q.Context); err != nil || h.overlapsOther(d) || h.isArriving(d.ID) { // first, since a split ends the overlap as it makes the member
 		return false
 	}
 	r := h.Replica(d.ID)

@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -67,17 +66,28 @@ func (im *Import) checkDisk(err error) error {
 	return err
 }
 
+func (s *Store) newImportPath() string {
+	return s.cfg.FS.PathJoin(s.cfg.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
+}
+
+func (im *Import) createFile() (path string, _ vfs.File, _ error) {
+	s := im.store
+	path = s.newImportPath()
+	file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", nil, err
+	}
+	return path, vfs.NewSyncingFile(&yieldingFile{File: file, name: path, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10}), nil
+}
+
 // openFile begins a file for one kind of record.
 func (im *Import) openFile(space byte) error {
 	s := im.store
-	path := s.cfg.FS.PathJoin(s.cfg.importDir(), fmt.Sprintf("%016x.sst", rand.Uint64()))
-	file, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+	path, file, err := im.createFile()
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(&yieldingFile{File: file, name: path, pacer: &s.pacer}, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-	im.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
-	im.paths, im.space = append(im.paths, path), space
+	im.writer, im.paths, im.space = s.newTableWriter(file), append(im.paths, path), space
 	// To place a file that lies wholly within another's bounds, Pebble reads that other one, and may do so in a flush that
 	// cannot be given up. So a damaged store gets one file for each kind of record, which begins before any that it has.
 	if s.cfg.Damaged {

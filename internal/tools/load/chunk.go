@@ -88,16 +88,20 @@ func fill(r io.Reader, buf []byte) (_ []byte, err error) {
 func (in *input) chunksAt(extents []extent) chunks {
 	return func(yield func(chunk, error) bool) {
 		for _, e := range extents {
-			c := chunk{e.position, make([]byte, e.size)}
-			_, err := in.file.ReadAt(c.text, e.offset)
-			if errors.Is(err, io.EOF) || err == nil && c.extent() != e {
-				err = errChanged
-			}
-			if !yield(c, err) || err != nil {
+			if c, err := in.chunkAt(e); !yield(c, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+func (in *input) chunkAt(e extent) (chunk, error) {
+	c := chunk{e.position, make([]byte, e.size)}
+	_, err := in.file.ReadAt(c.text, e.offset)
+	if errors.Is(err, io.EOF) || err == nil && c.extent() != e {
+		err = errChanged
+	}
+	return c, err
 }
 
 // chunksAsBefore reads the records in order again, and fails at the first chunk that is not the one that was checked.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/uplink"
 )
 
 const (
@@ -52,7 +53,7 @@ type writer struct {
 	queued    []*receipt
 	leaders   map[string]*semaphore.Weighted
 
-	window          *window
+	window          *uplink.Window
 	room            *semaphore.Weighted
 	rows, uncertain atomic.Int64
 	failure         atomic.Pointer[error] // the first
@@ -93,7 +94,7 @@ func newWriter(ctx context.Context, cluster Cluster, table string) (*writer, err
 	w := &writer{
 		ctx: ctx, cluster: cluster, table: table,
 		leaders: map[string]*semaphore.Weighted{},
-		window:  newWindow(commitsPerLeader),
+		window:  uplink.NewWindow(commitsPerLeader),
 		room:    semaphore.NewWeighted(maxQueuedBytes),
 	}
 	if err := w.listRanges(); err != nil {
@@ -227,8 +228,9 @@ func (w *writer) send(ops []client.Op) error {
 }
 
 func (w *writer) sendOnce(ops []client.Op) error {
-	w.window.enter()
-	defer func(began time.Time) { w.window.leave(time.Since(began)) }(time.Now())
+	w.window.Enter()
+	defer w.window.Leave()
+	defer func(began time.Time) { w.window.Note(time.Since(began)) }(time.Now())
 	if w.err() != nil {
 		return errNotSent
 	}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Draft makes files of rows that any node's store can take as they are, with [Import.AddRows]. So the rows are compressed
+// once for all of their copies. The files are only for copying: they are never synced, and a start deletes them.
+type Draft struct {
+	store  *Store
+	paths  []string
+	sizes  []int64
+	writer *sstable.Writer
+}
+
+// NewDraft starts a draft. The caller must Discard it in the end.
+func (s *Store) NewDraft() *Draft { return &Draft{store: s} }
+
+// unsynced is a file that will be deleted before the disk need have it.
+type unsynced struct{ vfs.File }
+
+func (unsynced) Sync() error { return nil }
+
+// Set adds a row's record. Keys must rise.
+func (d *Draft) Set(key, value []byte) error {
+	if d.writer == nil {
+		path := d.store.newImportPath()
+		file, err := d.store.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		d.paths, d.writer = append(d.paths, path), d.store.newTableWriter(unsynced{file})
+	}
+	if err := d.writer.Set(key, value); err != nil || d.writer.Raw().EstimatedSize() <= importFileBytes {
+		return err
+	}
+	return d.closeFile()
+}
+
+func (s *Store) newTableWriter(file vfs.File) *sstable.Writer {
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(6, s.db.TableFormat()))
+}
+
+func (d *Draft) closeFile() error {
+	w := d.writer
+	if d.writer = nil; w == nil {
+		return nil
+	}
+	if err := w.Close(); err != nil {
+		return err
+	}
+	table, err := w.Metadata()
+	if err == nil {
+		d.sizes = append(d.sizes, int64(table.Size))
+	}
+	return err
+}
+
+// Finish writes out the last file, and returns the sizes of all.
+func (d *Draft) Finish() ([]int64, error) {
+	err := d.closeFile()
+	return d.sizes, err
+}
+
+// Copy writes the finished files to w, one after another. It is safe for concurrent use.
+func (d *Draft) Copy(w io.Writer) error {
+	buffer := make([]byte, diskStep)
+	for _, path := range d.paths {
+		file, err := d.store.cfg.FS.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = io.CopyBuffer(w, struct{ io.Reader }{file}, buffer)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Discard removes the files.
+func (d *Draft) Discard() {
+	_ = d.closeFile() // it fails if the disk is full, and the file goes in any case
+	for _, path := range d.paths {
+		if err := d.store.cfg.FS.Remove(path); err != nil {
+			d.store.cfg.Logger.Warn("could not discard a file of a load", "error", err)
+		}
+	}
+	d.paths = nil
+}
+
+// AddRows adds the next file of a [Draft], whose records all lie in an interval. It must come before any [Import.Set].
+func (im *Import) AddRows(from io.Reader, size int64, in statemachine.Interval) error {
+	path, file, err := im.createFile()
+	if err != nil {
+		return im.checkDisk(err)
+	}
+	copied, err := io.CopyBuffer(diskWriter{file, im}, io.LimitReader(from, size), make([]byte, diskStep))
+	if err == nil && copied < size {
+		err = io.ErrUnexpectedEOF
+	}
+	err = errors.Join(err, im.checkDisk(file.Sync()), file.Close())
+	if err == nil && im.store.cfg.Damaged { // see [Import.openFile]
+		return errors.Join(im.setAllOf(path), im.store.cfg.FS.Remove(path))
+	}
+	im.paths, im.firstRow, im.lastRow = append(im.paths, path), []byte(in.Start), []byte(in.End)
+	return err
+}
+
+// diskWriter tells the errors of a file from those of the connection that it is copied from.
+type diskWriter struct {
+	file vfs.File
+	of   *Import
+}
+
+func (w diskWriter) Write(p []byte) (int, error) {
+	n, err := w.file.Write(p)
+	return n, w.of.checkDisk(err)
+}
+
+// setAllOf adds the records of a file one by one.
+func (im *Import) setAllOf(path string) error {
+	file, err := im.store.cfg.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, im.store.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	defer reader.Close()
+	records, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	for record := records.First(); record != nil && err == nil; record = records.Next() {
+		var value []byte
+		if value, _, err = record.Value(nil); err == nil {
+			err = im.Set(record.K.UserKey, value)
+		}
+	}
+	return errors.Join(err, records.Close())
+}
