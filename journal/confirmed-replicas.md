@@ -160,7 +160,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | A voter restarts while another is far behind, slow to sync, or cut off from the leader | Writes go on if the third has caught up and the leader is confirmed, but otherwise wait for the slowest of the three. |
 | The same, but the other's disk has no room even for a vote | It has room, it is demoted, or an operator vouches. |
 | After a power cut, a range waits for its last node and not its second | That node is up. |
-| After a power cut, one of a range's nodes is cut from both of the others | A link returns, or an operator vouches. Other nodes could carry its messages, so this is [a known issue](#a-member-that-is-cut-from-both-partners). |
+| After a power cut, one of a range's nodes is cut from both of the others | A third node [carries its connections](#a-member-that-is-cut-from-both-partners), within a few seconds. If no node reaches both sides, a link returns or an operator vouches. |
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
 | The survivor restarts after its partner was expelled, and before it has a new one | Every storage node is up, [the partner included](#a-survivor-that-restarts), or an operator vouches. |
@@ -196,15 +196,22 @@ For a group of five, not waiting for all five after a full stop is likewise a ch
 
 ## A member that is cut from both partners
 
-This is the known issue cut-member-after-power-cut. After a power cut no voter is confirmed, so a quorum is all three, and one of them must exchange Raft's messages with both of the others.
-The transport passes calls around a cut link, but not one-way messages, since plain Raft can do without one follower. Heartbeats are calls, so the meta leader hears all three nodes, and has no silent one to name in `status`.
+After a power cut no voter is confirmed, so a quorum is all three, and one of them must exchange Raft's messages with both of the others.
+The transport passed calls around a cut link, but not one-way messages, since plain Raft can do without one follower. So the range waited for an operator, though every node ran and was heard.
 
-A trial confirmed the cause. It sent each message that had no link as a call by the detour, and the range then served in 3 runs of 3. It was not kept, because it is unsafe.
-A node delivers no frame of an earlier run once it has heard of a later one, and [a restarted survivor](#a-survivor-that-restarts) depends on that. But a passed call arrives on the relay's connection, and its sender is judged only when the route is probed.
+**While a group has an unconfirmed voter, a third node carries the connections between those of its voters that cannot dial each other.** That node only copies bytes (`transport/tunnel.go`).
+TLS and the hellos run from end to end, so a tunnel is one more path of the network. No rule of the quorum or the transport changed, and the model has nothing new to check.
 
-This design changes no rule of the quorum, and has not been built:
+| Option | Against |
+|---|---|
+| Send each message as a call by the detour | A trial served in 3 runs of 3, but it is unsafe. [A restarted survivor](#a-survivor-that-restarts) depends on no frame of an earlier run being delivered, and a passed call's sender is judged only when the route is probed. |
+| The same, with the sender's identity and run judged at each delivery | That was the plan. It needs second copies of the rules for runs, versions and lanes, and a member that needs a snapshot would still hold the range up. |
+| A tunnel for every cut link, in place of detours | It is the simpler rule, and would keep every replica current. But one node would carry another pair's writes and repairs for days, and going back to the direct link would break the calls under way. It was not built. |
+| **A tunnel while a voter is unconfirmed** | Chosen. Calls under way fail when it ends, as at any broken connection. It stays until the voters are confirmed, even if the link has been mended. |
 
-1. A passed message carries its sender's identity and run, and the addressee judges those at each delivery.
-2. Only a group with an unconfirmed voter uses a detour. Once two voters are confirmed, the third is silent to them and is demoted as usual, so no relay carries a range's writes for long.
-3. The relay passes messages on without an answer, within its bounded queue. A snapshot is a stream, so a cut member that needs one would still hold the range up.
-4. Until then, heartbeats could name the partners to which a node has no link, so that `status` shows the cause.
+A peer must have been on a detour for 1.5 s first. Otherwise one that has just started could be found through a third node before the next direct dial.
+The third node must take the dial of one end and be able to dial the other. A node that fails at that is dropped, and another is tried.
+
+`whole/tunnels_test.go` has the cases, under load. In one, the meta group is parted too, only an export node reaches both sides, and the cut member needs snapshots. Both passed 12 seeds, and fail without tunnels. That one also fails if only live connections are carried.
+
+**A wrong guess.** The plan took it that the cut voter would be demoted once the others were confirmed. It keeps its vote, since the meta leader still hears it. So each later restart of one of its partners needs a tunnel too, and gets one by the same rule.

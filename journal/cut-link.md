@@ -13,7 +13,7 @@ is elected, and a coordinator at one end retried a leader at the other until the
 
 **The choice** is the last (`358106c`). A detour is used only after a probe has come back by it. Otherwise calls to
 a paused node would hang in the relay, in doubt, where they now fail at once as not sent. Raft's messages take no detour,
-since a range does without one follower.
+since a range does without one follower. One with an unconfirmed voter cannot, and has [a tunnel](confirmed-replicas.md#a-member-that-is-cut-from-both-partners) now.
 
 With `--seed 11 --faults cut-one-link --duration 100s`, eleven cuts: the longest write fell from 6.08 s to 1.15 s, and
 attempts in doubt from 3,785 to 142. What remains is the second of silence after which a link counts as down.

@@ -11,7 +11,7 @@ import (
 )
 
 // When only the link between two nodes is cut, each still leads ranges that the other needs, and no election will change that.
-// So calls go through a third node until the link is back. One-way messages do not, because confirmed replicas can do without one follower.
+// So calls go through a third node until the link is back. One-way messages do not, because confirmed replicas can do without one follower. Others use a [tunnel].
 // The probe of such a route carries both ends' hellos, so that it never joins two nodes that would refuse each other's connection.
 
 const (

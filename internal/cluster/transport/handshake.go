@@ -35,15 +35,30 @@ var quick, patient = timeouts{connectTimeout, handshakeTimeout}, timeouts{patien
 func (t *Transport) dial(ctx context.Context, addr string, kind connKind, limit time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	raw, err := t.dialer(ctx, "tcp", addr)
+	raw, err := t.connect(ctx, addr)
+	if err == nil {
+		err = begin(raw, kind)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if _, err := raw.Write(preamble(kind)); err != nil {
-		raw.Close()
-		return nil, err
-	}
 	return raw, nil
+}
+
+// begin sends the preamble, or closes raw.
+func begin(raw net.Conn, kind connKind) error {
+	_, err := raw.Write(preamble(kind))
+	if err != nil {
+		raw.Close()
+	}
+	return err
+}
+
+func (to target) kind() connKind {
+	if to.open {
+		return connOpen
+	}
+	return connLive
 }
 
 // shake runs a handshake on raw. It closes raw if the handshake fails or takes too long, or if the transport closes.
@@ -73,18 +88,19 @@ func (t *Transport) dialLive(to target, limits timeouts) (*link, error) {
 		return t.adopt(to, near, true)
 	}
 
-	kind := connLive
-	if to.open {
-		kind = connOpen
-	}
-	raw, err := t.dial(t.ctx, to.addr, kind, limits.connect)
+	raw, err := t.dial(t.ctx, to.addr, to.kind(), limits.connect)
 	if err != nil {
 		return nil, err
 	}
+	return t.greetLive(raw, to, limits.handshake)
+}
+
+// greetLive is the rest of dialLive, after the preamble.
+func (t *Transport) greetLive(raw net.Conn, to target, limit time.Duration) (*link, error) {
 	var l *link
-	err = t.shake(raw, limits.handshake, func() error {
+	err := t.shake(raw, limit, func() error {
 		c := t.secure(raw, tls.Client)
-		ours, theirs, err := t.greet(c.stream, kind, to.addr)
+		ours, theirs, err := t.greet(c.stream, to.kind(), to.addr)
 		if err != nil {
 			return err
 		}

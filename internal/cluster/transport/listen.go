@@ -103,6 +103,7 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 	var live *link
 	var bulk *bulkConn
 	var asker chan<- net.Conn
+	var carry func()
 	err := t.shake(raw, patientTimeout, func() error {
 		kind, err := readPreamble(io.MultiReader(bytes.NewReader(first), raw))
 		if err != nil {
@@ -110,6 +111,10 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 		}
 		if kind == connBack {
 			asker, err = t.takeBack(raw)
+			return err
+		}
+		if kind == connTunnel {
+			carry, err = t.acceptTunnel(raw)
 			return err
 		}
 		if kind == connBulk {
@@ -129,6 +134,8 @@ func (t *Transport) acceptPeer(raw net.Conn, first []byte) {
 		t.log.Debug("dropped a peer connection", "remote", raw.RemoteAddr(), "cause", err)
 	case asker != nil:
 		t.handBack(raw, asker)
+	case carry != nil:
+		carry()
 	case bulk != nil:
 		t.bulkConns.give(bulk)
 	default:

@@ -155,6 +155,8 @@ type Transport struct {
 	mu    sync.RWMutex // taken before any link's mu
 	peers map[target]*peer
 	links map[*link]struct{}
+
+	tunnels map[string]*tunnel // by address; guarded by mu
 }
 
 // New returns a Transport that can call at once, and can be called after [Transport.Listen]. See also [Transport.Identify].
@@ -182,6 +184,7 @@ func New(cfg Config) (*Transport, error) {
 		started:     time.Now(),
 		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[target]*peer),
+		tunnels:     make(map[string]*tunnel),
 		links:       make(map[*link]struct{}),
 	}
 	t.version.Store(uint32(base.OldestVersion))

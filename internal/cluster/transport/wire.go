@@ -29,6 +29,8 @@ const (
 	connBulk connKind = 'B'
 	connOpen connKind = 'O' // live, for the [Open] methods
 	connBack connKind = 'R' // dialled at the other end's request, which then begins a bulk connection on it
+
+	connTunnel connKind = 'T' // carries a connection of any other kind on to a third node
 )
 
 var errOtherRelease = errors.New("the peer runs another release, which cannot run beside this one")
@@ -46,7 +48,7 @@ func readPreamble(r io.Reader) (connKind, error) {
 		return 0, errors.New("not a Tidemark peer")
 	case version != wireVersion:
 		return 0, fmt.Errorf("%w: it speaks wire version %d, and this node %d", errOtherRelease, version, wireVersion)
-	case kind != connLive && kind != connBulk && kind != connOpen && kind != connBack:
+	case kind != connLive && kind != connBulk && kind != connOpen && kind != connBack && kind != connTunnel:
 		return 0, fmt.Errorf("unknown kind of connection %q", kind)
 	}
 	return kind, nil

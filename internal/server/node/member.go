@@ -104,6 +104,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	go n.watchSeat()
 	go n.callAbsent()
+	go n.keepTunnels(m)
 	go n.watch()
 	go n.inquire(m)
 	m.keeper.Start(n.life)
