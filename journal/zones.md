@@ -29,3 +29,6 @@ In one run of nine nodes in three zones on four cores, under 1,000 reads and 200
 **Exports.** An export's `urls` followed the nodes' order, so they could all be in one zone. They now go through the zones in turn.
 In one run of the fault suite on five storage and three export nodes, the longest write through the other zones took 0.8 s when a zone was killed, and 3.1 s when it was cut off. Downloads paused for 0.5 and 3.7 s, and every promise held.
 A plain client that was asking a node in the cut zone took 6.1 s.
+
+**Observers.** Neighbouring ranges went to the export nodes in the order of their ids, so eight nodes that were started together held eight ranges in a row. The zones now take turns, and the sections that are rendered ahead always include some with a live observer.
+Each node still has an equal share. Equal shares for unequal zones would lower the worst loss from a half to a third for nodes placed 2, 1 and 1, but would make every ordinary night a third longer.

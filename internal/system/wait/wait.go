@@ -1,4 +1,4 @@
-// Package wait has ways to sleep and to wake: sleeping until a context ends, and sleeping more precisely than Go's timers can.
+// Package wait has ways to sleep and to wake: until a context ends, more precisely than Go's timers can, and in a line for a slot.
 package wait
 
 import (

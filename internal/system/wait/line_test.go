@@ -1,0 +1,68 @@
+package wait
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestShortJobsGoFirstAndEqualOnesInTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := NewLine(1)
+		leave := line.TryEnter()
+		var served []int
+		for i, bytes := range []int64{1 << 40, 5 << 20, 1000, 4 << 20, 1 << 30} {
+			ctx, cancel := context.WithCancel(WithRank(t.Context(), RankOf(bytes)))
+			defer cancel()
+			go func() {
+				if leave, err := line.Enter(ctx); err == nil {
+					served = append(served, i)
+					leave()
+				}
+			}()
+			if synctest.Wait(); i == 4 {
+				cancel()
+			}
+		}
+		synctest.Wait()
+		must.Equal(t, "waiters", line.Waiting(), 4)
+		leave()
+		synctest.Wait()
+		must.Equal(t, "the order", served, []int{2, 1, 3, 0})
+		must.Equal(t, "the slot is free, and no other", []bool{line.TryEnter() != nil, line.TryEnter() != nil}, []bool{true, false})
+	})
+}
+
+func TestALongJobKeepsItsPartOfTheTimeHoweverLongItsTurnsAre(t *testing.T) {
+	for _, turn := range []time.Duration{time.Millisecond, 30 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const slots, length = 4, 4 * time.Second
+			ctx, cancel := context.WithTimeout(t.Context(), length)
+			defer cancel()
+			line, turns := NewLine(slots), make(chan struct{}, slots*length/turn)
+			var workers sync.WaitGroup
+			for i := range 16 {
+				workers.Go(func() {
+					for ctx := WithRank(ctx, Rank(i%2)); ; {
+						leave, err := line.Enter(ctx)
+						if err != nil {
+							return
+						}
+						if time.Sleep([]time.Duration{time.Millisecond, turn}[i%2]); i%2 == 1 {
+							turns <- struct{}{}
+						}
+						leave()
+					}
+				})
+			}
+			workers.Wait()
+			if got, want := time.Duration(len(turns))*turn, slots*length/eldestPart; got < want*9/10 || got > want*11/10 {
+				t.Errorf("with turns of %v the long job had %v, want %v", turn, got, want)
+			}
+		})
+	}
+}
