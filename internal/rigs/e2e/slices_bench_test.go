@@ -26,24 +26,13 @@ const banks = 560
 // Run it with -benchtime 1x. TIDEMARK_ROWS sets the size.
 func BenchmarkSlices(b *testing.B) {
 	_, c := startBanks(b)
-	exportCPU := func() (seconds float64) {
-		time.Sleep(2 * time.Second) // for the nodes' reports
-		for _, n := range must.Get(c.Status(b.Context())).Nodes {
-			if n.Role == "export" {
-				seconds += n.CPUSeconds
-			}
-		}
-		return seconds
-	}
-	for before := exportCPU(); exportCPU()-before > 0.2; { // until the observers have caught up
-		before = exportCPU()
-	}
+	settledExportCPU(b, c)
 
 	// night exports a new instant whole, or else by bank, to so many partners at a time.
 	night := func(name string, parts, atOnce int) (checksum uint64) {
 		time.Sleep(5 * time.Second) // for the caches to empty
 		must.Get(c.CreateSnapshot(b.Context(), client.SnapshotRequest{Name: name, Tables: []string{"entries"}}))
-		before, began := exportCPU(), time.Now()
+		before, began := exportCPU(b, c), time.Now()
 		var sum, bytes atomic.Uint64
 		var partners errgroup.Group
 		partners.SetLimit(atOnce)
@@ -63,7 +52,7 @@ func BenchmarkSlices(b *testing.B) {
 		}
 		noError(b, partners.Wait())
 		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
-		b.ReportMetric((exportCPU()-before)/float64(bytes.Load())*1e9, name+"-cpu-s/GB")
+		b.ReportMetric((exportCPU(b, c)-before)/float64(bytes.Load())*1e9, name+"-cpu-s/GB")
 		noError(b, c.DeleteSnapshot(b.Context(), name))
 		return sum.Load()
 	}

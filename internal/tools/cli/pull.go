@@ -23,12 +23,15 @@ const (
 // foreignEndings are the file endings of formats that pull does not write.
 var foreignEndings = []string{".gz", ".bz2", ".xz", ".zip", ".tsv", ".xls", ".xlsx"}
 
+var errCompressedParquet = usageErrorf("Parquet is compressed already: leave out .zst and --zstd")
+
 type pullCommand struct {
 	*clientFlags
 	exportFlags
 	output    string
 	command   string
 	base      string
+	changes   string
 	zstd      bool
 	noSHA256  bool
 	parallel  int
@@ -59,6 +62,8 @@ run (the next run starts a new export).`,
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull entries accounts -o books/ --format csv --snapshot nightly@2027-01-06T01:00:00Z --wait 2h
   tidemark pull ledger -o ledger.csv --base ledger.csv
+  tidemark pull ledger -o changes.csv --snapshot tuesday --since monday
+  tidemark pull ledger -o new.csv --base old.csv --changes changes.csv
   tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
   tidemark pull ledger -o ledger.parquet --json
   tidemark pull ledger --format csv --exec 'gzip > ledger.csv.gz'
@@ -77,6 +82,7 @@ run (the next run starts a new export).`,
 	// costs both ends CPU, so that a whole copy is quicker on a fast link. Use it when the link is what you wait for,
 	// and under about 60% of the rows have changed. journal/second-night.md has the numbers.
 	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file` or folder; only rows that differ from it are fetched")
+	flags.StringVar(&p.changes, "changes", "", "also write the changes from --base to this `file`, as --since would; unless its name sets a format, it has that of -o")
 	flags.DurationVar(&p.wait, "wait", 0, "wait this long for a --snapshot that a schedule has yet to take")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	// Without the SHA-256 a pull takes a third less CPU, and is no longer held to the 1.3 to 1.7 GB/s that one core can hash. It is off by
@@ -176,9 +182,11 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 	if p.parallel < 0 || p.parallel > maxPullParallel {
 		return job, usageErrorf("--parallel must be from 1 to %d", maxPullParallel)
 	}
-	p.format, job.Container = formOf(p.output, p.format, p.zstd)
-
 	var err error
+	if job.Changes, err = p.changesFile(cmd); err != nil {
+		return job, err
+	}
+	p.format, job.Container = formOf(p.output, p.format, p.zstd)
 	if job.Request, err = p.request(cmd, table); err != nil {
 		return job, err
 	}
@@ -187,7 +195,7 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 	}
 	if job.Request.Format == "parquet" {
 		if job.Container == pull.Zstd {
-			return job, usageErrorf("Parquet is compressed already: leave out .zst and --zstd")
+			return job, errCompressedParquet
 		}
 		job.Request.Format, job.Container = "ndjson", pull.Parquet
 	}

@@ -51,6 +51,8 @@ type Job struct {
 	BytesPerSecond int64
 	// Base, if set, is the path of an earlier copy in the same format and container. Rows that it has are not fetched.
 	Base string
+	// Changes, if set, has [Job.ToFile] also write the changes from Base to the copy.
+	Changes *ChangesFile
 	// SkipSHA256 leaves out the copy's hashes, so that the result has none and the cluster is left none.
 	SkipSHA256 bool
 
@@ -82,10 +84,11 @@ type Result struct {
 	SHA256       string           `json:"sha256,omitempty"` // of the file as it is stored
 	ResumedFrom  int64            `json:"resumed_from"`
 	WireBytes    int64            `json:"wire_bytes"` // of the pieces, as this run received them
+	Changes      *Changed         `json:"changes,omitempty"`
 }
 
 func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
-	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load()}
+	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load(), nil}
 }
 
 // request returns the request with its conditions.
@@ -98,6 +101,9 @@ func (j Job) request(ctx context.Context) (_ client.ExportRequest, err error) {
 
 // ToFile pulls into the file at path, which is not a symbolic link. It goes on from wherever an earlier run stopped.
 func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
+	if err := j.checkBase(); err != nil {
+		return Result{}, err
+	}
 	if j.Request, err = j.request(ctx); err != nil {
 		return Result{}, err
 	}
@@ -184,6 +190,11 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		return r.complete(ctx)
 	}
 
+	if spent, err := r.hasSpentBase(ctx); err != nil {
+		return Result{}, err
+	} else if spent {
+		return r.keepChanges(ctx)
+	}
 	saved := *r.state.Export
 	current, err := r.Client.Export(ctx, saved.ID)
 	// An admin can see a partner's export, but must not take what that partner's grant leaves for the table.
@@ -219,6 +230,9 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 func (r *run) delivered(ctx context.Context) (bool, error) {
 	if r.state.Finished == nil {
 		return false, nil
+	}
+	if owes, err := r.owesChanges(ctx); owes {
+		return false, err
 	}
 	there, err := r.state.Finished.matches(ctx, r.paths.target)
 	if errors.Is(err, os.ErrPermission) {
@@ -283,7 +297,7 @@ func (r *run) adopt(ctx context.Context, export client.Export) (err error) {
 // complete downloads what is missing and puts the file in place.
 func (r *run) complete(ctx context.Context) (Result, error) {
 	resumedFrom := r.state.Mark.Offset
-	file, err := r.fetch(ctx)
+	file, err := r.fetchWithChanges(ctx)
 	if err == nil {
 		err = r.publish(ctx, file)
 	}
@@ -318,6 +332,9 @@ func (r *run) finish(ctx context.Context, resumedFrom int64) (Result, error) {
 	}
 	r.release(ctx, r.state.Export, r.state.SHA256)
 	result := r.resultOf(*r.state.Export, resumedFrom, *r.state.SHA256)
+	if r.Changes != nil {
+		result.Changes = &r.state.Changes.Changed
+	}
 	var err error
 	if r.claim.check() == nil { // otherwise the working files are another run's now
 		err = errors.Join(removeIfThere(r.paths.part), removeIfThere(r.paths.state))

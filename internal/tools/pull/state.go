@@ -30,6 +30,8 @@ type state struct {
 	// These describe the file that becomes the target, once it is complete.
 	Finished *fingerprint `json:"finished,omitempty"`
 	SHA256   *Sums        `json:"sha256,omitempty"`
+
+	Changes *writtenChanges `json:"changes,omitempty"`
 }
 
 // mark says that a prefix of the part file holds the export up to a position.

@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func takeSnapshotOf(t testing.TB, c *client.Client, table, name string) {
+	t.Helper()
+	_, err := c.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: name, Tables: []string{table}})
+	noError(t, err)
+}
+
+func TestAPartnersChangesAreTheSameEitherWayAndShowNothingHidden(t *testing.T) {
+	t.Parallel()
+	f, dir := newEntriesFixture(t, 2000), t.TempDir()
+	grant := client.Grant{Table: "entries", Columns: []string{"id", "amount", "memo"}, Where: []client.Condition{{Column: "bank", Op: "=", Value: []byte("7")}}}
+	partner := must.Get(f.client.CreateKey(t.Context(), client.Key{Name: "acme", Role: "partner", Grants: []client.Grant{grant}}))
+	f.put(t, entry{1, 7, "1", "", ""}, entry{2, 7, "2", "", ""}, entry{3, 7, "3", "", ""}, entry{4, 6, "4", "", ""}, entry{5, 6, "5", "", ""}, entry{1999, 7, "6", "", ""})
+	takeSnapshotOf(t, f.client, "entries", "monday")
+	f.put(t, entry{1, 7, "1", "", "hidden"}, entry{2, 7, "-2", "", ""}, entry{3, 6, "33", "", ""}, entry{4, 7, "4", "a\nb", ""}, entry{5, 6, "55", "", ""})
+	must.Get(f.client.Commit(t.Context(), client.Delete("entries", []byte(`{"id":1999}`))))
+	takeSnapshotOf(t, f.client, "entries", "tuesday")
+
+	shell(t, f.cluster, []string{"TIDEMARK_KEY=" + partner.Key}, `
+		for form in csv ndjson.zst parquet; do
+			tidemark pull entries -o old.$form --snapshot monday
+			sum=$(tidemark pull entries -o since.$form --snapshot tuesday --since monday --json | sed -n 's/.*"checksum": *"\([0-9a-f]*\)".*/\1/p')
+			tidemark pull entries -o old.$form --snapshot tuesday --base old.$form --changes local.$form
+			tidemark verify local.$form --checksum $sum
+		done
+		cmp since.csv local.csv
+		cp since.csv `+dir)
+	const want = "_op,id,amount,memo\nupsert,2,-2.00,\"\"\ndelete,3,,\nupsert,4,4.00,\"a\nb\"\ndelete,1999,,\n"
+	wantFile(t, filepath.Join(dir, "since.csv"), []byte(want))
+
+	c := newCaller(t, f.cluster)
+	const request = `{"table":"entries","format":"csv","snapshot":"tuesday","since":%q}`
+	first := c.post("/v1/exports", fmt.Sprintf(request, "monday"), "Idempotency-Key", "k").is(202).has("since", "monday")
+	none := c.post("/v1/exports", fmt.Sprintf(request, "tuesday"), "Idempotency-Key", "k").is(202).has("since_ts", first.text("snapshot_ts"))
+	await(t, "the export to be active", func() bool { none = c.get("/v1/exports/" + none.text("id")); return none.text("state") == "active" })
+	c.get(pathOf(none)).is(200).holds("_op,id,bank,amount,memo,secret\n")
+	c.post("/v1/exports", `{"table":"entries","since":"monday"}`).fails(400, "bad_request")
+
+	for flags, want := range map[string]string{
+		"-o DIR/a --since monday":                      "--snapshot that of the later",
+		"-o DIR/a --changes DIR/c":                     "--base that of your earlier copy",
+		"-o DIR/a --base DIR/b --changes DIR/./a":      "another file than -o and --base",
+		"-o - --base DIR/since.csv --changes DIR/c":    "not streams",
+		"-o DIR/ --base DIR/since.csv --changes DIR/c": "needs one table, and -o FILE",
+	} {
+		if _, said := f.run(t, 2, strings.Fields("pull entries "+strings.ReplaceAll(flags, "DIR", dir))...); !strings.Contains(said, want) {
+			t.Errorf("with %s, pull said %q", flags, said)
+		}
+	}
+}
+
+func TestTheRecipesMergeChanges(t *testing.T) {
+	t.Parallel()
+	// Each script loads the snapshot $1 as the table $2, and ends by counting the rows that both tables have, and that either has.
+	const count = `"SELECT (SELECT count(*) FROM (SELECT * FROM ledger INTERSECT SELECT * FROM later) AS a) || ' of ' || (SELECT count(*) FROM (SELECT * FROM ledger UNION SELECT * FROM later) AS b)"`
+	for heading, prepare := range map[string]func(*testing.T) (env []string, load, compare string){
+		"Into PostgreSQL": func(t *testing.T) ([]string, string, string) {
+			return startPostgres(t), `tidemark pull ledger -o - --format csv --snapshot $1 | perl -pe 's/^\\\./"$&"/' |
+				psql -qc "CREATE TABLE $2 (id bigint PRIMARY KEY, memo text, amount numeric(38, 2) NOT NULL)" -c "COPY $2 FROM STDIN CSV HEADER"`, "psql -Atc " + count
+		},
+		"Into DuckDB": func(t *testing.T) ([]string, string, string) {
+			needTool(t, "duckdb")
+			return nil, `tidemark pull ledger -o old.ndjson.zst --snapshot $1; tidemark pull ledger -o $1.parquet --snapshot $1
+				duckdb books.db -c "CREATE TABLE $2 AS FROM '$1.parquet'"`, "duckdb books.db -list -c " + count
+		},
+	} {
+		t.Run(heading, func(t *testing.T) {
+			t.Parallel()
+			env, load, compare := prepare(t)
+			cluster := startCluster(t, 1)
+			c := newClient(t, cluster, client.Config{})
+			noError(t, c.CreateTable(t.Context(), client.Table{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []client.Column{
+				{Name: "id", Type: "int64"}, {Name: "memo", Type: "string", Nullable: true}, {Name: "amount", Type: "decimal"},
+			}}))
+			put := func(id int, memo any, amount string) client.Op {
+				return client.Put("ledger", toJSON(t, map[string]any{"id": id, "memo": memo, "amount": amount}))
+			}
+			must.Get(c.Commit(t.Context(), put(1, nil, "1"), put(2, "", "2"), put(3, "goes", "3"), put(4, "stays", "4")))
+			takeSnapshotOf(t, c, "ledger", "monday")
+			must.Get(c.Commit(t.Context(), put(1, "", "1"), put(2, nil, "999999999999999999999999999999999999.99"),
+				client.Delete("ledger", []byte(`{"id":3}`)), put(5, "a,\"b\"\n\\.\nc", "-0.01")))
+			takeSnapshotOf(t, c, "ledger", "tuesday")
+
+			merge := "{ " + codeUnder(t, "changes.md", heading) + "} || exit 1\n"
+			got := shell(t, cluster, env, "load() { "+load+"; }\nload monday ledger\n"+merge+merge+"load tuesday later\n"+compare)
+			if !strings.HasSuffix(got, "\n4 of 4\n") {
+				t.Errorf("after merging twice, the tables differ:\n%s", got)
+			}
+		})
+	}
+}
