@@ -21,6 +21,9 @@ func (k Key) Table() TableID { return TableID(binary.BigEndian.Uint32([]byte(k[:
 // PrimaryKey returns k without its table prefix.
 func (k Key) PrimaryKey() []byte { return []byte(k[tablePrefixLen:]) }
 
+// Next returns the lowest key above k.
+func (k Key) Next() Key { return k + "\x00" }
+
 // Span is the keys from Start up to, but not including, End.
 type Span struct {
 	Start, End Key
@@ -28,6 +31,22 @@ type Span struct {
 
 // TableSpan returns all keys of a table.
 func TableSpan(table TableID) Span { return Span{RowKey(table, nil), RowKey(table+1, nil)} }
+
+// PrefixSpan returns the keys of a table that begin with some bytes.
+func PrefixSpan(table TableID, prefix []byte) Span {
+	start := RowKey(table, prefix)
+	end := []byte(start)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if end[len(end)-1]++; len(end) < tablePrefixLen {
+		return Span{start, TableSpan(table).End}
+	}
+	return Span{start, Key(end)}
+}
+
+// Empty reports whether no key lies in s.
+func (s Span) Empty() bool { return s.Start >= s.End }
 
 // Contains reports whether k lies in s.
 func (s Span) Contains(k Key) bool { return s.Start <= k && k < s.End }

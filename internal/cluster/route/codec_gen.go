@@ -5,6 +5,7 @@ package route
 import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -374,8 +375,8 @@ func (z *pieces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -389,6 +390,15 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Era")
 		return
+	}
+	if z.Intent == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Intent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Intent")
+			return
+		}
 	}
 	return
 }
@@ -454,6 +464,25 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Intent = nil
+		} else {
+			if z.Intent == nil {
+				z.Intent = new(ranges.Intent)
+			}
+			bts, err = z.Intent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Intent")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -469,6 +498,11 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Body) + msgp.Int64Size + z.Era.Msgsize()
+	if z.Intent == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Intent.Msgsize()
+	}
 	return
 }
 

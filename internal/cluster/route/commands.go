@@ -40,7 +40,7 @@ func newCommandCall(c *ranges.Command) call {
 		action = actUnhurried
 	}
 	return call{
-		request: request{Action: action, Key: c.Key, Body: body, Weight: weight},
+		request: request{Action: action, Key: c.Key, Body: body, Weight: weight, Intent: c.Intent()},
 		timeout: commandTime + time.Duration(len(body))*timePerByte, timed: begins,
 	}
 }

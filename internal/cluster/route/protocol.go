@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
@@ -26,6 +27,7 @@ const (
 	actPreview                  // a command for [replica.Replica.Preview]
 	actUnhurried                // a command for [replica.Replica.ProposeUnhurried]
 	actBulk                     // a large command that begins a transaction, and may be refused for lack of room
+	actLook                     // the body is a ranges.Query, and the answer a ranges.Sight
 )
 
 type request struct {
@@ -36,7 +38,8 @@ type request struct {
 	Body       []byte `msg:",zerocopy"`
 	Weight     int64  // of an actBulk
 	// Era is that of the sender's entry. A replica of an earlier one has been replaced, though it may not know.
-	Era base.Era
+	Era    base.Era
+	Intent *ranges.Intent // of a one-phase write
 }
 
 type status uint8

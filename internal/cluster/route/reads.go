@@ -36,13 +36,17 @@ func (r *Router) Read(ctx context.Context, key base.Key) (Reading, error) {
 		}
 		got = r.readOnce(ctx, key)
 	}
-	if _, purged := errors.AsType[*txn.PurgedError](got.err); purged {
-		return Reading{}, base.Errorf(base.TableNotFound, "%v", got.err)
-	}
 	if got.err != nil {
-		return Reading{}, base.Errorf(base.Unavailable, "the row's range has no working leader")
+		return Reading{}, readFailure(got.err)
 	}
 	return got.Reading, nil
+}
+
+func readFailure(cause error) error {
+	if _, purged := errors.AsType[*txn.PurgedError](cause); purged {
+		return base.Errorf(base.TableNotFound, "%v", cause)
+	}
+	return base.Errorf(base.Unavailable, "the row's range has no working leader")
 }
 
 func (r *Router) readOnce(ctx context.Context, key base.Key) found {

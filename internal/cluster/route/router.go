@@ -37,6 +37,7 @@ type Router struct {
 	book     *Book
 
 	reading   *semaphore.Weighted
+	looking   *semaphore.Weighted
 	forwarder forwarder
 	bulk      bulkRoom
 	silences  silences
@@ -46,7 +47,7 @@ type Router struct {
 func New(ranges *Map, host *replica.Host, book *Book) *Router {
 	return &Router{
 		Map: ranges, host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
-		reading: semaphore.NewWeighted(readSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
+		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(lookSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
 	}
 }
 
@@ -64,7 +65,7 @@ type call struct {
 
 func (c *call) method() transport.Method {
 	switch c.Action {
-	case actRead:
+	case actRead, actLook:
 		return MethodRead
 	case actUnhurried:
 		return MethodUnhurried

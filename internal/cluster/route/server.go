@@ -78,6 +78,15 @@ func (r *Router) serve(req *request, respond func(response)) {
 		}
 		respond(resp)
 	}
+	if req.Intent != nil {
+		if done = admit(rep, req.Intent, done); done == nil {
+			return
+		}
+	}
+	r.act(rep, req, done)
+}
+
+func (r *Router) act(rep *replica.Replica, req *request, done replica.Done) {
 	switch req.Action {
 	case actCommand, actStructural:
 		rep.Requests.Add(writeCost)
@@ -91,6 +100,8 @@ func (r *Router) serve(req *request, respond func(response)) {
 		rep.Preview(req.Body, done)
 	case actRead:
 		r.serveRead(rep, req.Key, req.Body, func(got Reading, err error) { done(got.encode(), err) })
+	case actLook:
+		r.serveLook(rep, req.Body, done)
 	case actPieces:
 		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
 	case actMembers:

@@ -53,6 +53,7 @@ type op struct {
 	row       *row
 	number    int // which one to add to
 	delta     int64
+	least     *int64 // that the sum may be
 	ifVersion *base.Timestamp
 }
 
@@ -90,6 +91,8 @@ func run(ops []op, k key, before version) (after *row, failures []base.Code) {
 			sum := new(big.Int).Add(big.NewInt(*after.numbers[o.number]), big.NewInt(o.delta))
 			if !sum.IsInt64() {
 				failures = append(failures, base.Overflow)
+			} else if o.least != nil && sum.Int64() < *o.least {
+				failures = append(failures, base.ConditionFailed)
 			}
 			after = new(*after)
 			after.numbers[o.number] = new(sum.Int64())

@@ -262,6 +262,8 @@ func (n *node) deliver(c ranges.Command, until time.Duration, done func(txn.Repl
 		switch {
 		case c.MayPreview():
 			g.preview(encoded, reply)
+		case c.OnePhase != nil:
+			g.proposeOnePhase(c.Intent(), encoded, reply)
 		case c.Unhurried:
 			g.proposeUnhurried(encoded, reply)
 		default:

@@ -133,6 +133,10 @@ func (w *world) heal() {
 	if !w.runFor(healTime, func() bool { return len(w.history.reads) == reads+len(w.keys) }) {
 		failf("not every row can be read after the faults have ended")
 	}
+	several := w.marks[severalRead]
+	if w.readSeveral(); !w.runFor(healTime, func() bool { return w.marks[severalRead] > several }) {
+		failf("several rows cannot be read after the faults have ended")
+	}
 	pins := w.marks[pinFinished]
 	if w.pinning = true; !w.runFor(healTime, func() bool { return w.marks[pinFinished] > pins }) {
 		failf("no instant can be pinned after the faults have ended")

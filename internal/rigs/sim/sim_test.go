@@ -58,6 +58,7 @@ var rare = []string{
 	"prepare: moved", "prepare: wait", "prepare: die", "prepare: stale", "prepare: failed", "prepare: repeated",
 	"decide: moved", "decide: wait", "decide: failed", "decide: repeated",
 	"findings: ok",
+	"look: ok", "look: moved", "look: wait", "look: stale", "a read undoes a write", "a read bars a one-phase write",
 	"commit: moved", "commit: waits",
 	"abort: moved",
 	"arm: moved", "arm: refused",

@@ -54,6 +54,7 @@ type mix struct {
 	conditions float64
 	extremes   float64 // numbers near the limits of int64
 	repeats    float64
+	minimums   float64
 }
 
 func (w *world) startClients() {
@@ -65,9 +66,11 @@ func (w *world) startClients() {
 		conditions: pick(w, 0, 0.05, 0.3),
 		extremes:   pick(w, 0, 0.2, 0.9),
 		repeats:    pick(w, 0.1, 0.5),
+		minimums:   pick(w, 0, 0.2, 0.8),
 	}
 	w.every(pick(w, 8*time.Millisecond, 20*time.Millisecond), w.transact)
 	w.every(10*time.Millisecond, func() { w.read(pick(w, w.keys...)) })
+	w.every(pick(w, 10*time.Millisecond, 100*time.Millisecond), w.readSeveral)
 }
 
 func (w *world) someRow(id int) *row {
@@ -92,12 +95,27 @@ func (w *world) someOp() op {
 		o.row = w.someRow(o.key.id)
 	case txn.Add:
 		o.number, o.delta = w.rand.IntN(2), w.rand.Int64N(15)-7
+		if w.chance(w.mix.minimums) {
+			o.least = w.nearValue(o)
+		}
 	}
 	if w.chance(w.mix.conditions) {
 		o.ifVersion = new(ranges.Current(w.metaGroup().witness.buffer.Get, o.key.encoded).TS)
 	}
 	return o
 }
+
+// nearValue returns a number a little below the one that an operation would add to now, if there is one.
+func (w *world) nearValue(o op) *int64 {
+	row := ranges.Current(w.metaGroup().witness.buffer.Get, o.key.encoded).Row
+	if row == nil {
+		return nil
+	}
+	n, _ := layout.Number(row, 1+o.number)
+	return new(max(int64(n.Lo), math.MinInt64+20) - w.rand.Int64N(20))
+}
+
+func number(n int64) schema.Number { return schema.Number{Hi: n >> 63, Lo: uint64(n)} }
 
 func (w *world) someRequest() *request {
 	req := &request{}
@@ -183,7 +201,10 @@ func (c *call) encode() txn.Request {
 	for _, o := range c.ops {
 		e := txn.Op{
 			Kind: o.kind, Table: layout, Key: o.key.encoded, IfVersion: o.ifVersion,
-			Column: 1 + o.number, Delta: schema.Number{Hi: o.delta >> 63, Lo: uint64(o.delta)},
+			Column: 1 + o.number, Delta: number(o.delta),
+		}
+		if o.least != nil {
+			e.Min = new(number(*o.least))
 		}
 		if o.row != nil {
 			e.Row = must.Get(layout.ParseRow(nil, []byte(o.row.line(base.NDJSON))))

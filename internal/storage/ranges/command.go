@@ -72,6 +72,7 @@ type OnePhase struct {
 	Undated bool      // see Decide
 	// Allowance is as in [Prepare].
 	Allowance int64
+	Tenure    Tenure // zero in older logs
 }
 
 // Prepare locks some keys and checks their conditions. It must be sent at most once,

@@ -28,19 +28,23 @@ type Findings struct {
 // mostUnapplied is how many writes to a key may wait in the log's own queue before findings are logged to let them go.
 const mostUnapplied = 1024
 
-// Rivals returns the attempts for which some command's answer is waiting, in no order.
+// Rivals returns the attempts for which some command's answer, or a read, is waiting, in no order.
 func (r *Range) Rivals() (rivals []TxnID) {
 	listed := map[*Prepared]bool{}
+	list := func(holders []holder) {
+		for _, h := range holders {
+			if h.txn.Judged && !listed[h.txn] {
+				rivals, listed[h.txn] = append(rivals, h.txn.Txn), true
+			}
+		}
+	}
+	list(r.awaitedByReads())
 	for l, inLog := range r.awaitedLocks() {
 		q := &l.queue
 		if !inLog && l.preview != nil {
 			q = l.preview
 		}
-		for _, h := range q.undecided {
-			if h.txn.Judged && !listed[h.txn] {
-				rivals, listed[h.txn] = append(rivals, h.txn.Txn), true
-			}
-		}
+		list(q.undecided)
 	}
 	return rivals
 }

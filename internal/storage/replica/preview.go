@@ -10,9 +10,7 @@ func (r *Replica) Machine() statemachine.Machine { return r.machine }
 func (r *Replica) Preview(command []byte, done Done) {
 	preview := func() {
 		defer r.mu.Unlock()
-		if r.waiters.OnAdd == nil && r.host.Waiting != nil {
-			r.waiters.OnAdd = func() { r.host.Waiting(r) }
-		}
+		r.reportWaiters()
 		if machine, ok := r.machine.(statemachine.Previewer); ok && !r.stopped && r.Leadership() == (Leadership{r.host.Node, r.applied.Term}) {
 			if out, ok := machine.Preview(command); ok {
 				r.answer(out, done)
@@ -30,4 +28,11 @@ func (r *Replica) Preview(command []byte, done Done) {
 		r.mu.Lock()
 		preview()
 	}()
+}
+
+// reportWaiters has [Config.Waiting] told of each new waiter. The caller holds r.mu.
+func (r *Replica) reportWaiters() {
+	if r.waiters.OnAdd == nil && r.host.Waiting != nil {
+		r.waiters.OnAdd = func() { r.host.Waiting(r) }
+	}
 }

@@ -26,6 +26,7 @@ type Buffer struct {
 	bytes   int
 	history int64 // the part of bytes that [unflushed] counts
 
+	rowOrder rowOrder
 	released []int // the indexes of the cleared intervals that may be left to a sweep
 
 	admitted  int64   // the part of history for which room has been taken
@@ -106,6 +107,7 @@ func (b *Buffer) Set(key string, value []byte) {
 	old, present := b.writes[key]
 	if !present {
 		b.bytes += len(key)
+		b.rowOrder.add(key)
 	}
 	b.writes[key], b.bytes = write{value, len(b.cleared)}, b.bytes+len(value)-len(old.value)
 	if isHeld(key) {
@@ -191,27 +193,21 @@ func (b *Buffer) TryScanEach(intervals []statemachine.Interval, yield func(i int
 
 // merge scans an interval of the store as the buffered writes in it leave it.
 func (b *Buffer) merge(view *View, writes []keyedWrite, start, end string, yield func(key, value []byte) bool) error {
-	more := true
-	yieldWrite := func() {
-		if w := writes[0]; w.value != nil {
-			more = yield([]byte(w.key), w.value)
-		}
-		writes = writes[1:]
+	changes := make([]statemachine.Record, len(writes))
+	for i, w := range writes {
+		changes[i] = statemachine.Record{Key: w.key, Value: w.value}
 	}
-	err := view.TryScan(start, end, func(key, value []byte) bool {
-		for more && len(writes) > 0 && writes[0].key < string(key) {
-			yieldWrite()
-		}
-		replaced := len(writes) > 0 && writes[0].key == string(key)
-		if more && !replaced && (len(b.cleared) == 0 || !covers(b.cleared, string(key))) {
-			more = yield(key, value)
-		}
-		return more
-	})
-	for err == nil && more && len(writes) > 0 {
-		yieldWrite()
+	return statemachine.Records(func(yield func(key, value []byte) bool) error {
+		return view.TryScan(start, end, skipping(b.cleared, yield))
+	}).Under(changes, false)(yield)
+}
+
+// skipping returns a yield that passes over the records of some intervals.
+func skipping(cleared []statemachine.Interval, yield func(key, value []byte) bool) func(key, value []byte) bool {
+	if len(cleared) == 0 {
+		return yield
 	}
-	return err
+	return func(key, value []byte) bool { return covers(cleared, string(key)) || yield(key, value) }
 }
 
 // Bytes returns roughly how much is buffered.
@@ -262,6 +258,7 @@ func (b *Buffer) Commit() {
 		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})
 	}
 
+	b.rowOrder = rowOrder{}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.writes, b.cleared, b.released, b.bytes, b.history, b.admitted = map[string]write{}, nil, nil, 0, 0, 0

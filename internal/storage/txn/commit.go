@@ -158,6 +158,10 @@ func (t *transaction) retry(obstacle error) (base.Timestamp, error) {
 func (t *transaction) expired() bool { return t.expires != 0 && t.cluster.Now() > t.expires }
 
 func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
+	tenure, known := t.cluster.Tenure(t.anchor)
+	if !known {
+		return t.retry(ErrNotApplied)
+	}
 	ts, err := t.timestamp(ctx)
 	if err != nil {
 		return t.retry(err)
@@ -171,7 +175,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
 		Key: t.anchor, OnePhase: &ranges.OnePhase{
-			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Allowance: t.allowance,
+			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Allowance: t.allowance, Tenure: tenure,
 		},
 	})[0]
 	switch {

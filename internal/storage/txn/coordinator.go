@@ -61,6 +61,8 @@ type Cluster interface {
 	LastTimestamp() base.Timestamp
 	// Locate returns the span of the range that holds a key. It may be too wide.
 	Locate(key base.Key) base.Span
+	// Tenure returns one that has begun in the range that holds a key, if it knows of any. It may be over.
+	Tenure(key base.Key) (ranges.Tenure, bool)
 	// Send delivers commands side by side, each at most once. It looks for each range's leader for
 	// as long as patience allows. After a [ranges.Moved], Locate knows better.
 	Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []Reply

@@ -97,6 +97,8 @@ func (c *cluster) SendThen(patience time.Duration, commands []ranges.Command, do
 
 func (c *cluster) LastTimestamp() base.Timestamp { return c.ts }
 
+func (c *cluster) Tenure(base.Key) (ranges.Tenure, bool) { return ranges.Tenure{}, true }
+
 func (c *cluster) AskTimestamp() PendingTimestamp {
 	c.ts++
 	ts := c.ts

@@ -1,0 +1,139 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+)
+
+const (
+	// lookSlots bounds the queries that are reading rows on one node. They take none of the point reads' slots.
+	lookSlots = 32
+	// A query waits for a holder's coordinator for holderTime, then has the meta group asked too, and after lookTime is sent back to be made again.
+	holderTime, lookTime = 10 * time.Millisecond, readTime / 2
+	// A leader keeps a replaced version for between one and two times ageEvery.
+	ageEvery = time.Second
+	// rowsPerRead is how many rows of an answer add as much to a range's load as a point read.
+	rowsPerRead = 32
+)
+
+// Look has a query answered by the leader of the range in which its span starts. Its timestamp must have been issued already.
+func (r *Router) Look(ctx context.Context, q ranges.Query) (sight ranges.Sight, err error) {
+	entry, _ := r.Map.Find(q.Span.Start)
+	if rep := r.host.Holding(q.Span.Start); rep != nil && rep.Leads() && rep.Descriptor().Generation == entry.Descriptor.Generation {
+		if sight, err = r.look(ctx, rep, q); err == nil {
+			return sight, nil
+		}
+	}
+	body, err := r.do(ctx, newReadCall(actLook, q.Span.Start, statemachine.Encode(nil, &q)), readPatience)
+	if err != nil {
+		return sight, readFailure(err)
+	}
+	_, err = sight.UnmarshalMsg(body)
+	return sight, err
+}
+
+func (r *Router) serveLook(rep *replica.Replica, body []byte, done replica.Done) {
+	var q ranges.Query
+	if _, err := q.UnmarshalMsg(body); err != nil {
+		done(nil, err)
+		return
+	}
+	go func() {
+		sight, err := contain.Value(func() (ranges.Sight, error) { return r.look(context.Background(), rep, q) })
+		done(statemachine.Encode(nil, &sight), err)
+	}()
+}
+
+func (r *Router) look(ctx context.Context, rep *replica.Replica, q ranges.Query) (ranges.Sight, error) {
+	term := rep.Leadership().Term
+	c, confirmed := r.confirm(rep)
+	if !confirmed {
+		return ranges.Sight{}, replica.ErrNotLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	machine, look := rep.Machine().(*ranges.Range), &ranges.Look{Query: q}
+	for r.looking.Acquire(ctx, 1) == nil {
+		sight, err := r.tryLook(rep, look, func() bool { return rep.InOffice(term, c.Generation) })
+		if err != nil || sight.Status != ranges.Wait {
+			rep.Requests.Add(1 + int64(len(sight.Rows)/rowsPerRead))
+			return sight, err
+		}
+		briefly, cancel := context.WithTimeout(ctx, holderTime)
+		if rep.Await(briefly, func() bool { return machine.Settled(look, false) }); errors.Is(briefly.Err(), context.DeadlineExceeded) {
+			rep.Await(ctx, func() bool { return machine.Settled(look, true) })
+		}
+		cancel()
+	}
+	return ranges.Sight{Status: ranges.Wait}, nil
+}
+
+// tryLook gives back the caller's slot.
+func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, inOffice func() bool) (ranges.Sight, error) {
+	defer r.looking.Release(1)
+	var stored statemachine.Records
+	refusal, err := ranges.OK, replica.ErrNotLeader
+	rep.Inspect(func(m statemachine.Machine) {
+		if !inOffice() { // it may have lost track of its proposals
+			return
+		}
+		machine := m.(*ranges.Range)
+		kept := machine.KeepsRecent()
+		records, status := machine.Begin(look)
+		if refusal, err = status, nil; status == ranges.OK {
+			stored = rep.Excerpt(records)
+		}
+		if !kept {
+			ageLater(rep, machine)
+		}
+	})
+	if stored == nil {
+		return ranges.Sight{Status: refusal}, err
+	}
+	return look.Finish(stored)
+}
+
+// ageLater is called between commands.
+func ageLater(rep *replica.Replica, machine *ranges.Range) {
+	if machine.KeepsRecent() {
+		time.AfterFunc(ageEvery, func() {
+			rep.Inspect(func(statemachine.Machine) { machine.AgeRecent(); ageLater(rep, machine) })
+		})
+	}
+}
+
+// admit returns what must be told the answer to a one-phase write. If the write would land beneath a read, it answers that itself, and returns nil.
+func admit(rep *replica.Replica, write *ranges.Intent, done replica.Done) replica.Done {
+	machine := rep.Machine().(*ranges.Range)
+	if !machine.Admit(write) {
+		done(statemachine.Encode(nil, &ranges.Result{Status: ranges.Stale}), nil)
+		return nil
+	}
+	return func(reply []byte, err error) {
+		machine.Release(write)
+		done(reply, err)
+	}
+}
+
+// Tenure implements [txn.Cluster].
+func (r *Router) Tenure(key base.Key) (ranges.Tenure, bool) {
+	entry, _ := r.Map.Find(key)
+	return ranges.Tenure{Range: entry.Descriptor.ID, Term: entry.Term}, entry.Leader != 0 && !entry.Remnant
+}
+
+// LocateBefore is [Router.Locate] for the last key of a span.
+func (r *Router) LocateBefore(span base.Span) base.Span {
+	r.Map.mu.RLock()
+	defer r.Map.mu.RUnlock()
+	if all := r.Map.ranges.Overlapping(span); len(all) > 0 {
+		return all[len(all)-1].Descriptor.Span
+	}
+	return base.TableSpan(span.Start.Table())
+}
