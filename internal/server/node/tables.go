@@ -15,14 +15,14 @@ import (
 // A wide table takes megabytes, and a node may have thousands of its ranges.
 var sharedTables sync.Map
 
-func shareTable(definition schema.Definition) (*ranges.Table, error) {
-	hash := sha256.Sum256(statemachine.Encode(nil, &definition))
+func shareTable(definition schema.Definition, changes ...schema.Change) (*ranges.Table, error) {
+	hash := sha256.Sum256(statemachine.Encode(nil, &ranges.State{Table: definition, Changes: changes}))
 	if known, ok := sharedTables.Load(hash); ok {
 		if table := known.(weak.Pointer[ranges.Table]).Value(); table != nil {
 			return table, nil
 		}
 	}
-	table, err := ranges.NewTable(definition)
+	table, err := ranges.NewTable(definition, changes...)
 	if err != nil {
 		return nil, err
 	}

@@ -128,7 +128,9 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 			suspects = append(suspects, k.visit(view, r, w)...)
 		}
 	}
-	k.settle(view, suspects)
+	if k.settle(view, suspects); thorough {
+		k.convertRanges(view)
+	}
 
 	if urgent || k.uptime()-k.surveyedAt >= surveyEvery {
 		k.surveyedAt = k.uptime()
@@ -177,7 +179,7 @@ func (k *Keeper) bootstrapTables(view *meta.View) {
 	for _, t := range view.Stored() {
 		d, ok := firstRange(k.Ranges, t.ID)
 		if _, mine := d.On(k.Host.Node); ok && mine && k.Host.Replica(d.ID) == nil {
-			k.startTask(d.ID, func(context.Context) { k.Host.Bootstrap(d, ranges.EmptyState(d, t.Definition, view.SegmentBytes)) })
+			k.startTask(d.ID, func(context.Context) { k.Host.Bootstrap(d, ranges.EmptyState(d, t.First(), view.SegmentBytes)) })
 		}
 	}
 }
@@ -237,13 +239,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {
 			return // a later round tries again
 		}
-		done := make(chan struct{})
-		r.Propose(statemachine.Encode(nil, &command), true, func([]byte, error) { close(done) })
-		select {
-		case <-done:
-		case <-k.ctx.Done():
-		}
-		if command.Split != nil {
+		if propose(k.ctx, r, command); command.Split != nil {
 			k.Nudge()
 		}
 	})

@@ -421,8 +421,8 @@ func (z *Clash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -563,6 +563,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.OneShelf)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Alter)))
+	for za0003 := range z.Alter {
+		o, err = z.Alter[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Alter", za0003)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.Convert)
 	return
 }
 
@@ -935,6 +944,35 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Alter")
+			return
+		}
+		if cap(z.Alter) >= int(zb0007) {
+			z.Alter = (z.Alter)[:zb0007]
+		} else {
+			z.Alter = make([]schema.Change, zb0007)
+		}
+		for za0003 := range z.Alter {
+			bts, err = z.Alter[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Alter", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Convert, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Convert")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1000,7 +1038,11 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Findings.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Alter {
+		s += z.Alter[za0003].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -1824,8 +1866,8 @@ func (z Mode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OnePhase) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -1856,6 +1898,11 @@ func (z *OnePhase) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Tenure.Term)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -1975,6 +2022,14 @@ func (z *OnePhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1993,7 +2048,7 @@ func (z *OnePhase) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Began.Msgsize() + msgp.BoolSize + msgp.Int64Size + 1 + z.Tenure.Range.Msgsize() + msgp.Uint64Size
+	s += z.Began.Msgsize() + msgp.BoolSize + msgp.Int64Size + 1 + z.Tenure.Range.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize()
 	return
 }
 
@@ -2136,8 +2191,8 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -2148,21 +2203,9 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ready)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
 	for za0001 := range z.Segments {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Segments[za0001].Start.MarshalMsg(o)
+		o, err = z.Segments[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Segments", za0001, "Start")
-			return
-		}
-		o, err = z.Segments[za0001].Totals.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Segments", za0001, "Totals")
-			return
-		}
-		o, err = z.Segments[za0001].Oldest.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Segments", za0001, "Oldest")
+			err = msgp.WrapError(err, "Segments", za0001)
 			return
 		}
 	}
@@ -2172,6 +2215,11 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Cuts)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -2228,44 +2276,10 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Segments = make([]Segment, zb0002)
 		}
 		for za0001 := range z.Segments {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Segments[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Segments", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Segments[za0001].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Segments", za0001, "Start")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Segments[za0001].Totals.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Segments", za0001, "Totals")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Segments[za0001].Oldest.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Segments", za0001, "Oldest")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2287,6 +2301,14 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2303,17 +2325,17 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Pin) Msgsize() (s int) {
 	s = 1 + z.TS.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
-		s += 1 + z.Segments[za0001].Start.Msgsize() + z.Segments[za0001].Totals.Msgsize() + z.Segments[za0001].Oldest.Msgsize()
+		s += z.Segments[za0001].Msgsize()
 	}
-	s += z.Section.Msgsize() + msgp.BoolSize
+	s += z.Section.Msgsize() + msgp.BoolSize + z.Revision.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2353,6 +2375,11 @@ func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Wary)
 	o = msgp.AppendBool(o, z.Joint)
 	o = msgp.AppendBool(o, z.Judged)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -2512,6 +2539,14 @@ func (z *Prepare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2530,15 +2565,15 @@ func (z *Prepare) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Revision.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Txn.Coordinator.MarshalMsg(o)
@@ -2594,6 +2629,11 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Doomed)
 	o = msgp.AppendBool(o, z.Judged)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -2785,6 +2825,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2803,7 +2851,7 @@ func (z *Prepared) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += z.TS.Msgsize() + msgp.Uint64Size + z.Above.Msgsize() + msgp.StringPrefixSize + len(z.Receipt) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Vote.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Revision.Msgsize()
 	return
 }
 
@@ -3229,8 +3277,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
@@ -3246,6 +3294,17 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Oldest")
 		return
 	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	o, err = z.Erased.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Erased")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Growth)
 	return
 }
 
@@ -3282,6 +3341,30 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Erased.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Growth, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Growth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3296,7 +3379,7 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Segment) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize() + z.Oldest.Msgsize()
+	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize() + z.Oldest.Msgsize() + z.Revision.Msgsize() + z.Erased.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -3629,24 +3712,28 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
-	if z.Lasting == nil {
+	if z.Changes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x4
 	}
-	if z.LastingCount == 0 {
+	if z.Lasting == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
+	if z.LastingCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	if z.OneShelf == false {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.Layered == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3667,6 +3754,18 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Table")
 			return
 		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Changes"
+			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+			for za0001 := range z.Changes {
+				o, err = z.Changes[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0001)
+					return
+				}
+			}
+		}
 		// string "SegmentBytes"
 		o = append(o, 0xac, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.SegmentBytes)
@@ -3680,22 +3779,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Segments"
 		o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
-		for za0001 := range z.Segments {
-			// array header, size 3
-			o = append(o, 0x93)
-			o, err = z.Segments[za0001].Start.MarshalMsg(o)
+		for za0002 := range z.Segments {
+			o, err = z.Segments[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Segments", za0001, "Start")
-				return
-			}
-			o, err = z.Segments[za0001].Totals.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Segments", za0001, "Totals")
-				return
-			}
-			o, err = z.Segments[za0001].Oldest.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Segments", za0001, "Oldest")
+				err = msgp.WrapError(err, "Segments", za0002)
 				return
 			}
 		}
@@ -3719,13 +3806,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Prepared"
 		o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x70, 0x61, 0x72, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Prepared)))
-		for za0002 := range z.Prepared {
-			if z.Prepared[za0002] == nil {
+		for za0003 := range z.Prepared {
+			if z.Prepared[za0003] == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Prepared[za0002].MarshalMsg(o)
+				o, err = z.Prepared[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Prepared", za0002)
+					err = msgp.WrapError(err, "Prepared", za0003)
 					return
 				}
 			}
@@ -3733,20 +3820,20 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Decisions"
 		o = append(o, 0xa9, 0x44, 0x65, 0x63, 0x69, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Decisions)))
-		for za0003 := range z.Decisions {
-			o, err = z.Decisions[za0003].MarshalMsg(o)
+		for za0004 := range z.Decisions {
+			o, err = z.Decisions[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Decisions", za0003)
+				err = msgp.WrapError(err, "Decisions", za0004)
 				return
 			}
 		}
 		// string "Claims"
 		o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-		for za0004 := range z.Claims {
-			o, err = z.Claims[za0004].MarshalMsg(o)
+		for za0005 := range z.Claims {
+			o, err = z.Claims[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Claims", za0004)
+				err = msgp.WrapError(err, "Claims", za0005)
 				return
 			}
 		}
@@ -3760,21 +3847,21 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Epochs"
 		o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
-		for za0005 := range z.Epochs {
-			o = msgp.AppendUint32(o, uint32(z.Epochs[za0005]))
+		for za0006 := range z.Epochs {
+			o = msgp.AppendUint32(o, uint32(z.Epochs[za0006]))
 		}
 		// string "Closed"
 		o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Closed)
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Lasting"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lasting)))
-			for za0006 := range z.Lasting {
-				o = msgp.AppendUint32(o, uint32(z.Lasting[za0006]))
+			for za0007 := range z.Lasting {
+				o = msgp.AppendUint32(o, uint32(z.Lasting[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "LastingCount"
 			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt(o, z.LastingCount)
@@ -3796,20 +3883,20 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Pins"
 		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-		for za0007 := range z.Pins {
-			o, err = z.Pins[za0007].MarshalMsg(o)
+		for za0008 := range z.Pins {
+			o, err = z.Pins[za0008].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Pins", za0007)
+				err = msgp.WrapError(err, "Pins", za0008)
 				return
 			}
 		}
 		// string "Buckets"
 		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-		for za0008 := range z.Buckets {
-			o, err = z.Buckets[za0008].MarshalMsg(o)
+		for za0009 := range z.Buckets {
+			o, err = z.Buckets[za0009].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets", za0008)
+				err = msgp.WrapError(err, "Buckets", za0009)
 				return
 			}
 		}
@@ -3830,12 +3917,12 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastSeal")
 			return
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "OneShelf"
 			o = append(o, 0xa8, 0x4f, 0x6e, 0x65, 0x53, 0x68, 0x65, 0x6c, 0x66)
 			o = msgp.AppendBool(o, z.OneShelf)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Layered"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Layered)
@@ -3874,6 +3961,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
+		case "Changes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+			if cap(z.Changes) >= int(zb0002) {
+				z.Changes = (z.Changes)[:zb0002]
+			} else {
+				z.Changes = make([]schema.Change, zb0002)
+			}
+			for za0001 := range z.Changes {
+				bts, err = z.Changes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0001)
+					return
+				}
+			}
 		case "SegmentBytes":
 			z.SegmentBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -3887,56 +3993,22 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Segments":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Segments")
 				return
 			}
-			if cap(z.Segments) >= int(zb0002) {
-				z.Segments = (z.Segments)[:zb0002]
+			if cap(z.Segments) >= int(zb0003) {
+				z.Segments = (z.Segments)[:zb0003]
 			} else {
-				z.Segments = make([]Segment, zb0002)
+				z.Segments = make([]Segment, zb0003)
 			}
-			for za0001 := range z.Segments {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0002 := range z.Segments {
+				bts, err = z.Segments[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Segments", za0001)
+					err = msgp.WrapError(err, "Segments", za0002)
 					return
-				}
-				for zb0003 > 0 {
-					bts, err = z.Segments[za0001].Start.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Segments", za0001, "Start")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					bts, err = z.Segments[za0001].Totals.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Segments", za0001, "Totals")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					bts, err = z.Segments[za0001].Oldest.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Segments", za0001, "Oldest")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					for ; zb0003 > 0; zb0003-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 		case "HighestWrite":
@@ -3969,20 +4041,20 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Prepared = make([]*Prepared, zb0004)
 			}
-			for za0002 := range z.Prepared {
+			for za0003 := range z.Prepared {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.Prepared[za0002] = nil
+					z.Prepared[za0003] = nil
 				} else {
-					if z.Prepared[za0002] == nil {
-						z.Prepared[za0002] = new(Prepared)
+					if z.Prepared[za0003] == nil {
+						z.Prepared[za0003] = new(Prepared)
 					}
-					bts, err = z.Prepared[za0002].UnmarshalMsg(bts)
+					bts, err = z.Prepared[za0003].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Prepared", za0002)
+						err = msgp.WrapError(err, "Prepared", za0003)
 						return
 					}
 				}
@@ -3999,10 +4071,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Decisions = make([]Decision, zb0005)
 			}
-			for za0003 := range z.Decisions {
-				bts, err = z.Decisions[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Decisions {
+				bts, err = z.Decisions[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Decisions", za0003)
+					err = msgp.WrapError(err, "Decisions", za0004)
 					return
 				}
 			}
@@ -4018,10 +4090,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Claims = make([]Claim, zb0006)
 			}
-			for za0004 := range z.Claims {
-				bts, err = z.Claims[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Claims {
+				bts, err = z.Claims[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0004)
+					err = msgp.WrapError(err, "Claims", za0005)
 					return
 				}
 			}
@@ -4043,15 +4115,15 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Epochs = make([]Epoch, zb0007)
 			}
-			for za0005 := range z.Epochs {
+			for za0006 := range z.Epochs {
 				{
 					var zb0008 uint32
 					zb0008, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Epochs", za0005)
+						err = msgp.WrapError(err, "Epochs", za0006)
 						return
 					}
-					z.Epochs[za0005] = Epoch(zb0008)
+					z.Epochs[za0006] = Epoch(zb0008)
 				}
 			}
 		case "Closed":
@@ -4072,15 +4144,15 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Lasting = make([]Epoch, zb0009)
 			}
-			for za0006 := range z.Lasting {
+			for za0007 := range z.Lasting {
 				{
 					var zb0010 uint32
 					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Lasting", za0006)
+						err = msgp.WrapError(err, "Lasting", za0007)
 						return
 					}
-					z.Lasting[za0006] = Epoch(zb0010)
+					z.Lasting[za0007] = Epoch(zb0010)
 				}
 			}
 		case "LastingCount":
@@ -4113,10 +4185,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Pins = make([]Pin, zb0011)
 			}
-			for za0007 := range z.Pins {
-				bts, err = z.Pins[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Pins {
+				bts, err = z.Pins[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pins", za0007)
+					err = msgp.WrapError(err, "Pins", za0008)
 					return
 				}
 			}
@@ -4132,10 +4204,10 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Buckets = make([]Bucket, zb0012)
 			}
-			for za0008 := range z.Buckets {
-				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Buckets {
+				bts, err = z.Buckets[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0008)
+					err = msgp.WrapError(err, "Buckets", za0009)
 					return
 				}
 			}
@@ -4183,33 +4255,37 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 3 + 11 + z.Descriptor.Msgsize() + 6 + z.Table.Msgsize() + 13 + msgp.Int64Size + 4 + z.Now.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Segments {
-		s += 1 + z.Segments[za0001].Start.Msgsize() + z.Segments[za0001].Totals.Msgsize() + z.Segments[za0001].Oldest.Msgsize()
+	s = 3 + 11 + z.Descriptor.Msgsize() + 6 + z.Table.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Changes {
+		s += z.Changes[za0001].Msgsize()
+	}
+	s += 13 + msgp.Int64Size + 4 + z.Now.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Segments {
+		s += z.Segments[za0002].Msgsize()
 	}
 	s += 13 + z.HighestWrite.Msgsize() + 14 + z.HighestDelete.Msgsize() + 9 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Prepared {
-		if z.Prepared[za0002] == nil {
+	for za0003 := range z.Prepared {
+		if z.Prepared[za0003] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Prepared[za0002].Msgsize()
+			s += z.Prepared[za0003].Msgsize()
 		}
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0003 := range z.Decisions {
-		s += z.Decisions[za0003].Msgsize()
+	for za0004 := range z.Decisions {
+		s += z.Decisions[za0004].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Claims {
-		s += z.Claims[za0004].Msgsize()
+	for za0005 := range z.Claims {
+		s += z.Claims[za0005].Msgsize()
 	}
 	s += 5 + z.Veto.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Epochs) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (msgp.Uint32Size)) + 13 + msgp.IntSize + 10 + z.KeepUntil.Msgsize() + 8 + z.Cleared.Msgsize() + 5 + msgp.ArrayHeaderSize
-	for za0007 := range z.Pins {
-		s += z.Pins[za0007].Msgsize()
+	for za0008 := range z.Pins {
+		s += z.Pins[za0008].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Buckets {
-		s += z.Buckets[za0008].Msgsize()
+	for za0009 := range z.Buckets {
+		s += z.Buckets[za0009].Msgsize()
 	}
 	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 9 + msgp.BoolSize + 8 + msgp.BoolSize
 	return

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result Clash
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields from OnePhase to Close, Vote, Sweep and Findings is set.
+// and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings and Alter is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -44,6 +44,10 @@ type Command struct {
 	// OneShelf goes with Arm: see [State]. Entries of disk formats 1 to 3 lack it.
 	OneShelf bool
 
+	// Alter has every change that has been made to the table's columns. Convert, which may go with it, has about so many bytes of rows converted.
+	Alter   []schema.Change
+	Convert int64
+
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }
@@ -72,7 +76,8 @@ type OnePhase struct {
 	Undated bool      // see Decide
 	// Allowance is as in [Prepare].
 	Allowance int64
-	Tenure    Tenure // zero in older logs
+	Tenure    Tenure        // zero in older logs
+	Revision  base.Revision // likewise
 }
 
 // Prepare locks some keys and checks their conditions. It must be sent at most once,
@@ -99,6 +104,8 @@ type Prepare struct {
 	Joint bool
 	// Judged goes with Joint, and says that the meta group alone decides the attempt. All prepares since format 4 say so.
 	Judged bool
+	// Revision is that of the table by which the writes were made.
+	Revision base.Revision
 }
 
 // Decide records a transaction's Failure under the command's Key, or else settles there an attempt
@@ -165,7 +172,7 @@ type Write struct {
 
 // Add adds to one column.
 type Add struct {
-	Column int
+	Column int // see [schema.Table.Place]
 	Delta  schema.Number
 	Min    *schema.Number // if not nil, the least that the sum may be
 }
@@ -185,6 +192,8 @@ const (
 	Repeated        // the transaction was committed earlier, by the attempt in Txn
 	Refused         // the pin or split cannot be made now
 	Heavy           // the rows that it replaces come to more than its allowance
+	Outdated        // the table's columns have changed since the writes were made
+	Untold          // the range has yet to hear of the columns by which they were made
 )
 
 // Result answers a command.
@@ -195,13 +204,14 @@ type Result struct {
 	TS  base.Timestamp
 	Txn TxnID
 	// Waiting says, after Decide or Commit, that some of the writes here are not applied yet.
-	// After Close, it says that some participant may yet need to ask for a decision.
+	// After Close, it says that some participant may yet need to ask for a decision. After Convert, it says that more can be converted.
 	Waiting bool
 	Failure *base.Error
 	Section base.Extent // after Seal
 	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
 	Clash   Clash       // after a Prepare that must wait or die
 	// RowBytes counts the stored rows that a Prepare has locked. With Heavy, it counts those that were read until the allowance was passed.
+	// After Convert, it counts the NDJSON that was converted.
 	RowBytes int64
 }
 

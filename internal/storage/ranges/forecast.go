@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// MayChange implements [statemachine.Forecaster]. Rows change by nothing but the writes that are prepared or that a command brings.
+// MayChange implements [statemachine.Forecaster]. Unless they are converted, rows change by nothing but the writes that are prepared or that a command brings.
 // So does a bucket of history, for as long as it lasts. That is known only on the common shelf, where each bucket is an interval of its own.
 func (r *Range) MayChange(in statemachine.Interval, commands iter.Seq[[]byte]) (keys []string, known bool) {
 	prefix := statemachine.RowSpace
@@ -33,7 +33,7 @@ func (r *Range) MayChange(in statemachine.Interval, commands iter.Seq[[]byte]) (
 		var c Command
 		var writes []Write
 		switch {
-		case commandDecoder.Decode(encoded, &c) != nil:
+		case commandDecoder.Decode(encoded, &c) != nil, c.Convert != 0:
 			return nil, false
 		case c.OnePhase != nil:
 			writes = c.OnePhase.Writes

@@ -28,6 +28,8 @@ type Pin struct {
 
 	// Cuts has the pin's segments cut as they grow, and the range's own dated (see [Segment]) when they are cut.
 	Cuts bool
+	// Revision is the lowest of its segments'. The instant's own is no lower.
+	Revision base.Revision
 }
 
 func (r *Range) pin(ts base.Timestamp) *Pin {
@@ -47,7 +49,7 @@ func (r *Range) arm(ts base.Timestamp, cuts, oneShelf bool) Result {
 	}
 	r.state.LastArmed, r.state.OneShelf = ts, oneShelf
 	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
-	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: cuts})
+	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: cuts, Revision: lowestRevision(r.state.Segments)})
 	r.pinsChanged()
 	return Result{}
 }
@@ -72,14 +74,14 @@ func (r *Range) sealed(ts base.Timestamp) (Result, bool) {
 }
 
 // countForPins adds a write to the totals of the instants that it belongs to.
-func (r *Range) countForPins(key base.Key, ts base.Timestamp, change base.Totals) {
+func (r *Range) countForPins(key base.Key, ts base.Timestamp, changeAt func(base.Revision) base.Totals) {
 	for i := len(r.state.Pins) - 1; i >= 0 && r.state.Pins[i].TS >= ts; i-- {
 		p := &r.state.Pins[i]
 		if p.Ready {
 			panic("a write at " + ts.String() + " came after the instant " + p.TS.String() + " was complete")
 		}
 		j := segmentOf(p.Segments, key)
-		if p.Segments[j].Totals.Add(change); p.Cuts && p.Segments[j].outgrows(r.state.SegmentBytes) {
+		if p.Segments[j].Totals.Add(changeAt(p.Segments[j].Revision)); p.Cuts && p.Segments[j].outgrows(r.state.SegmentBytes) {
 			r.halvePiece(p, j)
 		}
 	}
@@ -96,7 +98,7 @@ func (r *Range) halvePiece(p *Pin, i int) {
 			at = base.RowKey(span.Start.Table(), r.table.AppendKey(nil, row))
 			return errEnough
 		}
-		left.Add(r.table.Measure(row))
+		left.Add(r.columns.At(whole.Revision).MeasureStored(row))
 		return nil
 	})
 	// Rows are missing only in a replay, if this pin's history was deleted ahead of the saved state. The pin then ends later in the log, and nobody reads its pieces.
@@ -119,7 +121,7 @@ func (r *Range) readyPins() {
 			pieces[j] = extentOf(p.Segments, j, r.span().End)
 		}
 		r.storePieces(p.TS, pieces)
-		p.Section = base.Extent{Span: r.span(), Totals: sumOf(p.Segments)}
+		p.Section = base.Extent{Span: r.span(), Totals: sumOf(p.Segments), Revision: p.Revision}
 		p.Ready, p.Segments = true, nil
 		r.pinsChanged()
 		// Scans read the store, not the write buffer. If every range saved itself now, live requests would feel it.

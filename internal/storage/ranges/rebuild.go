@@ -24,7 +24,10 @@ type Rebuild struct {
 // NewRebuild begins with a range that has no rows.
 func NewRebuild(d base.Descriptor, table *schema.Table, segmentBytes int64) *Rebuild {
 	return &Rebuild{
-		state: State{Descriptor: d, Table: table.Definition(), SegmentBytes: segmentBytes, Segments: []Segment{{Start: d.Span.Start}}},
+		state: State{
+			Descriptor: d, Table: table.First(), Changes: table.History(),
+			SegmentBytes: segmentBytes, Segments: []Segment{{Start: d.Span.Start, Revision: table.Revision()}},
+		},
 		table: table, prepared: map[TxnID]*Prepared{}, decisions: map[TxnID]Decision{},
 	}
 }
@@ -41,6 +44,9 @@ func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error
 	s.HighestWrite, s.HighestDelete = max(s.HighestWrite, old.HighestWrite), max(s.HighestDelete, old.HighestDelete)
 	s.LastArmed, s.LastSeal = max(s.LastArmed, old.LastArmed), max(s.LastSeal, old.LastSeal)
 	s.Epochs, s.Lasting = union(s.Epochs, old.Epochs), union(s.Lasting, old.Lasting)
+	if len(old.Changes) > len(s.Changes) {
+		s.Changes = old.Changes
+	}
 	for _, d := range old.Decisions {
 		if best(d.Anchor) {
 			b.decisions[d.Txn] = d
@@ -98,10 +104,10 @@ func joinParts(a, b *Prepared) *Prepared {
 func (b *Rebuild) AddRow(key, value []byte) {
 	s := &b.state
 	if 2*s.Segments[len(s.Segments)-1].bytes() > s.SegmentBytes {
-		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):])})
+		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):]), Revision: b.table.Revision()})
 	}
 	v := decodeVersion(value)
-	s.Segments[len(s.Segments)-1].Totals.Add(b.table.Measure(v.Row))
+	s.Segments[len(s.Segments)-1].Totals.Add(b.table.MeasureStored(v.Row))
 	s.HighestWrite = max(s.HighestWrite, v.TS)
 }
 

@@ -15,6 +15,9 @@ type Report struct {
 	HistoryBytes int64
 	Pins         []PinReport
 	InFlight     bool // some transaction is prepared or decided here
+	Table        base.TableID
+	Revision     base.Revision
+	Unconverted  bool // see [Command.Convert]
 }
 
 // PinReport says how much history one pin needs.
@@ -29,12 +32,16 @@ func (r *Range) Report() Report {
 	if r.holdings == nil {
 		r.holdings = r.countHoldings()
 	}
+	unconverted, _ := r.unconverted()
 	return Report{
 		Bytes:        sumOf(r.state.Segments).In[base.NDJSON].Bytes,
 		Middle:       r.middle(),
 		HistoryBytes: r.holdings.bytes,
 		Pins:         slices.Clone(r.holdings.pins),
 		InFlight:     len(r.prepared)+len(r.decisions) > 0,
+		Table:        r.span().Start.Table(),
+		Revision:     r.columns.Revision(),
+		Unconverted:  unconverted >= 0,
 	}
 }
 

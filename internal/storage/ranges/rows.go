@@ -123,23 +123,30 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		r.recent.note(key, old, ts)
 	}
 
-	var change base.Totals
+	segment := segmentOf(r.state.Segments, key)
+	revision := r.state.Segments[segment].Revision
+	change, oldBytes := r.measureChange(revision, old.Row, row)
 	var now Version
 	if row == nil {
 		r.state.HighestDelete = max(r.state.HighestDelete, ts)
 		r.store.Delete(statemachine.RowSpace + string(key))
 	} else {
-		change = r.table.Measure(row)
 		value := Version{ts, row}.encode()
 		r.store.Set(statemachine.RowSpace+string(key), value)
 		now = decodeVersion(value)
 	}
 	if old.Row != nil {
-		was := r.table.Measure(old.Row)
-		change.Sub(was)
-		r.keep(key, old, ts, was.In[base.NDJSON].Bytes)
+		r.keep(key, old, ts, oldBytes)
 	}
-	r.countForPins(key, ts, change)
-	r.count(key, ts, change)
+	r.countForPins(key, ts, func(other base.Revision) base.Totals {
+		if other == revision {
+			return change
+		}
+		theirs, _ := r.measureChange(other, old.Row, row)
+		return theirs
+	})
+	if r.count(segment, ts, change); revision != r.columns.Revision() {
+		r.countGrowth(key, len(row)-len(old.Row))
+	}
 	return now
 }

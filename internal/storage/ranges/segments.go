@@ -19,6 +19,10 @@ type Segment struct {
 	// Oldest is no later than the version of any of its current rows. So a scan of an earlier
 	// instant passes over the segment unread, however many rows have been inserted since.
 	Oldest base.Timestamp
+	// Revision is that of the columns by which its totals are counted. Its rows have no values of the columns that were dropped up to Erased.
+	Revision, Erased base.Revision
+	// Growth is how much longer its stored rows have become since its totals fell behind the range's columns.
+	Growth int64
 }
 
 func (s Segment) bytes() int64 { return s.Totals.In[base.NDJSON].Bytes }
@@ -40,7 +44,7 @@ func extentOf(segments []Segment, i int, end base.Key) base.Extent {
 	if i+1 < len(segments) {
 		end = segments[i+1].Start
 	}
-	return base.Extent{Span: base.Span{Start: segments[i].Start, End: end}, Totals: segments[i].Totals}
+	return base.Extent{Span: base.Span{Start: segments[i].Start, End: end}, Totals: segments[i].Totals, Revision: segments[i].Revision}
 }
 
 func sumOf(segments []Segment) (sum base.Totals) {
@@ -50,28 +54,27 @@ func sumOf(segments []Segment) (sum base.Totals) {
 	return sum
 }
 
-// count records a change to one row, and halves its segment if that has grown too large.
-func (r *Range) count(key base.Key, ts base.Timestamp, change base.Totals) {
-	i := segmentOf(r.state.Segments, key)
+// count records a change to one row of segment i, and halves that if it has grown too large.
+func (r *Range) count(i int, ts base.Timestamp, change base.Totals) {
 	s := &r.state.Segments[i]
 	s.Totals.Add(change)
 	if s.Oldest = min(s.Oldest, ts); !s.outgrows(r.state.SegmentBytes) {
 		return
 	}
-	left, at := r.measure(extentOf(r.state.Segments, i, r.span().End).Span, s.isHalvedBy)
+	left, at := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, s.isHalvedBy)
 	r.cut(i, at, left)
 	r.mergeSmallSegments()
 }
 
 // measure totals the rows of a span until it has enough. It returns the first key that it left out.
-func (r *Range) measure(span base.Span, enough func(base.Totals) bool) (sum base.Totals, next base.Key) {
-	in := within(statemachine.RowSpace, span)
+func (r *Range) measure(revision base.Revision, span base.Span, enough func(base.Totals) bool) (sum base.Totals, next base.Key) {
+	table, in := r.columns.At(revision), within(statemachine.RowSpace, span)
 	r.store.Scan(in.Start, in.End, func(key, value []byte) bool {
 		if enough(sum) {
 			next = base.Key(key[len(statemachine.RowSpace):])
 			return false
 		}
-		sum.Add(r.table.Measure(decodeVersion(value).Row))
+		sum.Add(table.MeasureStored(decodeVersion(value).Row))
 		return true
 	})
 	return sum, next
@@ -117,7 +120,7 @@ func (r *Range) boundaryAt(key base.Key) int {
 	if start == key {
 		return i
 	}
-	left, _ := r.measure(base.Span{Start: start, End: key}, func(base.Totals) bool { return false })
+	left, _ := r.measure(r.state.Segments[i].Revision, base.Span{Start: start, End: key}, func(base.Totals) bool { return false })
 	r.cut(i, key, left)
 	return i + 1
 }
@@ -126,14 +129,21 @@ func (r *Range) boundaryAt(key base.Key) int {
 func (r *Range) mergeSmallSegments() {
 	merged := r.state.Segments[:1]
 	for _, s := range r.state.Segments[1:] {
-		if last := &merged[len(merged)-1]; last.bytes()+s.bytes() <= r.state.SegmentBytes/4 {
-			last.Totals.Add(s.Totals)
-			last.Oldest = min(last.Oldest, s.Oldest)
-		} else {
+		if !merged[len(merged)-1].absorb(s, r.state.SegmentBytes/4) {
 			merged = append(merged, s)
 		}
 	}
 	r.state.Segments = merged
+}
+
+// absorb takes in the next segment, if they are of the same revisions and together have at most so many bytes.
+func (s *Segment) absorb(next Segment, bytes int64) bool {
+	if s.bytes()+next.bytes()+s.Growth+next.Growth > bytes || s.Revision != next.Revision || s.Erased != next.Erased {
+		return false
+	}
+	s.Totals.Add(next.Totals)
+	s.Oldest, s.Growth = min(s.Oldest, next.Oldest), s.Growth+next.Growth
+	return true
 }
 
 // middle returns the segment boundary that best halves the range, or "" if there is none.

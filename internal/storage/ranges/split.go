@@ -64,7 +64,7 @@ func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
 			return false
 		}
 		if f.right, f.unmeasured = true, allowance <= 0; !f.unmeasured {
-			bytes := r.table.Measure(decodeVersion(value).Row).In[base.NDJSON].Bytes
+			bytes := r.columns.MeasureStored(decodeVersion(value).Row).In[base.NDJSON].Bytes
 			f.rightBytes, allowance = f.rightBytes+bytes, allowance-bytes
 		}
 		return f.left && !f.unmeasured

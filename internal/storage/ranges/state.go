@@ -13,9 +13,10 @@ import (
 // State is the part of a range that is small enough to keep in memory.
 type State struct {
 	Descriptor   base.Descriptor
-	Table        schema.Definition
-	SegmentBytes int64     // a segment with more NDJSON than this is cut in two
-	Now          base.Time // the latest that any command has carried
+	Table        schema.Definition // as it was created
+	Changes      []schema.Change   `msg:",omitempty"`
+	SegmentBytes int64             // a segment with more NDJSON than this is cut in two
+	Now          base.Time         // the latest that any command has carried
 
 	Segments      []Segment
 	HighestWrite  base.Timestamp

@@ -74,10 +74,11 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			commands[i] = ranges.Command{Key: batch[0].Key, Prepare: &ranges.Prepare{
 				Txn: a.id, Age: a.age, Anchor: a.anchor, Writes: batch, Above: a.above, Receipt: a.receiptIn(batch),
 				Linger:    min(lingerRounds*a.round, longestLinger),
-				Allowance: a.shareOf(batch, pendingWrites), Joint: true, Judged: true,
+				Allowance: a.shareOf(batch, pendingWrites), Joint: true, Judged: true, Revision: a.altered.revision(batch[0].Key),
 			}}
 		}
 		var again [][]ranges.Write
+		var untold []ranges.Command
 		var obstacle error
 		var swamped int
 		var wanting int64 // at least, for the batches that passed their shares
@@ -108,6 +109,10 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			case reply.Status == ranges.Stale:
 				a.noteVeto(reply.Veto)
 				obstacle = errGivenUp
+			case reply.Status == ranges.Outdated:
+				obstacle = base.ErrColumnsChanged
+			case reply.Status == ranges.Untold:
+				again, untold = append(again, batches[i]), append(untold, a.altered.tell(batches[i][0].Key))
 			case reply.Status == ranges.Die || waited > maxWait || a.hasWaitedEnough(true):
 				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
 			default:
@@ -119,6 +124,9 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		}
 		if batches = again; obstacle != nil || len(batches) == 0 {
 			return obstacle
+		}
+		if untold != nil {
+			a.cluster.Send(ctx, patience, untold...) // the next prepares show whether they have heard
 		}
 		if waited += pause; a.cluster.Sleep(ctx, pause) != nil {
 			return errContended

@@ -19,12 +19,13 @@ const (
 // transaction is what all attempts at one request share.
 type transaction struct {
 	*Coordinator
-	writes []ranges.Write
-	anchor base.Key
-	repeat string
-	age    ranges.Age
-	wanted func() bool
-	began  base.Time // on this node
+	writes  []ranges.Write
+	altered altered
+	anchor  base.Key
+	repeat  string
+	age     ranges.Age
+	wanted  func() bool
+	began   base.Time // on this node
 	// These are as in [Request].
 	lockWait time.Duration
 	expires  base.Time
@@ -66,9 +67,12 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
-	t.receipts = receiptKeys(writes, t.anchor)
+	t.receipts, t.altered = receiptKeys(writes, t.anchor), alteredIn(req.Ops)
 	if ts, err := t.recallFromReplaced(ctx, req.FormerKeys); !errors.Is(err, errNoOutcome) {
 		return ts, err
+	}
+	if req.Refusal != nil {
+		return t.refuseUnlessSettled(ctx, req.Refusal)
 	}
 	defer t.leaveLine()
 	for len(byRange(c.cluster, writes)) == 1 {
@@ -88,6 +92,9 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	for backoff := time.Millisecond; !t.doubt || t.repeat != ""; backoff = min(2*backoff, maxBackoff) {
 		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
+		}
+		if errors.Is(t.obstacle, base.ErrColumnsChanged) {
+			return 0, t.refuse(t.obstacle)
 		}
 		if purged, is := errors.AsType[*PurgedError](t.obstacle); is {
 			return 0, t.lostTable(req.Ops, purged.Table)
@@ -175,7 +182,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
 		Key: t.anchor, OnePhase: &ranges.OnePhase{
-			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Allowance: t.allowance, Tenure: tenure,
+			TS: ts, Age: t.age, Repeat: t.repeat, Writes: t.writes, Began: began, Allowance: t.allowance, Revision: t.altered.revision(t.anchor), Tenure: tenure,
 		},
 	})[0]
 	switch {

@@ -431,7 +431,7 @@ func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
 
 	_, err := c.commit("", add(anchor, math.MaxInt64), put(anchor, 0))
 	must.Equal(t, "an overflow that is then overwritten", base.CodeOf(err), base.Overflow)
-	_, err = c.commit("", Op{Kind: Delete, Key: key(anchor)}, add(anchor, 1))
+	_, err = c.commit("", Op{Kind: Delete, Table: table, Key: key(anchor)}, add(anchor, 1))
 	must.Equal(t, "an add after a delete", base.CodeOf(err), base.ConditionFailed)
 	c.wantBalances("1,7 9,7")
 }

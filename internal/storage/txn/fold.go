@@ -35,14 +35,14 @@ func absorb(w *ranges.Write, op Op) (failure *base.Error) {
 		}
 		w.IfVersion = op.IfVersion
 	}
-	add := ranges.Add{Column: op.Column, Delta: op.Delta, Min: op.Min}
+	add := ranges.Add{Column: op.Table.Place(op.Column), Delta: op.Delta, Min: op.Min}
 	switch {
 	case op.Kind == Put:
-		w.Replace, w.Row = true, op.Row
+		w.Replace, w.Row = true, op.Table.ToStored(op.Row)
 	case op.Kind == Delete:
 		w.Replace, w.Row = true, nil
 	case w.Replace:
-		w.Row, failure = add.To(op.Table, op.Key, w.Row)
+		w.Row, failure = add.To(op.Table.Places(), op.Key, w.Row)
 	default:
 		w.Adds = append(w.Adds, add)
 	}

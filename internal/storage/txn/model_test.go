@@ -70,7 +70,7 @@ func newBank(deposits int, flaw string) *bank {
 	b := &bank{flaw: flaw, meta: must.Get(meta.Open(noVerdicts, newRecords())), issued: 1, deposits: make([]deposit, deposits)}
 	for i := range b.leaders {
 		store := newRecords()
-		b.leaders[i] = leader{must.Get(ranges.OpenSharing(noAccount, store, func(schema.Definition) (*ranges.Table, error) { return sharedTable, nil })), store}
+		b.leaders[i] = leader{must.Get(ranges.OpenSharing(noAccount, store, func(schema.Definition, ...schema.Change) (*ranges.Table, error) { return sharedTable, nil })), store}
 	}
 	b.log(ranges.Command{OnePhase: &ranges.OnePhase{TS: 1, Writes: []ranges.Write{{Key: account, Replace: true, Row: emptyAccount}}}})
 	return b

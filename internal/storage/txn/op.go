@@ -38,6 +38,8 @@ type Request struct {
 	// Repeat is a digest of the API key, the idempotency key and the body.
 	// It is empty if the client gave no idempotency key.
 	Repeat string
+	// Refusal, if not nil, is the answer unless an earlier copy has an outcome. The operations then give only their keys.
+	Refusal *base.Error
 	// Expires, unless it is zero, is the time after which no attempt may begin, since an earlier copy's outcome may be forgotten.
 	Expires base.Time
 	// Waited is how long ago its first copy came. The older of two transactions that clash goes first.
