@@ -7,13 +7,22 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
 	// A sweep wakes every range, so there is one only when a verdict is sweepAfter old. It leaves those that are younger than keepVerdicts.
 	sweepAfter, keepVerdicts = 15 * time.Minute, 5 * time.Minute
 	sweepEvery, sweepTime    = time.Minute, 10 * time.Second
+	// A term's first sweep is tried soon, since leaders may change more often than sweepEvery.
+	firstSweep = time.Second
 )
+
+func (l *Leader) sweepLoop() {
+	for pause := firstSweep; wait.For(l.ctx, pause) == nil; pause = min(2*pause, sweepEvery) {
+		l.sweepVerdicts()
+	}
+}
 
 // sweepVerdicts has the meta group forget its old verdicts, if every range says that it will never need them.
 func (l *Leader) sweepVerdicts() {
@@ -34,8 +43,11 @@ func (l *Leader) sweepVerdicts() {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, sweepTime)
 	defer cancel()
-	if horizon := now.Add(-keepVerdicts); txn.Sweep(ctx, l.inWaves(l.Cluster), spans, horizon) == nil {
-		_, _ = l.propose(l.ctx, &meta.Command{ForgetVerdicts: horizon}) // if this fails, the next leader does it
+	horizon := now.Add(-keepVerdicts)
+	if txn.Sweep(ctx, l.inWaves(l.Cluster), spans, horizon) != nil {
+		return
+	}
+	if _, err := l.propose(l.ctx, &meta.Command{ForgetVerdicts: horizon}); err == nil { // otherwise the next leader does it
 		l.Logger.Info("forgot the verdicts that no range needs")
 	}
 }
