@@ -48,6 +48,17 @@ Two deposits give 10,675 states. Three, with no change of leader and nothing for
 **It found a wrong read that the earlier design had too.** A leader is confirmed for a read, and pauses. Its successor prepares and commits an add. The old leader then previews a higher commit that it had prepared itself, and the read takes that row, which lacks the add.
 The simulation had passed 1,500 seeds, since its reads take no time. A read now takes only a preview that was there before its confirmation, and otherwise the store's row.
 
+## The sweep
+
+Aborts, and commits that no coordinator reported as finished, stay in the store. Once one is 15 minutes old, the meta leader has every range log that it needs no verdict on an attempt from over 5 minutes ago, and the group then forgets those.
+A range refuses while it is in doubt about such an attempt, or could still prepare one.
+
+`txn.TestNoOrderOfASweepTearsATransaction` searches every order of one attempt over two ranges, a younger holder, pleas, late outcomes and a sweep, on the product's machines. None of its 14,807 states tears the transaction, and each of three planted flaws does. It has no splits or changes of leader.
+Its first draft let a prepare arrive twice, and failed. So the protocol depends on a prepare being delivered at most once, as `txn.Cluster.Send` promises.
+
+**It could starve.** A leader first tried a sweep after a minute in office. With a power cut every 41 s, nothing was forgotten in 25 minutes and 39 terms (`whole.TestVerdictsAreForgottenThoughNoMetaLeaderLasts`).
+A leader now tries after a second, and doubles the pause up to that minute. A try wakes no range unless a verdict is due.
+
 ## Measured
 
 Each figure is from one run of `tidemark bench --dev`, with a round trip of 2 ms, on a host that other jobs kept busy.

@@ -46,9 +46,7 @@ func TestVerdictsAreForgottenThoughNoMetaLeaderLasts(t *testing.T) {
 			if time.Since(began) > 25*time.Minute {
 				c.Fatalf("no verdict has been forgotten in %d terms", c.Logged("leading the meta group"))
 			}
-			for terms := c.Logged("leading the meta group"); c.Logged("leading the meta group") == terms; c.AwaitWhole() {
-				cutPower(time.Second, c.Pick(c.Storage))
-			}
+			cutPower(time.Second, c.Storage...)
 		}
 		c.Clients.Rest(false)
 	})

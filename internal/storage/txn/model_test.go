@@ -25,7 +25,7 @@ var (
 	noVerdicts   = statemachine.Encode(nil, &meta.State{})
 )
 
-// records is a store for machines that never scan.
+// records is a store whose scans are in no order.
 type records struct {
 	statemachine.Store
 	values map[string][]byte
@@ -34,13 +34,29 @@ type records struct {
 func newRecords() records                      { return records{values: map[string][]byte{}} }
 func (r records) Get(key string) []byte        { return r.values[key] }
 func (r records) Set(key string, value []byte) { r.values[key] = value }
+func (r records) Delete(key string)            { delete(r.values, key) }
+
+func (r records) Scan(start, end string, yield func(key, value []byte) bool) {
+	for key, value := range r.values {
+		if start <= key && key < end && !yield([]byte(key), value) {
+			return
+		}
+	}
+}
 
 type leader struct {
 	*ranges.Range
 	records
 }
 
-func (l leader) log(c ranges.Command) { l.Apply(1, encode(c)) }
+func (l leader) log(c ranges.Command) ranges.Status {
+	return l.Apply(1, encode(c)).Reply.(*ranges.Result).Status
+}
+
+func depositOf(id ranges.TxnID, amount uint64) *ranges.Prepare {
+	writes := []ranges.Write{{Key: account, Adds: []ranges.Add{{Column: 1, Delta: schema.Number{Lo: amount}}}}}
+	return &ranges.Prepare{Txn: id, Anchor: account, Writes: writes, Joint: true, Judged: true}
+}
 
 func encode(c ranges.Command) []byte {
 	c.Key = account
@@ -109,9 +125,8 @@ func (b *bank) moves() (all []func()) {
 	for i := range b.deposits {
 		d, id := &b.deposits[i], ranges.TxnID{Serial: uint64(i), Began: 1}
 		when(!d.prepared && (i == 0 || b.deposits[i-1].prepared), func() {
-			writes := []ranges.Write{{Key: account, Adds: []ranges.Add{{Column: 1, Delta: schema.Number{Lo: 1 << i}}}}}
 			d.prepared, d.late = true, b.deposed
-			b.log(ranges.Command{Prepare: &ranges.Prepare{Txn: id, Anchor: account, Writes: writes, Joint: true, Judged: true}})
+			b.log(ranges.Command{Prepare: depositOf(id, 1<<i)})
 		})
 		for _, commit := range []bool{false, true} {
 			when(d.prepared && !d.judged, func() { d.judged, d.ts = true, b.plead(id, commit) })
@@ -144,9 +159,9 @@ func (b *bank) moves() (all []func()) {
 	return all
 }
 
-// showsAWrongRow reports whether a leader has a version that is not the sum of the deposits up to it.
+// isWrong reports whether a leader has a version that is not the sum of the deposits up to it.
 // Nobody reads what a deposed leader previews, but that must still agree with the prepares in its log.
-func (b *bank) showsAWrongRow() bool {
+func (b *bank) isWrong() bool {
 	return slices.ContainsFunc(b.serving(), func(l leader) bool {
 		v, sure := l.Latest(l.Get, account)
 		if !sure {
@@ -184,30 +199,36 @@ func appendAll(dst []byte, v reflect.Value) []byte {
 	return append(dst, ';')
 }
 
-// search visits every state. It reaches each anew from the first, since machines cannot be copied.
-func search(deposits int, flaw string) (states int, wrong bool) {
-	follow := func(path []byte) *bank {
-		b := newBank(deposits, flaw)
-		for _, move := range path {
-			b.moves()[move]()
-		}
-		return b
+func (b *bank) state() []byte {
+	state := fmt.Append(nil, b.deposits, b.deposed, b.findings, b.meta.Verdicts)
+	for _, l := range b.serving() {
+		state = appendAll(l.AppendState(state), reflect.ValueOf(l.Range).Elem().FieldByName("locks")) // they have the previews, which are not saved
 	}
+	return state
+}
+
+type model interface {
+	moves() []func()
+	state() []byte
+	isWrong() bool // it may use the model up
+}
+
+// search visits every state. It reaches each anew from the first, since machines cannot be copied.
+func search(first func() model) (states int, wrong bool) {
 	seed, seen := maphash.MakeSeed(), map[uint64]bool{}
 	for paths := [][]byte{nil}; len(paths) > 0; paths = paths[1:] {
-		b := follow(paths[0])
-		if b.showsAWrongRow() {
-			return len(seen), true
+		m := first()
+		for _, move := range paths[0] {
+			m.moves()[move]()
 		}
-		state := fmt.Append(nil, b.deposits, b.deposed, b.findings, b.meta.Verdicts)
-		for _, l := range b.serving() {
-			state = appendAll(l.AppendState(state), reflect.ValueOf(l.Range).Elem().FieldByName("locks")) // they have the previews, which are not saved
-		}
-		if hash := maphash.Bytes(seed, state); !seen[hash] {
+		if hash := maphash.Bytes(seed, m.state()); !seen[hash] {
 			seen[hash] = true
-			for move := range b.moves() {
+			for move := range m.moves() {
 				paths = append(paths, append(slices.Clip(paths[0]), byte(move)))
 			}
+		}
+		if m.isWrong() {
+			return len(seen), true
 		}
 	}
 	return len(seen), false
@@ -223,12 +244,12 @@ var threeDeposits = flag.Bool("three", false, "also search the orders of three d
 
 func TestNoOrderOfVerdictsAndFindingsShowsAWrongRow(t *testing.T) {
 	for deposits := 2; deposits == 2 || deposits == 3 && *threeDeposits; deposits++ {
-		states, wrong := search(deposits, "")
+		states, wrong := search(func() model { return newBank(deposits, "") })
 		must.Equal(t, "a wrong row is shown", wrong, false)
 		t.Log(deposits, "deposits:", states, "states")
 	}
 	for _, flaw := range []string{silentForgetting, aLatePlea, aLateGlance} {
-		_, wrong := search(2, flaw)
+		_, wrong := search(func() model { return newBank(2, flaw) })
 		must.Equal(t, "a wrong row is shown if "+flaw, wrong, true)
 	}
 }
