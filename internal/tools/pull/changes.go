@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 )
@@ -228,7 +227,7 @@ func (t *changesText) compare(ctx context.Context, earlier, later string) error 
 	was, now := readCopy(ctx, earlier), readCopy(ctx, later)
 	defer was.Close()
 	defer now.Close()
-	err = delta.Changes(table, format, delta.Copy{Name: earlier, Text: was}, delta.Copy{Name: later, Text: now}, func(change schema.Row) error {
+	err = eachChange(table, format, copyText{earlier, was}, copyText{later, now}, func(change schema.Row) error {
 		if chunk, t.export.Rows = changes.AppendLine(chunk, t.format, change), t.export.Rows+1; len(chunk) < copyBufferBytes {
 			return nil
 		}

@@ -1,4 +1,4 @@
-package delta
+package pull
 
 import (
 	"fmt"
@@ -29,8 +29,8 @@ func TestChangesBetweenCopies(t *testing.T) {
 		`{"memo":"a","id":9}` + "\n": `old begins with "{\"memo\":\"a\",\"id\":9}\n", and not with the table's header, "memo,id\n"`,
 	} {
 		var got []byte
-		old := Copy{"old", iotest.OneByteReader(strings.NewReader(earlier))}
-		err := Changes(table, base.CSV, old, Copy{"new", strings.NewReader(later)}, func(change schema.Row) error {
+		old := copyText{"old", iotest.OneByteReader(strings.NewReader(earlier))}
+		err := eachChange(table, base.CSV, old, copyText{"new", strings.NewReader(later)}, func(change schema.Row) error {
 			got = must.Get(table.Changes()).AppendLine(got, base.CSV, change)
 			return nil
 		})

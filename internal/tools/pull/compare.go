@@ -1,4 +1,4 @@
-package delta
+package pull
 
 import (
 	"bufio"
@@ -11,15 +11,18 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// Copy is the text of an export.
-type Copy struct {
-	Name string // for messages
-	Text io.Reader
+// longestLine is more than any row takes in either format.
+const longestLine = 3 * schema.MaxRowBytes
+
+// copyText is the text of an export.
+type copyText struct {
+	name string // for messages
+	io.Reader
 }
 
-// Changes yields, in key order, the rows of [schema.Table.Changes] that turn one copy of a table into another. Each is valid only during the call.
-// Unlike a [Base], the earlier copy decides the result, so it must be whole rows of the table in key order. It may be empty.
-func Changes(table *schema.Table, format base.Format, earlier, later Copy, yield func(schema.Row) error) error {
+// eachChange yields, in key order, the rows of [schema.Table.Changes] that turn one copy of a table into another. Each is valid only during the call.
+// The earlier copy decides the result, so it must be whole rows of the table in key order. It may be empty.
+func eachChange(table *schema.Table, format base.Format, earlier, later copyText, yield func(schema.Row) error) error {
 	was, now := newCursor(table, format, earlier), newCursor(table, format, later)
 	var change schema.Row
 	for was.err == nil && now.err == nil && (was.line != nil || now.line != nil) {
@@ -63,9 +66,9 @@ type cursor struct {
 
 var errCutShort = errors.New("it is cut short")
 
-func newCursor(table *schema.Table, format base.Format, of Copy) *cursor {
-	c := &cursor{table: table, format: format, name: of.Name, lines: bufio.NewScanner(of.Text)}
-	c.lines.Buffer(make([]byte, windowBytes), windowBytes)
+func newCursor(table *schema.Table, format base.Format, of copyText) *cursor {
+	c := &cursor{table: table, format: format, name: of.name, lines: bufio.NewScanner(of)}
+	c.lines.Buffer(make([]byte, longestLine), longestLine)
 	c.lines.Split(func(text []byte, atEnd bool) (int, []byte, error) {
 		if n := schema.RowLen(format, text); n > 0 {
 			return n, text[:n], nil
@@ -121,7 +124,7 @@ func (c *cursor) compare(other *cursor) int {
 }
 
 func (c *cursor) checkOrder() {
-	if before, err := keyOf(c.table, c.format, c.previous); err == nil && bytes.Compare(before, c.key) >= 0 {
+	if before, err := c.table.ParseLine(c.format, c.previous); err == nil && bytes.Compare(c.table.AppendKey(nil, before), c.key) >= 0 {
 		c.fail(errors.New("its key does not come after that of the row before"))
 	}
 }
