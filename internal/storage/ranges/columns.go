@@ -76,11 +76,17 @@ func (r *Range) unconverted() (int, Segment) {
 // convert converts rows until they come to so many bytes of NDJSON.
 func (r *Range) convert(bytes int64) (done Result) {
 	i, goal := r.unconverted()
+	unerased := func(s Segment) bool { return s.Erased < goal.Erased }
+	erasing := slices.ContainsFunc(r.state.Segments, unerased)
 	for ; i >= 0 && done.RowBytes < bytes; i, goal = r.unconverted() {
 		done.RowBytes += r.convertStart(i, goal, min(bytes-done.RowBytes, 1+r.state.SegmentBytes/2))
 		if segments := r.state.Segments; i > 0 && segments[i-1].absorb(segments[i], r.state.SegmentBytes*5/8) {
 			r.state.Segments = slices.Delete(segments, i, i+1)
 		}
+	}
+	if store, shreds := r.store.(statemachine.Shredder); shreds && erasing && !slices.ContainsFunc(r.state.Segments, unerased) {
+		store.Shred(within(statemachine.RowSpace, r.span()))
+		r.save = true
 	}
 	done.Waiting = i >= 0
 	return done

@@ -28,6 +28,7 @@ type Buffer struct {
 
 	rowOrder rowOrder
 	released []int // the indexes of the cleared intervals that may be left to a sweep
+	shredded []statemachine.Interval
 
 	admitted  int64   // the part of history for which room has been taken
 	claim     claim   // while it waits for room
@@ -210,6 +211,9 @@ func skipping(cleared []statemachine.Interval, yield func(key, value []byte) boo
 	return func(key, value []byte) bool { return covers(cleared, string(key)) || yield(key, value) }
 }
 
+// Shred implements [statemachine.Shredder]. The interval is compacted as a deleted one is that has been filled again.
+func (b *Buffer) Shred(in statemachine.Interval) { b.shredded = append(b.shredded, in) }
+
 // Bytes returns roughly how much is buffered.
 func (b *Buffer) Bytes() int { return b.bytes }
 
@@ -253,12 +257,13 @@ func (b *Buffer) Commit() {
 	s.committed(deleted, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(deleted)
+	s.reclaimer.note(b.shredded)
 	s.sweeper.note(marked)
 	if b.history > 0 {
 		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})
 	}
 
-	b.rowOrder = rowOrder{}
+	b.rowOrder, b.shredded = rowOrder{}, nil
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.writes, b.cleared, b.released, b.bytes, b.history, b.admitted = map[string]write{}, nil, nil, 0, 0, 0
