@@ -102,6 +102,11 @@ type Export struct {
 	// SHA256 is the hash of the export's bytes, if the client that finished it gave one. See [Client.FinishExport].
 	SHA256 string `json:"sha256,omitempty"`
 
+	// Encoder is set for Parquet and compressed text. Bytes then counts what it makes, and Checksum is that of the TextBytes which those stand for: NDJSON, for Parquet.
+	Encoder   string `json:"encoder,omitempty"`
+	TextBytes int64  `json:"text_bytes,omitempty"`
+	Parts     int    `json:"parts,omitempty"` // of a Parquet export; see [Client.Parts]
+
 	// Progress is set while the export is preparing, and runs from 0 to 1. Until then Rows, Bytes, Checksum and the URLs are not known.
 	Progress *float64 `json:"progress,omitempty"`
 

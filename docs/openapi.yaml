@@ -415,8 +415,25 @@ paths:
                         node: {type: string, description: The URL of the node that caches it.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/exports/{id}/parts:
+    parameters: [{$ref: "#/components/parameters/ExportID"}]
+    get:
+      operationId: listParts
+      summary: List a Parquet export's parts, in key order (admin, partner)
+      description: While the export is preparing, this lists the parts that have been made, whose URLs work at once. It waits some seconds for the next, and then gets 503.
+      parameters:
+        - {name: after, in: query, description: "The next of an earlier answer, or any part's name.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: At most 1,000 consecutive parts. There are none only after the last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Parts"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /download/{id}/{signature}/{name}:
-    description: An export's `url`. Use it as given.
+    description: >-
+      An export's or a part's `url`. Use it as given. A part or a compressed export takes only `offset`, `length`, `Range`, `If-Range` and `If-Match`,
+      and gets 412 from a node that cannot make the same bytes again. A Parquet export's own `url` lists its parts, as `listParts` does.
     parameters:
       - {$ref: "#/components/parameters/ExportID"}
       - {name: signature, in: path, required: true, schema: {type: string}}
@@ -878,6 +895,9 @@ components:
         Tidemark-Complete: {description: On the last page., schema: {type: boolean}}
       content:
         application/x-ndjson: {}
+        application/zstd: {}
+        application/vnd.apache.parquet: {}
+        application/json: {schema: {$ref: "#/components/schemas/Parts"}}
         text/csv: {}
         application/octet-stream: {}
     Error:
@@ -906,7 +926,28 @@ components:
     Timestamp: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
     Count: {type: integer, format: int64, minimum: 0}
     Checksum: {type: string, pattern: "^[0-9a-f]{16}$", description: The sum of the lines' CRC-32s modulo 2^64.}
-    Format: {type: string, enum: [ndjson, csv]}
+    Format: {type: string, enum: [ndjson, csv, parquet, ndjson.zst, csv.zst]}
+    Parts:
+      type: object
+      additionalProperties: false
+      required: [parts]
+      properties:
+        next: {type: string, description: More parts follow.}
+        parts:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, url, rows, bytes, offset, sha256, first_key, last_key]
+            properties:
+              name: {type: string, description: "Names sort in key order, and differ between instants."}
+              url: {type: string, description: "It names the node that caches the part, but its path works on any."}
+              rows: {$ref: "#/components/schemas/Count"}
+              bytes: {$ref: "#/components/schemas/Count"}
+              offset: {type: integer, description: "The sum of the bytes of the parts before it, which is what progress counts."}
+              sha256: {type: string, description: It is also the part's ETag.}
+              first_key: {description: "An object, or null in the one part of an export without rows."}
+              last_key: {description: Likewise.}
     Recovery:
       type: object
       additionalProperties: false
@@ -1054,7 +1095,7 @@ components:
         table: {type: string}
         format: {$ref: "#/components/schemas/Format"}
         state: {type: string, enum: [preparing, active, released, expired]}
-        progress: {type: number, minimum: 0, maximum: 1, description: "The share that has been measured, while it is preparing."}
+        progress: {type: number, minimum: 0, maximum: 1, description: "The share of the work that is done, while it is preparing."}
         reason: {$ref: "#/components/schemas/Reason"}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
@@ -1064,6 +1105,9 @@ components:
         rows: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Count"}
         checksum: {$ref: "#/components/schemas/Checksum"}
+        encoder: {type: string, description: "What makes Parquet or compressed text, with its version. The bytes are then those of all parts, or of the compressed file."}
+        text_bytes: {type: integer, description: "With an encoder, the length of the text that the checksum is of. For Parquet that is NDJSON. Absent if it is 0."}
+        parts: {type: integer, minimum: 1, description: How many a Parquet export has.}
         held_bytes: {$ref: "#/components/schemas/Count"}
         url: {type: string}
         urls: {type: array, minItems: 1, maxItems: 16, items: {type: string}}

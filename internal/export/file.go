@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -53,9 +55,10 @@ type Piece struct {
 type filePiece struct {
 	base.Extent
 	start, end int64
+	part       *meta.Part // if it is a chunk of one
 }
 
-func (p filePiece) isHeader() bool { return p.Totals.Rows == 0 }
+func (p filePiece) isHeader() bool { return p.Totals.Rows == 0 && p.part == nil }
 
 // Open returns the file of an export that the node's view shows as active. It does no I/O.
 func (s *Service) Open(id meta.ExportID) (*File, error) {
@@ -63,9 +66,13 @@ func (s *Service) Open(id meta.ExportID) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.fileIn(v, e)
+}
+
+func (s *Service) fileIn(v *meta.View, e *meta.Export) (*File, error) {
 	table, pinned := v.TableByID(e.Table), v.Pinned(e.TS, e.Table)
 	if table == nil || pinned == nil {
-		return nil, base.Errorf(base.Unavailable, "the instant of export %s is not pinned on this node", id)
+		return nil, base.Errorf(base.Unavailable, "the instant of export %s is not pinned on this node", e.ID)
 	}
 	f := &File{service: s, export: *e, id: fileOf(e), table: table.Schema, rows: base.Extent{Span: base.TableSpan(e.Table), Totals: pinned.Totals}}
 	if e.Recipe != nil {
@@ -75,9 +82,12 @@ func (s *Service) Open(id meta.ExportID) (*File, error) {
 		}
 		f.table, f.rows = recipe.Table(), base.Extent{Span: recipe.Keys, Totals: *e.Measured}
 	}
+	if e.Encoder != "" {
+		return f, nil
+	}
 	f.header = f.table.Header(e.Format)
 	if size := int64(len(f.header)) + f.rows.Totals.In[e.Format].Bytes; size != e.Size.Bytes {
-		return nil, fmt.Errorf("export %s promises %d bytes, but its instant has %d", id, e.Size.Bytes, size)
+		return nil, fmt.Errorf("export %s promises %d bytes, but its instant has %d", e.ID, e.Size.Bytes, size)
 	}
 	return f, nil
 }
@@ -106,6 +116,10 @@ func (f *File) Size() int64 { return f.export.Size.Bytes }
 func (f *File) Readable(ctx context.Context, offset int64) error {
 	if offset < int64(len(f.header)) || offset >= f.export.Confirmed {
 		return nil
+	}
+	if f.export.Encoder != "" {
+		_, err := f.chunkAt(ctx, offset)
+		return err
 	}
 	_, _, _, err := f.sectionAt(ctx, offset)
 	return err
@@ -172,6 +186,9 @@ func (f *File) describe(p filePiece) Piece {
 
 // pieceAt returns the piece that holds an offset below the file's size.
 func (f *File) pieceAt(ctx context.Context, offset int64) (filePiece, error) {
+	if f.export.Encoder != "" {
+		return f.chunkAt(ctx, offset)
+	}
 	if offset < int64(len(f.header)) {
 		return filePiece{end: int64(len(f.header))}, nil
 	}
@@ -185,7 +202,7 @@ func (f *File) pieceAt(ctx context.Context, offset int64) (filePiece, error) {
 		return filePiece{}, f.explain(err, sectionStart+section.Totals.In[f.id.format].Bytes)
 	}
 	j, start := pieces.Find(f.id.format, offset-sectionStart)
-	return filePiece{pieces.Extent(j), sectionStart + start, sectionStart + pieces.End(f.id.format, j)}, nil
+	return filePiece{Extent: pieces.Extent(j), start: sectionStart + start, end: sectionStart + pieces.End(f.id.format, j)}, nil
 }
 
 // sectionAt returns the index and the first offset of the section that holds an offset past
@@ -195,17 +212,22 @@ func (f *File) sectionAt(ctx context.Context, offset int64) (sections *layout.Ti
 	if err != nil {
 		return nil, 0, 0, f.explain(err, f.Size())
 	}
+	i, start = sections.Find(f.id.format, offset-int64(len(f.header)))
+	return sections, i, start + int64(len(f.header)), f.checkHeld(sections.Extent(i).Span.Start)
+}
+
+// checkHeld fails if the export has ended, or the rows at a key have been released.
+func (f *File) checkHeld(key base.Key) error {
 	v, e, err := f.service.active(f.export.ID)
 	if err != nil {
-		return nil, 0, 0, err
+		return err
 	}
-	i, start = sections.Find(f.id.format, offset-int64(len(f.header)))
 	for ts := range e.Holds {
-		if pinned := v.Pinned(ts, f.id.Table); pinned != nil && sections.Extent(i).Span.Start < pinned.From {
-			return nil, 0, 0, errReleased
+		if pinned := v.Pinned(ts, f.id.Table); pinned != nil && key < pinned.From {
+			return errReleased
 		}
 	}
-	return sections, i, start + int64(len(f.header)), nil
+	return nil
 }
 
 var errReleased = &base.Error{
@@ -223,6 +245,9 @@ func (f *File) explain(err error, end int64) error {
 		return ended
 	case end <= e.Confirmed:
 		return errReleased
+	case errors.Is(err, render.ErrOtherBytes):
+		return base.Errorf(base.PreconditionFailed,
+			"the part has left the cache, and this node's release cannot make the same bytes as the encoder %s did: create a new export", e.Encoder)
 	case e.Recipe != nil: // the cause may name keys and totals of rows that the export leaves out
 		return &concealed{base.Errorf(base.Unavailable, "part of the table cannot be read now"), err}
 	}
@@ -249,7 +274,7 @@ func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if last = err; base.CodeOf(err) == base.SnapshotExpired {
+		if last = err; base.CodeOf(err) == base.SnapshotExpired || base.CodeOf(err) == base.PreconditionFailed {
 			return err
 		}
 		f.service.metrics.Retries.Inc()
@@ -289,6 +314,9 @@ func (f *File) load(ctx context.Context, p filePiece, as form, round int, b *pie
 }
 
 func (f *File) request(p filePiece, as form) piece.Request {
+	if p.part != nil {
+		return f.partRequest(p.part, int((p.start-p.part.Offset)/piece.ChunkBytes), 0)
+	}
 	want := piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[f.id.format]}
 	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Columns: as.columns, Want: want, Entitled: as.entitled, From: p.Span.Start, Recipe: f.id.Recipe}
 }

@@ -333,6 +333,14 @@ func (n *liveNode) UsageOf(context.Context, []meta.ExportID) (meta.Usage, error)
 	return meta.Usage{}, nil
 }
 
+func (n *liveNode) ReportParts(context.Context, *meta.PartsReport) error {
+	return errors.ErrUnsupported
+}
+
+func (n *liveNode) Parts(context.Context, meta.PartsQuery) (meta.Parts, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (n *liveNode) ReportMeasurement(context.Context, *meta.Measurement) error {
 	return errors.ErrUnsupported
 }

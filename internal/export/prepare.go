@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -34,19 +35,19 @@ const (
 // preparer has the measurements that a node leads.
 type preparer struct {
 	mu          sync.Mutex
-	running     map[layout.Instant]*measuring
+	running     map[meta.PartsID]*preparing
 	quick, slow *semaphore.Weighted
 	changed     chan struct{} // has a token if there is a new view
 	ended       sync.WaitGroup
 }
 
-// measuring is one measurement in progress.
-type measuring struct {
-	layout.Instant
+// preparing is the making of one list of parts or, without an encoder, one measurement.
+type preparing struct {
+	meta.PartsID
 	stop    context.CancelFunc
-	exports []meta.ExportID // that wait for it; guarded by the preparer's mu
+	exports []*meta.Export // that wait for it; guarded by the preparer's mu
 	percent atomic.Int32
-	// window is zero unless it is the node's oldest measurement of its instant, which goes ahead of the others.
+	// A measurement's window is zero unless it is the node's oldest of its instant, which goes ahead of the others.
 	window atomic.Int32
 }
 
@@ -70,25 +71,30 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 	p := &s.preparer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	mine, oldest := map[layout.Instant]*measuring{}, map[layout.Instant]*measuring{}
+	mine, oldest, live := map[meta.PartsID]*preparing{}, map[layout.Instant]*preparing{}, s.source.LiveNodes()
+	var encoding []*preparing
 	for i := range v.Exports {
 		e := &v.Exports[i]
-		at := layout.InstantOf(e)
-		if !e.Preparing() || supply.Choose(s.source.LiveNodes(), string(at.Recipe)).ID != s.source.Self() {
+		at, name := awaitedBy(e)
+		if !e.Preparing() || supply.Choose(live, name).ID != s.source.Self() {
 			continue
 		}
 		if mine[at] == nil {
-			if mine[at] = p.running[at]; mine[at] == nil {
-				mine[at] = &measuring{Instant: at}
-			}
+			mine[at] = cmp.Or(p.running[at], &preparing{PartsID: at})
 			mine[at].exports = nil
+			if whole := layout.InstantOf(e).Whole(); at.Encoder != "" {
+				encoding = append(encoding, mine[at])
+			} else if oldest[whole] == nil {
+				oldest[whole] = mine[at]
+			}
 		}
-		if mine[at].exports = append(mine[at].exports, e.ID); oldest[at.Whole()] == nil {
-			oldest[at.Whole()] = mine[at]
-		}
+		mine[at].exports = append(mine[at].exports, e)
 	}
 	for _, m := range oldest {
 		m.window.Store(int32(max(1, measuringWindow/len(oldest))))
+	}
+	for _, m := range encoding {
+		m.window.Store(int32(max(1, partsPerNode*len(meta.Exporters(live))/len(encoding))))
 	}
 	for at, m := range p.running {
 		if mine[at] == nil {
@@ -103,15 +109,27 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 	p.running = mine
 }
 
-func (s *Service) start(ctx context.Context, m *measuring) {
+// awaitedBy returns the work that an export waits for if it is preparing, and the name that chooses its leader.
+func awaitedBy(e *meta.Export) (_ meta.PartsID, name string) {
+	if e.Unmeasured() {
+		return meta.PartsID{TS: e.TS, Table: e.Table, Recipe: e.Recipe.ID}, string(e.Recipe.ID)
+	}
+	return e.PartsID(), cmp.Or(string(e.RecipeID()), e.TableName)
+}
+
+func (s *Service) start(ctx context.Context, m *preparing) {
 	ctx, m.stop = context.WithCancel(ctx)
+	work := s.measure
+	if m.Encoder != "" {
+		work = s.encode
+	}
 	s.preparer.ended.Go(func() {
-		_ = s.persist(ctx, m, func(int) error { return s.measure(ctx, m) }) // it fails only once it has been stopped
+		_ = s.persist(ctx, m, func(int) error { return work(ctx, m) }) // it fails only once it has been stopped
 	})
 }
 
 // persist calls attempt until it succeeds, or ctx ends.
-func (s *Service) persist(ctx context.Context, m *measuring, attempt func(round int) error) error {
+func (s *Service) persist(ctx context.Context, m *preparing, attempt func(round int) error) error {
 	for round := 0; ; round++ {
 		err := contain.Call(func() error { return attempt(round) })
 		if s.logPanic(err); err == nil || ctx.Err() != nil {
@@ -124,7 +142,7 @@ func (s *Service) persist(ctx context.Context, m *measuring, attempt func(round 
 	}
 }
 
-func (s *Service) measure(ctx context.Context, m *measuring) error {
+func (s *Service) measure(ctx context.Context, m *preparing) error {
 	recipe, sources, err := s.supplier.Sources(ctx, m.TS, m.Recipe, base.TableSpan(m.Table))
 	if err != nil {
 		return err
@@ -167,8 +185,19 @@ func (p *preparer) progress() (list []meta.Activity) {
 	defer p.mu.Unlock()
 	for _, m := range p.running {
 		for i, percent := 0, m.percent.Load(); percent > 0 && i < len(m.exports); i++ {
-			list = append(list, meta.Activity{Export: m.exports[i], Prepared: int(percent)})
+			list = append(list, meta.Activity{Export: m.exports[i].ID, Prepared: overall(m.exports[i], int(percent))})
 		}
 	}
 	return list
+}
+
+// overall turns a percentage of the work that an export waits for into one of all its work. Measuring takes about as long as encoding.
+func overall(e *meta.Export, percent int) int {
+	switch {
+	case e.Recipe == nil || e.Encoder == "":
+		return percent
+	case e.Unmeasured():
+		return (percent + 1) / 2
+	}
+	return 50 + percent/2
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,9 @@ type fetch struct {
 }
 
 func (f *File) newReader(start, end int64) *reader {
+	if f.export.Encoder != "" {
+		return &reader{file: f, slicer: newSlicer(nil, start, end), arrived: true} // a chunk has no digest
+	}
 	return &reader{file: f, slicer: newSlicer(&f.service.unpacker, start, end)}
 }
 
@@ -206,7 +210,7 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 
 // pool returns where the file's pieces get their buffers. A small slice does not wait behind the hundreds of pieces that large exports ask for at once.
 func (f *File) pool() *piece.Pool {
-	if f.id.Recipe != "" && f.Size() <= piece.MaxBytes {
+	if f.id.Recipe != "" && cmp.Or(f.export.TextBytes, f.Size()) <= piece.MaxBytes {
 		return f.service.small
 	}
 	return f.service.reading

@@ -8,6 +8,7 @@
 //
 // A slice has no totals from the write path. It has a recipe, and is measured before it is served: see prepare.go.
 // Its sections and pieces then come from that measurement, and everything else is as for a whole table.
+// The rows of either may go through an encoder, to make Parquet or compressed text: see encode.go and parts.go.
 //
 // This package serves clients. The other jobs have packages of their own, each of which imports only those after it:
 // supply gets a piece to a node, cache keeps it, render makes it, and layout finds it. They share piece, pace and metrics.
@@ -29,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -73,16 +75,17 @@ const sweepRest, maxSweepRest = 20, 3 * time.Second
 
 // Service is one node's part in serving exports.
 type Service struct {
-	source   Source
-	pacer    *pace.Pacer
-	log      *slog.Logger
-	metrics  *metrics.Set
-	codec    *piece.Codec
-	unpacker unpacker
-	layouts  *layout.Layouts
-	renderer *render.Renderer
-	supplier *supply.Supplier
-	replies  *replies
+	source    Source
+	pacer     *pace.Pacer
+	log       *slog.Logger
+	metrics   *metrics.Set
+	codec     *piece.Codec
+	unpacker  unpacker
+	layouts   *layout.Layouts
+	renderer  *render.Renderer
+	supplier  *supply.Supplier
+	replies   *replies
+	partPages *lru.Cache[partPage, meta.Parts]
 
 	entitled              entitlements
 	activity              activity
@@ -110,7 +113,12 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	partPages, err := lru.New[partPage, meta.Parts](cfg.Memory.Count(keptPartPages))
+	if err != nil {
+		return nil, err
+	}
 	s := &Service{
+		partPages:   partPages,
 		replies:     replies,
 		comparisons: semaphore.NewWeighted(render.Slots(cfg.Memory)),
 		source:      cfg.Source,

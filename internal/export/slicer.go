@@ -13,7 +13,7 @@ const sendBytes = governor.MaxWrite
 
 // slicer turns frames into what a client is sent: the bytes from offset up to end, a slice at a time.
 type slicer struct {
-	unpacker    *unpacker
+	unpacker    *unpacker // nil for the frames of parts, which hold their bytes as they are
 	offset, end int64
 	scratch     *sliceBuffers
 	unpacked    int // bytes that were decompressed for the last slice
@@ -71,6 +71,9 @@ func (s *slicer) nextUnopened(c cursor) []byte {
 
 // extract appends part of a frame to out. A whole frame is not compressed again.
 func (s *slicer) extract(out, frame []byte, plainLen int64, part patch.Stretch, compress bool) (_ []byte, err error) {
+	if s.unpacker == nil {
+		return append(out, frame[part.Start:part.End]...), nil
+	}
 	codec, b := s.unpacker.codec, s.scratch
 	switch whole := part.Len() == plainLen; {
 	case whole && compress:

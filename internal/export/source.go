@@ -14,4 +14,8 @@ type Source interface {
 	supply.Source
 	// ReportMeasurement has the meta group make the exports active that wait for a measurement. It may be repeated.
 	ReportMeasurement(ctx context.Context, m *meta.Measurement) error
+	// ReportParts has the meta group list some parts. It may be repeated.
+	ReportParts(ctx context.Context, r *meta.PartsReport) error
+	// Parts returns those of some parts that the meta group lists.
+	Parts(ctx context.Context, q meta.PartsQuery) (meta.Parts, error)
 }

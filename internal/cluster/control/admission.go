@@ -145,6 +145,12 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	for _, e := range a.active {
 		s := lookup(l.exports, e.ID).speed
 		d := download{bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), lease: e.LeaseLeft(a.now, l.lastWalls).Seconds(), most: math.Inf(1)}
+		if e.Parts > 0 { // a forecast counts text, in which a newcomer's size is known
+			text := float64(e.TextBytes) / float64(e.Size.Bytes)
+			d.bytes, s.meanRate = text*d.bytes, text*s.meanRate
+		} else if e.Encoder != "" {
+			d.bytes = float64(e.TextBytes)
+		}
 		switch young := a.now.Sub(e.Created) < samplesAveraged*sampleEvery; {
 		case !d.running() || s.samples == 0 && !young:
 			continue

@@ -2123,8 +2123,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2150,61 +2150,65 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Deliveries == nil {
+	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Usage == false {
+	if z.Deliveries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.UsageOf == nil {
+	if z.Usage == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Retire == nil {
+	if z.UsageOf == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Recover == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Pleas == nil {
+	if z.Recover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Inquiry == nil {
+	if z.Pleas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Finished == nil {
+	if z.Inquiry == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Revocations == false {
+	if z.Finished == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Member == "" {
+	if z.Revocations == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Spare == nil {
+	if z.Member == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Belated == false {
+	if z.Spare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Without == nil {
+	if z.Belated == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Balance == false {
+	if z.Without == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Balance == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2281,6 +2285,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Parts"
+			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+			if z.Parts == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Parts.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Deliveries"
 			o = append(o, 0xaa, 0x44, 0x65, 0x6c, 0x69, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
 			if z.Deliveries == nil {
@@ -2293,12 +2310,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendBool(o, z.Usage)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "UsageOf"
 			o = append(o, 0xa7, 0x55, 0x73, 0x61, 0x67, 0x65, 0x4f, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UsageOf)))
@@ -2310,7 +2327,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2323,7 +2340,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			if z.Recover == nil {
@@ -2342,7 +2359,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Recover.Plan)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Pleas"
 			o = append(o, 0xa5, 0x50, 0x6c, 0x65, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pleas)))
@@ -2354,7 +2371,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Inquiry"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x71, 0x75, 0x69, 0x72, 0x79)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Inquiry)))
@@ -2366,7 +2383,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Finished"
 			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
@@ -2378,17 +2395,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Member"
 			o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Member)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Spare"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
 			if z.Spare == nil {
@@ -2401,12 +2418,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Belated"
 			o = append(o, 0xa7, 0x42, 0x65, 0x6c, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Belated)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Without"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x68, 0x6f, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Without)))
@@ -2418,7 +2435,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
@@ -2535,6 +2552,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Sections.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Sections")
+					return
+				}
+			}
+		case "Parts":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Parts = nil
+			} else {
+				if z.Parts == nil {
+					z.Parts = new(meta.PartsQuery)
+				}
+				bts, err = z.Parts.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts")
 					return
 				}
 			}
@@ -2802,6 +2836,12 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Sections.Msgsize()
 	}
+	s += 6
+	if z.Parts == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Parts.Msgsize()
+	}
 	s += 11
 	if z.Deliveries == nil {
 		s += msgp.NilSize
@@ -2854,8 +2894,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -2883,19 +2923,19 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Deliveries == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Findings == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.Recovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2992,7 +3032,14 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sections")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		// string "Parts"
+		o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+		o, err = z.Parts.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Deliveries"
 			o = append(o, 0xaa, 0x44, 0x65, 0x6c, 0x69, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
 			if z.Deliveries == nil {
@@ -3005,7 +3052,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			if z.Usage == nil {
@@ -3018,7 +3065,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Findings"
 			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
 			if z.Findings == nil {
@@ -3031,7 +3078,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Recovery"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
@@ -3203,6 +3250,12 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sections")
 				return
 			}
+		case "Parts":
+			bts, err = z.Parts.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
 		case "Deliveries":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3303,7 +3356,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Briefing.Msgsize()
 	}
-	s += 9 + z.Sections.Msgsize() + 11
+	s += 9 + z.Sections.Msgsize() + 6 + z.Parts.Msgsize() + 11
 	if z.Deliveries == nil {
 		s += msgp.NilSize
 	} else {

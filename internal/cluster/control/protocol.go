@@ -20,6 +20,7 @@ type Request struct {
 	Claim      *meta.Claim         `msg:",omitempty"`
 	Exports    []meta.ExportID     `msg:",omitempty"`
 	Sections   *SectionsOf         `msg:",omitempty"`
+	Parts      *meta.PartsQuery    `msg:",omitempty"`
 	Deliveries *meta.DeliveryQuery `msg:",omitempty"`
 	Usage      bool                `msg:",omitempty"`
 	UsageOf    []meta.ExportID     `msg:",omitempty"`
@@ -90,6 +91,7 @@ type Response struct {
 	Result     meta.Result
 	Briefing   *Briefing          `msg:",omitempty"`
 	Sections   meta.Sections      `msg:",omitempty"`
+	Parts      meta.Parts         `msg:",omitempty"`
 	Deliveries *meta.DeliveryPage `msg:",omitempty"`
 	Usage      *meta.Usage        `msg:",omitempty"`
 	Findings   *ranges.Findings   `msg:",omitempty"`

@@ -82,6 +82,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Deliveries = l.deliveries(*req.Deliveries)
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
+	case req.Parts != nil:
+		l.inspect(func(m *meta.Machine) { resp.Parts = m.Parts(*req.Parts) })
 	case req.Recover != nil:
 		resp.Recovery, resp.Result, err = l.recover(ctx, req.Recover)
 	case req.UsageOf != nil:
@@ -97,7 +99,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 // command applies a user's change, and tells the nodes.
 func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
 	result, err := l.apply(ctx, c)
-	if err != nil || result.Err != nil || c.Confirm != nil || c.Verdict != nil {
+	if err != nil || result.Err != nil || c.Confirm != nil || c.Parts != nil && !c.Parts.Completes() || c.Verdict != nil {
 		return result, err
 	}
 	l.requestHeartbeats()

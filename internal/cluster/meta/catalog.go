@@ -201,6 +201,11 @@ type Export struct {
 	Rows     int64
 	Size     base.Size // of the whole file, a CSV header included
 
+	// With an encoder, the file is a row of parts, and Size has the sum of their lengths and the checksum of the text that they stand for.
+	Encoder   base.Encoder `msg:",omitempty"`
+	Parts     int          `msg:",omitempty"` // zero until all are listed
+	TextBytes int64        `msg:",omitempty"`
+
 	Via       base.NodeID `msg:",omitempty"` // the node at which it was asked for
 	Created   base.Time
 	Deadline  base.Time
@@ -231,6 +236,7 @@ type ExportSpec struct {
 	Owner    KeyID
 	Table    string
 	Format   base.Format
+	Encoder  base.Encoder `msg:",omitempty"`
 	Snapshot string       // optional
 	Since    string       `msg:",omitempty"` // with Snapshot, it asks for the changes since this earlier one
 	Slice    schema.Slice `msg:",omitempty"`

@@ -1338,8 +1338,8 @@ func (z *Claim) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(60)
-	var zb0001Mask uint64 /* 60 bits */
+	zb0001Len := uint32(61)
+	var zb0001Mask uint64 /* 61 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1401,133 +1401,137 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.EndExport == nil {
+	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Confirm == nil {
+	if z.EndExport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Sent == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.DeleteSnapshot == "" {
+	if z.Sent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.CreateSchedule == nil {
+	if z.DeleteSnapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.DeleteSchedule == "" {
+	if z.CreateSchedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.CreateTable == nil {
+	if z.DeleteSchedule == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.DeleteTable == "" {
+	if z.CreateTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.CloseFirst == false {
+	if z.DeleteTable == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x40000000
 	}
-	if z.DeleteKey == "" {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ChangeKey == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.RotateKey == nil {
+	if z.ChangeKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Answering == nil {
+	if z.RotateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.BeginLoad == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.RenewLoad == "" {
+	if z.BeginLoad == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FinishLoad == "" {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.AbandonLoad == "" {
+	if z.FinishLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Hearing == nil {
+	if z.AbandonLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Verdict == nil {
+	if z.Hearing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
+	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000
+		zb0001Mask |= 0x100000000000
 	}
 	if z.Slowness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x400000000000
 	}
 	if z.Cordon == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask |= 0x800000000000
 	}
 	if z.SigningKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask |= 0x2000000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000
+		zb0001Mask |= 0x4000000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x8000000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000000
+		zb0001Mask |= 0x20000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000000
+		zb0001Mask |= 0x80000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000000
+		zb0001Mask |= 0x400000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000000
+		zb0001Mask |= 0x800000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000000
+		zb0001Mask |= 0x1000000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1766,6 +1770,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Parts"
+			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+			if z.Parts == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Parts.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -1778,7 +1795,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -1793,7 +1810,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -1805,12 +1822,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -1823,12 +1840,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -1841,12 +1858,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1858,7 +1875,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1871,12 +1888,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "ChangeKey"
 			o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
 			if z.ChangeKey == nil {
@@ -1889,7 +1906,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "RotateKey"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.RotateKey == nil {
@@ -1902,7 +1919,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1915,7 +1932,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1928,22 +1945,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Hearing"
 			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
 			if z.Hearing == nil {
@@ -1956,7 +1973,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1976,7 +1993,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -1991,7 +2008,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Slowness"
 			o = append(o, 0xa8, 0x53, 0x6c, 0x6f, 0x77, 0x6e, 0x65, 0x73, 0x73)
 			if z.Slowness == nil {
@@ -2010,7 +2027,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Slowness.Slow)
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -2029,12 +2046,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "SigningKey"
 			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
 			o = msgp.AppendBytes(o, z.SigningKey)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -2046,7 +2063,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2073,7 +2090,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2093,7 +2110,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2105,7 +2122,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2124,7 +2141,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2136,7 +2153,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2158,7 +2175,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2533,6 +2550,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Measurement.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Measurement")
+					return
+				}
+			}
+		case "Parts":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Parts = nil
+			} else {
+				if z.Parts == nil {
+					z.Parts = new(PartsReport)
+				}
+				bts, err = z.Parts.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts")
 					return
 				}
 			}
@@ -3262,6 +3296,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Measurement.Msgsize()
+	}
+	s += 6
+	if z.Parts == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Parts.Msgsize()
 	}
 	s += 10
 	if z.EndExport == nil {
@@ -4638,8 +4678,8 @@ func (z *Expel) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -4657,37 +4697,45 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Parts == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.TextBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	if z.SHA256 == "" {
-		zb0001Len--
-		zb0001Mask |= 0x800000
-	}
-	if z.CreatedAt == (time.Time{}) {
-		zb0001Len--
-		zb0001Mask |= 0x1000000
-	}
-	if z.EndedAt == (time.Time{}) {
-		zb0001Len--
-		zb0001Mask |= 0x2000000
-	}
-	if z.Sent == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Verified == false {
+	if z.CreatedAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.CrossedGap == false {
+	if z.EndedAt == (time.Time{}) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Leeway == 0 {
+	if z.Sent == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Doubt == 0 {
+	if z.Verified == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.CrossedGap == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.Leeway == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Doubt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4793,6 +4841,23 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Size")
 			return
 		}
+		// string "Encoder"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x63, 0x6f, 0x64, 0x65, 0x72)
+		o, err = z.Encoder.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoder")
+			return
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Parts"
+			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+			o = msgp.AppendInt(o, z.Parts)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "TextBytes"
+			o = append(o, 0xa9, 0x54, 0x65, 0x78, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.TextBytes)
+		}
 		// string "Via"
 		o = append(o, 0xa3, 0x56, 0x69, 0x61)
 		o, err = z.Via.MarshalMsg(o)
@@ -4840,42 +4905,42 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ended")
 			return
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "SHA256"
 			o = append(o, 0xa6, 0x53, 0x48, 0x41, 0x32, 0x35, 0x36)
 			o = msgp.AppendString(o, z.SHA256)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "CreatedAt"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.CreatedAt)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "EndedAt"
 			o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendTime(o, z.EndedAt)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendInt64(o, z.Sent)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Verified"
 			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Verified)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "CrossedGap"
 			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
 			o = msgp.AppendBool(o, z.CrossedGap)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Leeway"
 			o = append(o, 0xa6, 0x4c, 0x65, 0x65, 0x77, 0x61, 0x79)
 			o = msgp.AppendDuration(o, z.Leeway)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
@@ -5051,6 +5116,24 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Size")
 				return
 			}
+		case "Encoder":
+			bts, err = z.Encoder.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoder")
+				return
+			}
+		case "Parts":
+			z.Parts, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+		case "TextBytes":
+			z.TextBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TextBytes")
+				return
+			}
 		case "Via":
 			bts, err = z.Via.UnmarshalMsg(bts)
 			if err != nil {
@@ -5179,7 +5262,7 @@ func (z *Export) Msgsize() (s int) {
 	} else {
 		s += z.Measured.Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
+	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Encoder.Msgsize() + 6 + msgp.IntSize + 10 + msgp.Int64Size + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -5324,16 +5407,16 @@ func (z *ExportProgress) Msgsize() (s int) {
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Since == "" {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.CountOnly == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5356,10 +5439,17 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Format")
 			return
 		}
+		// string "Encoder"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x63, 0x6f, 0x64, 0x65, 0x72)
+		o, err = z.Encoder.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoder")
+			return
+		}
 		// string "Snapshot"
 		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 		o = msgp.AppendString(o, z.Snapshot)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Since"
 			o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
 			o = msgp.AppendString(o, z.Since)
@@ -5390,7 +5480,7 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Repeat"
 		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74)
 		o = msgp.AppendString(o, z.Repeat)
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "CountOnly"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x4f, 0x6e, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.CountOnly)
@@ -5447,6 +5537,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Format.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Format")
+				return
+			}
+		case "Encoder":
+			bts, err = z.Encoder.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoder")
 				return
 			}
 		case "Snapshot":
@@ -5517,7 +5613,7 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
 	return
 }
 
@@ -9316,6 +9412,442 @@ func (z *Outage) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0003 := range z.LostState {
 		s += z.LostState[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Extent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Extent")
+		return
+	}
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBytes(o, (z.SHA256)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Extent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.First.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.SHA256)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "SHA256")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Part) Msgsize() (s int) {
+	s = 1 + z.Extent.Msgsize() + z.First.Msgsize() + z.Last.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Parts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Parts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Parts, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Parts) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartsID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		// string "Recipe"
+		o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x69, 0x70, 0x65)
+		o, err = z.Recipe.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recipe")
+			return
+		}
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		// string "Encoder"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x63, 0x6f, 0x64, 0x65, 0x72)
+		o, err = z.Encoder.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoder")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartsID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Recipe":
+			bts, err = z.Recipe.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recipe")
+				return
+			}
+		case "Format":
+			bts, err = z.Format.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+		case "Encoder":
+			bts, err = z.Encoder.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoder")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartsID) Msgsize() (s int) {
+	s = 1 + 3 + z.TS.Msgsize() + 6 + z.Table.Msgsize() + 7 + z.Recipe.Msgsize() + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartsQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Of"
+	o = append(o, 0x83, 0xa2, 0x4f, 0x66)
+	o, err = z.Of.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendInt(o, z.From)
+	// string "Most"
+	o = append(o, 0xa4, 0x4d, 0x6f, 0x73, 0x74)
+	o = msgp.AppendInt(o, z.Most)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartsQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Of":
+			bts, err = z.Of.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Of")
+				return
+			}
+		case "From":
+			z.From, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "Most":
+			z.Most, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Most")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartsQuery) Msgsize() (s int) {
+	s = 1 + 3 + z.Of.Msgsize() + 5 + msgp.IntSize + 5 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartsReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Of"
+	o = append(o, 0x83, 0xa2, 0x4f, 0x66)
+	o, err = z.Of.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendInt(o, z.From)
+	// string "Parts"
+	o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0001 := range z.Parts {
+		o, err = z.Parts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartsReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Of":
+			bts, err = z.Of.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Of")
+				return
+			}
+		case "From":
+			z.From, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "Parts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			if cap(z.Parts) >= int(zb0002) {
+				z.Parts = (z.Parts)[:zb0002]
+			} else {
+				z.Parts = make(Parts, zb0002)
+			}
+			for za0001 := range z.Parts {
+				bts, err = z.Parts[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartsReport) Msgsize() (s int) {
+	s = 1 + 3 + z.Of.Msgsize() + 5 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Parts {
+		s += z.Parts[za0001].Msgsize()
 	}
 	return
 }

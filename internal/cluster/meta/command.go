@@ -43,6 +43,7 @@ type Command struct {
 
 	Claim          *Claim       `msg:",omitempty"` // without a new pin
 	Measurement    *Measurement `msg:",omitempty"`
+	Parts          *PartsReport `msg:",omitempty"`
 	EndExport      *EndExport   `msg:",omitempty"`
 	Confirm        *Confirm     `msg:",omitempty"`
 	Sent           []Sent       `msg:",omitempty"`

@@ -141,7 +141,7 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 	}
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
-		Table: table, TableName: spec.Table, Format: spec.Format, TS: ts, TakenAt: c.TakenAt,
+		Table: table, TableName: spec.Table, Format: spec.Format, Encoder: spec.Encoder, TS: ts, TakenAt: c.TakenAt,
 		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease), Leeway: c.Leeway,
 		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
 	}
@@ -160,6 +160,7 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 	if m.size(&e, spec); m.Format >= 4 {
 		e.CreatedAt = c.WallTime
 	}
+	m.shareParts(&e)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
 	m.countExport(spec.Owner)
 	return e
@@ -172,7 +173,7 @@ func (m *Machine) confirm(c *Confirm) Result {
 	case e.Ended != "":
 		return Result{Err: base.Expired(e.Ended)}
 	case e.Preparing():
-		return Result{Err: base.AsError(e.Refusal())}
+		return Result{Err: base.AsError(e.StillPreparing())}
 	case c.Offset > e.Size.Bytes:
 		return failure(base.PastEnd, "offset %d is past the export's end, %d", c.Offset, e.Size.Bytes)
 	case c.Offset <= e.Confirmed:
@@ -191,6 +192,9 @@ func (m *Machine) confirm(c *Confirm) Result {
 func (m *Machine) firstNeeded(e *Export, offset int64) base.Key {
 	if offset == e.Size.Bytes {
 		return base.TableSpan(e.Table).End
+	}
+	if e.Encoder != "" {
+		return m.partHolding(e, offset).Span.Start
 	}
 	sections, rows := m.fileSections(e)
 	needs, end := e.Needs, e.Size.Bytes-rows.In[e.Format].Bytes // of the header
@@ -244,6 +248,7 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 	}
 	m.Catalog.Exports = m.withoutLongEnded(append(rest, ended...))
 	m.dropMeasurements(ended)
+	m.dropParts(ended)
 	m.trimPins()
 }
 

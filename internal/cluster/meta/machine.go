@@ -32,6 +32,7 @@ const (
 	finishedLoadSpace  = statemachine.MetaSpace + "l"
 	exportCountSpace   = statemachine.MetaSpace + "c"
 	measurementSpace   = statemachine.MetaSpace + "m"
+	partsSpace         = statemachine.MetaSpace + "p"
 	evictionSpace      = statemachine.MetaSpace + "v"
 	deliverySpace      = statemachine.MetaSpace + "x"
 	deliveryIndexSpace = statemachine.MetaSpace + "y"
@@ -197,6 +198,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.claim(*c.Claim, 0)
 	case c.Measurement != nil:
 		m.measure(c.Measurement)
+	case c.Parts != nil:
+		return m.addParts(c.Parts)
 	case c.EndExport != nil:
 		m.endExport(c.EndExport)
 	case c.Sent != nil:

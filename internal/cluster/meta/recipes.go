@@ -55,10 +55,13 @@ func (e *Export) RecipeID() base.RecipeID {
 	return e.Recipe.ID
 }
 
-// Sized reports whether the export's rows and size are known.
-func (e *Export) Sized() bool { return e.Recipe == nil || e.Measured != nil }
+// Unmeasured reports whether the export has a recipe whose rows are not known.
+func (e *Export) Unmeasured() bool { return e.Recipe != nil && e.Measured == nil }
 
-// Preparing reports whether the export waits to be measured.
+// Sized reports whether the export's rows and size are known.
+func (e *Export) Sized() bool { return !e.Unmeasured() && (e.Encoder == "" || e.Parts > 0) }
+
+// Preparing reports whether the export waits to be measured, or for its parts.
 func (e *Export) Preparing() bool { return e.Ended == "" && !e.Sized() }
 
 // recipeFor returns the recipe of an export of a table, and its selection. Both are nil if the export is whole.
@@ -113,7 +116,7 @@ func (m *Machine) size(e *Export, spec *ExportSpec) {
 	if keys := selection.KeySpans(e.Table); len(keys) > 0 {
 		m.need(e, keys[0].Start)
 	}
-	if i := slices.IndexFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) && o.Sized() }); i >= 0 {
+	if i := slices.IndexFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) && !o.Unmeasured() }); i >= 0 {
 		e.setMeasured(selection, *m.Catalog.Exports[i].Measured)
 	}
 }
@@ -128,6 +131,9 @@ func (e *Export) setSize(table *schema.Table, rows base.Totals) {
 	e.Rows, e.Size = rows.Rows, rows.In[e.Format]
 	e.Size.Bytes += int64(len(header))
 	e.Size.Checksum += schema.Checksum(header)
+	if e.Encoder != "" {
+		e.TextBytes, e.Size.Bytes = e.Size.Bytes, 0
+	}
 }
 
 func (e *Export) setMeasured(selection *schema.Selection, rows base.Totals) {
@@ -160,7 +166,7 @@ func (c *Catalog) Measure(made *Measurement) bool {
 	var selection *schema.Selection
 	for i := range c.Exports {
 		e := &c.Exports[i]
-		if !e.Preparing() || e.TS != made.TS || e.Recipe.ID != made.Recipe {
+		if e.Ended != "" || !e.Unmeasured() || e.TS != made.TS || e.Recipe.ID != made.Recipe {
 			continue
 		}
 		if selection == nil {

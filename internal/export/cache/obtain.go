@@ -35,6 +35,9 @@ func (c *Cache) Find(req piece.Request) (_ Obtained, ok bool) {
 	return Obtained{e.holds, e, c}, true
 }
 
+// Has reports whether a piece is in the cache.
+func (c *Cache) Has(req piece.Request) bool { return c.exact(req) != nil }
+
 // FillFunc puts a piece into a cache, if there is room. It says what b holds, if it has put the piece there too.
 type FillFunc func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error)
 

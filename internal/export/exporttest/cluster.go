@@ -46,6 +46,7 @@ type Options struct {
 	ExportNodes        int // follow the others, and have no observers
 	Rows, RowsPerPiece int
 	CacheBytes         int64
+	SegmentBytes       int64 // only sets the length of parts
 }
 
 // Cluster is some nodes that share a catalog.
@@ -62,7 +63,8 @@ type Cluster struct {
 	mu   sync.Mutex
 	view atomic.Pointer[meta.View]
 
-	measured sync.Map // base.RecipeID to meta.Sections
+	measured sync.Map                    // base.RecipeID to meta.Sections
+	parts    map[meta.PartsID]meta.Parts // guarded by mu
 }
 
 // Node is an [export.Source], and the service that reads from it.
@@ -91,10 +93,11 @@ type Node struct {
 // Start runs a cluster until the test ends.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	c := &Cluster{Table: must.Get(schema.Compile(Ledger))}
+	c := &Cluster{Table: must.Get(schema.Compile(Ledger)), parts: map[meta.PartsID]meta.Parts{}}
 	c.fill(o)
 	catalog := meta.Catalog{
-		Tables: []meta.Table{{ID: TableID, Definition: c.Table.Definition()}},
+		SegmentBytes: o.SegmentBytes,
+		Tables:       []meta.Table{{ID: TableID, Definition: c.Table.Definition()}},
 		Pins: []meta.Pin{{TS: TS, Ready: true, Tables: []meta.PinnedTable{
 			{Table: TableID, Totals: c.extent(0, o.Rows+1).Totals, From: base.TableSpan(TableID).Start},
 		}}},
@@ -222,6 +225,22 @@ func (c *Cluster) Slice(f base.Format, slice schema.Slice) meta.ExportID {
 		catalog.Exports = append(catalog.Exports, e)
 	})
 	return e.ID
+}
+
+// Encode adds an export with an encoder, which is preparing. It has the rows and the format of an active one.
+func (c *Cluster) Encode(like meta.ExportID, encoder base.Encoder) meta.Export {
+	e := *c.view.Load().Export(like)
+	e.Encoder, e.TextBytes, e.Size.Bytes = encoder, e.Size.Bytes, 0
+	c.Change(func(catalog *meta.Catalog) {
+		e.ID = meta.ExportID(fmt.Sprintf("e%d", catalog.Version))
+		catalog.Exports = append(catalog.Exports, e)
+	})
+	return e
+}
+
+// ChangeParts changes the list of an export's parts. No node may have read it yet.
+func (c *Cluster) ChangeParts(e meta.Export, change func(meta.Parts)) {
+	c.Change(func(*meta.Catalog) { change(c.parts[e.PartsID()]) })
 }
 
 // Prepared reports whether an export has been measured.

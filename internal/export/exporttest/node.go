@@ -90,6 +90,26 @@ func (n *Node) ReportMeasurement(_ context.Context, m *meta.Measurement) error {
 	return nil
 }
 
+// ReportParts implements [export.Source].
+func (n *Node) ReportParts(_ context.Context, r *meta.PartsReport) error {
+	n.cluster.Change(func(catalog *meta.Catalog) {
+		listed := n.cluster.parts[r.Of]
+		listed = append(listed, r.Parts[min(len(listed)-r.From, len(r.Parts)):]...)
+		if n.cluster.parts[r.Of] = listed; r.Completes() {
+			catalog.Encoded(r.Of, len(listed), listed[len(listed)-1].End())
+		}
+	})
+	return nil
+}
+
+// Parts implements [export.Source].
+func (n *Node) Parts(_ context.Context, q meta.PartsQuery) (meta.Parts, error) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	listed := n.cluster.parts[q.Of]
+	return slices.Clone(listed[min(q.From, len(listed)):min(q.From+q.Most, len(listed))]), nil
+}
+
 // Pieces implements [export.Source].
 func (n *Node) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
 	return slices.DeleteFunc(slices.Clone(n.cluster.Pieces), func(e base.Extent) bool { return !section.Overlaps(e.Span) }), nil

@@ -37,6 +37,7 @@ const (
 	Packing         // them into a sorted copy; it is charged, and not counted
 	Sifting         // the rows of a sorted copy
 	Measuring       // a slice's rows, as NDJSON
+	Encoding        // the pages or the text of a part
 	Comparing
 	Inspecting
 	Unpacking
@@ -50,7 +51,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Sifting: 1, Measuring: 1.5,
+	Sorting: 5, Packing: 1, Sifting: 1, Measuring: 1.5, Encoding: 4,
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
@@ -75,7 +76,7 @@ type Pacer struct {
 func New(g Governor, m *metrics.Set) *Pacer {
 	return &Pacer{governor: g, counters: [workKinds]prometheus.Counter{
 		Rendering: m.Rendered, Formatting: m.Rendered, Scanning: m.Scanned, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
-		Sorting: m.Sorted, Sifting: m.Sifted, Measuring: m.Measured,
+		Sorting: m.Sorted, Sifting: m.Sifted, Measuring: m.Measured, Encoding: m.Encoded,
 		FromCache: m.CacheRead, ToCache: m.CacheWritten, ToPeer: m.ToPeers, ToClient: m.ToClients,
 	}}
 }

@@ -174,6 +174,85 @@ func (z *Contents) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Encoded) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBytes(o, (z.SHA256)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Encoded) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.First.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.SHA256)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "SHA256")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Encoded) Msgsize() (s int) {
+	s = 1 + z.First.Msgsize() + z.Last.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Entitlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -323,10 +402,98 @@ func (z *Offer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Encoder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Encoder")
+		return
+	}
+	o, err = z.Totals.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Totals")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsFirst)
+	o = msgp.AppendBytes(o, (z.SHA256)[:])
+	o = msgp.AppendInt(o, z.Chunk)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Encoder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Totals.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Totals")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFirst")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.SHA256)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "SHA256")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Chunk, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Part) Msgsize() (s int) {
+	s = 1 + z.Encoder.Msgsize() + z.Totals.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -386,6 +553,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Gain)
+	o, err = z.Part.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Part")
+		return
+	}
 	return
 }
 
@@ -590,6 +762,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Part.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -604,15 +784,15 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 3 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Since.Msgsize() + msgp.Int64Size
+	s = 3 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Since.Msgsize() + msgp.Int64Size + z.Part.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -679,6 +859,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Measured[za0004].Cut)
 	}
 	o = msgp.AppendBool(o, z.Slow)
+	o, err = z.Encoded.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Encoded")
+		return
+	}
 	return
 }
 
@@ -957,6 +1142,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Encoded.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -987,7 +1180,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0004 := range z.Measured {
 		s += 1 + z.Measured[za0004].Start.Msgsize() + z.Measured[za0004].Totals.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.Encoded.Msgsize()
 	return
 }
 

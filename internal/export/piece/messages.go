@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace digest.Hash with:digestBytes
 //msgp:shim Entitlement as:uint64 using:uint64/Entitlement
-//msgp:vartuple Request Offer Change Result Contents Tally Tag Run
+//msgp:vartuple Request Offer Change Result Contents Tally Tag Run Part Encoded
 
 // Entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
 // The zero value allows none, so that client is never sent patches.
@@ -48,7 +48,25 @@ type Request struct {
 	Since base.Timestamp
 	Gain  int64
 
+	Part Part
+
 	SortedBy string `msg:"-"` // see [ID]
+}
+
+// Part, unless it has no encoder, asks for a part of the request's span, or for a chunk of that.
+type Part struct {
+	Encoder base.Encoder
+	Totals  base.Totals
+	IsFirst bool     // of its export
+	SHA256  [32]byte // zero until it has been listed
+	Chunk   int
+}
+
+// Encoded describes a part that has been made.
+type Encoded struct {
+	First, Last base.Key // of its rows
+	Bytes       int64
+	SHA256      [32]byte
 }
 
 // Unfinished reports whether there may be rows from r.From on. The keys after a piece's last row can be any number of ranges.
@@ -58,7 +76,12 @@ func (r Request) Unfinished() bool { return r.From < r.Span.End && r.Done.Rows <
 func (r Request) MaxRowBytes() int64 { return 6 * r.Want.Size.Bytes }
 
 // Piece returns what the request is for.
-func (r Request) Piece() ID { return ID{r.Format, r.Span, r.Columns, r.Recipe, r.SortedBy} }
+func (r Request) Piece() ID {
+	return ID{
+		Format: r.Format, Span: r.Span, Columns: r.Columns, Recipe: r.Recipe, SortedBy: r.SortedBy,
+		Encoder: r.Part.Encoder, Sum: [8]byte(r.Part.SHA256[:]), Chunk: r.Part.Chunk,
+	}
+}
 
 // Offer describes a rendering of the same piece at another instant, which the asker has.
 // The zero value offers nothing.
@@ -110,6 +133,8 @@ type Result struct {
 	// Measured answers a request to measure, as far as End.
 	Measured []Run
 	Slow     bool // that took a scan, or more reading than a small slice does
+
+	Encoded Encoded // answers a request for a part
 }
 
 // Run is consecutive rows of a measured export.

@@ -17,6 +17,10 @@ type ID struct {
 	Recipe base.RecipeID
 	// SortedBy is set for a sorted copy of some pieces, which no client is ever sent. It names the order.
 	SortedBy string
+	// Encoder is set for a chunk of a part. Sum begins the hash of that part, so no other bytes are ever taken for it.
+	Encoder base.Encoder
+	Sum     [8]byte
+	Chunk   int
 }
 
 // TableKeyLen is how much of a key names its table.

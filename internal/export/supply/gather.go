@@ -55,21 +55,14 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 
 // renderGathered appends a whole piece of a measured export to b.
 func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
-	recipe, sources, err := s.Sources(ctx, req.TS, req.Recipe, req.Span)
+	recipe, _, err := s.recipeAt(ctx, req.TS, req.Span.Start.Table(), req.Recipe)
 	if err != nil {
 		return piece.Result{}, 0, err
 	}
-	ask := func(ctx context.Context, part piece.Request) (derived, error) {
-		part.Span = overlap(part.Span, req.Span)
-		part.From, part.Want, part.Round = part.Span.Start, req.Want, req.Round
-		return s.askSection(ctx, part)
-	}
 	rows := piece.SpareFrames.Grow(nil, 0)
 	defer func() { piece.SpareFrames.Put(rows) }()
-	err = pace.InOrder(ctx, sources, gatherWindow, ask, func(got derived) error {
-		if rows = append(rows, got.rows...); int64(len(rows)) > req.MaxRowBytes() {
-			return errSurplus
-		}
+	err = s.gather(ctx, req, func(more []byte) error {
+		rows = append(rows, more...)
 		return nil
 	})
 	if err != nil {
@@ -79,6 +72,26 @@ func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *pie
 	return res, s.source.Self(), err
 }
 
+// gather hands take the stored rows that a recipe makes of a request's span, in key order.
+func (s *Supplier) gather(ctx context.Context, req piece.Request, take func(rows []byte) error) error {
+	_, sources, err := s.Sources(ctx, req.TS, req.Recipe, req.Span)
+	if err != nil {
+		return err
+	}
+	ask := func(ctx context.Context, part piece.Request) (derived, error) {
+		part.Span = overlap(part.Span, req.Span)
+		part.From, part.Want, part.Round = part.Span.Start, req.Want, req.Round
+		return s.askSection(ctx, part)
+	}
+	room := req.MaxRowBytes()
+	return pace.InOrder(ctx, sources, gatherWindow, ask, func(got derived) error {
+		if room -= int64(len(got.rows)); room < 0 {
+			return errSurplus
+		}
+		return take(got.rows)
+	})
+}
+
 // derived is the answer of a section's home.
 type derived struct {
 	piece.Result
@@ -86,22 +99,29 @@ type derived struct {
 }
 
 // askSection puts a request to the home of its section, or to other nodes if that fails.
-func (s *Supplier) askSection(ctx context.Context, req piece.Request) (got derived, failures error) {
+func (s *Supplier) askSection(ctx context.Context, req piece.Request) (derived, error) {
 	section, err := s.sectionOf(ctx, req)
 	if err != nil {
-		return got, err
+		return derived{}, err
 	}
+	return s.askInTurn(ctx, func() meta.Node { return s.sectionHome(section.Span) }, func(node meta.Node) (derived, error) {
+		if node.ID == s.source.Self() {
+			return s.answerHere(ctx, s.derive, req)
+		}
+		return s.deriveAt(ctx, node, req)
+	})
+}
+
+// askInTurn asks the best node. If that fails it asks the one that is best by then, and at last this one.
+func (s *Supplier) askInTurn(ctx context.Context, best func() meta.Node, ask func(meta.Node) (derived, error)) (_ derived, failures error) {
 	var asked []base.NodeID
-	for _, choose := range []func(base.Span) meta.Node{s.sectionHome, s.sectionHome, s.itself} {
-		node := choose(section.Span)
+	for _, choose := range []func() meta.Node{best, best, s.itself} {
+		node := choose()
 		if slices.Contains(asked, node.ID) {
 			continue
 		}
-		if asked = append(asked, node.ID); node.ID == s.source.Self() {
-			got, err = s.deriveHere(ctx, req)
-		} else {
-			got, err = s.deriveAt(ctx, node, req)
-		}
+		asked = append(asked, node.ID)
+		got, err := ask(node)
 		if err == nil || ctx.Err() != nil {
 			return got, errors.Join(err, context.Cause(ctx))
 		}
@@ -110,7 +130,7 @@ func (s *Supplier) askSection(ctx context.Context, req piece.Request) (got deriv
 	return derived{}, failures
 }
 
-func (s *Supplier) itself(base.Span) meta.Node { return meta.Node{ID: s.source.Self()} }
+func (s *Supplier) itself() meta.Node { return meta.Node{ID: s.source.Self()} }
 
 // sectionHome returns the node that keeps a section's sorted copies. That is the one with its observer if that works, so that no row crosses the network to be sorted.
 func (s *Supplier) sectionHome(section base.Span) meta.Node {
@@ -143,8 +163,8 @@ func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Reque
 	return derived{res, b.Rows}, err
 }
 
-// deriveHere answers a request on this node. It gives up, as a peer would, if the node's disk is stuck.
-func (s *Supplier) deriveHere(ctx context.Context, req piece.Request) (derived, error) {
+// answerHere answers a request on this node. It gives up, as a peer would, if the node's disk is stuck.
+func (s *Supplier) answerHere(ctx context.Context, produce producer, req piece.Request) (derived, error) {
 	ctx, cancel := context.WithCancel(pace.Apart(ctx))
 	defer cancel()
 	var got derived
@@ -153,7 +173,7 @@ func (s *Supplier) deriveHere(ctx context.Context, req piece.Request) (derived, 
 		ctx, unfollow := s.pacer.Follow(ctx)
 		defer unfollow()
 		b := new(piece.Buffer)
-		got.Result, err = s.derive(ctx, req, b)
+		got.Result, err = produce(ctx, req, b)
 		got.rows = b.Rows
 		return err
 	}, func(err error) { done <- err })

@@ -74,6 +74,9 @@ func (s *Supplier) borrow(ctx context.Context, home meta.Node, req piece.Request
 
 // fill is a [cache.FillFunc] that asks the replicas, for no more than edits if it can.
 func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+	if req.Part.Encoder != "" {
+		return s.fillChunk(ctx, req, b)
+	}
 	s.metrics.Assembled.Inc()
 	var old *cache.Entry
 	// A retry starts from nothing, in case the old rendering is what was wrong.

@@ -26,9 +26,11 @@ import (
 // from a dead one within a second, and from one behind a slow link, and is not given up on, which would only add to the load.
 // A call has no other limit on its time, so a node whose disk is stuck falls silent too.
 const (
-	piecePath  = "/export/v4/piece"  // a whole, checked piece from its home
-	renderPath = "/export/v4/render" // the first part of a span from a replica
-	derivePath = "/export/v4/derive" // a recipe's rows in a section, or their runs, from the section's home
+	piecePath    = "/export/v4/piece"    // a whole, checked piece from its home
+	renderPath   = "/export/v4/render"   // the first part of a span from a replica
+	derivePath   = "/export/v4/derive"   // a recipe's rows in a section, or their runs, from the section's home
+	describePath = "/export/v4/describe" // a part's length and hash, from its home
+	encodePath   = "/export/v4/encode"   // a whole part, from the node that has its rows
 
 	keepAliveEvery = 150 * time.Millisecond
 	firstPatience  = 900 * time.Millisecond // how long a peer may be silent; it grows with each round
@@ -150,8 +152,11 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	return w.r.Read(p)
 }
 
+// producer answers a request, and puts what follows the result in a buffer.
+type producer = func(context.Context, piece.Request, *piece.Buffer) (piece.Result, error)
+
 // peerHandler answers requests with what produce puts in a buffer from the given pool.
-func (s *Supplier) peerHandler(buffers *piece.Pool, produce func(context.Context, piece.Request, *piece.Buffer) (piece.Result, error)) http.HandlerFunc {
+func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		req, err := readRequest(r.Body)
 		defer piece.SpareIndexes.Put(req.Offer.IndexData)

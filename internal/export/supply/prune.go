@@ -28,10 +28,16 @@ type demand map[base.TableID][]unread
 
 // unread is the rest of an export's file.
 type unread struct {
-	ts     base.Timestamp
-	format base.Format
-	from   base.Key
-	recipe base.RecipeID
+	ts      base.Timestamp
+	format  base.Format
+	from    base.Key
+	recipe  base.RecipeID
+	encoder base.Encoder
+}
+
+// takesForm reports whether the export has the format and the encoder of a piece. A sorted copy has neither, and a Parquet part no format.
+func (f unread) takesForm(id piece.ID) bool {
+	return id.SortedBy != "" || f.encoder == id.Encoder && (f.format == id.Format || id.Encoder.IsParquet())
 }
 
 // serves reports whether a piece or a sorted copy can be of use to an export with a recipe, or with none.
@@ -47,7 +53,7 @@ func demandIn(v *meta.View) demand {
 	for i := range v.Exports {
 		e := &v.Exports[i]
 		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
-			d[e.Table] = append(d[e.Table], unread{e.TS, e.Format, pinned.From, e.RecipeID()})
+			d[e.Table] = append(d[e.Table], unread{e.TS, e.Format, pinned.From, e.RecipeID(), e.Encoder})
 		}
 	}
 	for _, files := range d {
@@ -60,7 +66,7 @@ func demandIn(v *meta.View) demand {
 func (d demand) needs(id piece.ID, from, until base.Timestamp) bool {
 	files := d[id.Span.Start.Table()]
 	for i := sort.Search(len(files), func(i int) bool { return files[i].ts >= from }); i < len(files) && files[i].ts < until; i++ {
-		if f := files[i]; serves(id, f.recipe) && (f.format == id.Format || id.SortedBy != "") && id.Span.Start >= f.from {
+		if f := files[i]; serves(id, f.recipe) && f.takesForm(id) && id.Span.Start >= f.from {
 			return true
 		}
 	}

@@ -177,7 +177,7 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		return sorting.Add(ctx, len(row))
 	}
 	// checked repeats a scan until its rows match their totals.
-	checked := func(span base.Span, scan func(round int) (got, want piece.Tally, _ error)) error {
+	checked := func(span base.Span, scan func(round int) (got, want piece.Tally, _ error)) (mismatch error) {
 		had := builder.Len()
 		for round := range scanRounds {
 			got, want, err := scan(round)
@@ -185,14 +185,13 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 				return err
 			}
 			builder.Truncate(had)
-			s.metrics.Mismatches.Inc()
-			s.log.Error("a scanned piece does not match its totals", "ts", ts, "start", fmt.Sprintf("%x", span.Start), "got", got, "want", want)
+			mismatch = s.checkRows(ts, span, got, want)
 		}
-		return fmt.Errorf("the rows from key %x do not match their totals", span.Start)
+		return mismatch
 	}
 	for p := range from.pieces {
 		err := checked(p.Span, func(round int) (got, want piece.Tally, err error) {
-			req := piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: asCSV(p.Totals), Format: base.CSV, Round: round}
+			req := storedRequest(ts, p, round)
 			got, err = s.scanStored(ctx, table, req, add)
 			return got, req.Want, err
 		})
@@ -218,14 +217,33 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 
 func asCSV(t base.Totals) piece.Tally { return piece.Tally{Rows: t.Rows, Size: t.In[base.CSV]} }
 
-// scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
-func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
+func storedRequest(ts base.Timestamp, p base.Extent, round int) piece.Request {
+	return piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: asCSV(p.Totals), Format: base.CSV, Round: round}
+}
+
+// checkRows fails, and logs that, unless some rows have matched their totals.
+func (s *Supplier) checkRows(ts base.Timestamp, span base.Span, got, want piece.Tally) error {
+	if got == want {
+		return nil
+	}
+	s.metrics.Mismatches.Inc()
+	s.log.Error("a scanned piece does not match its totals", "ts", ts, "start", fmt.Sprintf("%x", span.Start), "got", got, "want", want)
+	return fmt.Errorf("the rows from key %x do not match their totals", span.Start)
+}
+
+// tallying returns a function that adds a row to sum, and yields it.
+func tallying(table *schema.Table, f base.Format, sum *piece.Tally, yield func(schema.Row) error) func(schema.Row) error {
 	var line []byte
-	count := func(row schema.Row) error {
-		line = table.AppendLine(line[:0], req.Format, row)
-		req.Done.Add(piece.Tally{Rows: 1, Size: base.Size{Bytes: int64(len(line)), Checksum: schema.Checksum(line)}})
+	return func(row schema.Row) error {
+		line = table.AppendLine(line[:0], f, row)
+		sum.Add(piece.Tally{Rows: 1, Size: base.Size{Bytes: int64(len(line)), Checksum: schema.Checksum(line)}})
 		return yield(row)
 	}
+}
+
+// scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
+func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
+	count := tallying(table, req.Format, &req.Done, yield)
 	for req.Unfinished() {
 		part, err := s.fetchStored(ctx, req, count)
 		if err != nil {

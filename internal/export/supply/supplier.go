@@ -91,11 +91,13 @@ type Supplier struct {
 	closed   atomic.Bool
 	layouts  *layout.Layouts
 
-	recipes      sync.Map // base.RecipeID to *Recipe
-	gathering    sync.Map // base.NodeID to the *semaphore.Weighted that bounds the calls to it
-	lanes        lanes
-	directories  *lru.Cache[copyID, []byte]
-	measurements *lru.Cache[measurementID, piece.Result]
+	recipes           sync.Map // base.RecipeID to *Recipe
+	gathering         sync.Map // base.NodeID to the *semaphore.Weighted that bounds the calls to it
+	lanes             lanes
+	encoding, holding partLanes
+	descriptions      *lru.Cache[partID, piece.Encoded]
+	directories       *lru.Cache[copyID, []byte]
+	measurements      *lru.Cache[measurementID, piece.Result]
 }
 
 // New returns a supplier with empty caches, and registers its handlers for peers.
@@ -120,13 +122,20 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
+	descriptions, err := lru.New[partID, piece.Encoded](cfg.Memory.Count(keptDescriptions))
+	if err != nil {
+		return nil, err
+	}
 	s := &Supplier{
+		descriptions: descriptions, encoding: newPartLanes(render.Slots(cfg.Memory)), holding: newPartLanes(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		lanes: newLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
+	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))
+	cfg.Mux.Handle("POST "+encodePath, s.peerHandler(piece.NewPool(derivedParts), s.encode))
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil

@@ -69,8 +69,8 @@ func writeAnswer(w io.Writer, res piece.Result, b *piece.Buffer, write func(payl
 // readPayloads appends to b what follows a result.
 func readPayloads(body io.Reader, req piece.Request, res piece.Result, b *piece.Buffer) (err error) {
 	kept := len(b.Frames)
-	// Frames of bytes that do not compress are a little longer than those bytes, and so is a stack.
-	if b.Frames, err = readPayload(body, &piece.SpareFrames, b.Frames, res.FrameSize, 2*req.Want.Size.Bytes+piece.MaxMessageBytes); err != nil {
+	// Frames of bytes that do not compress are a little longer than those bytes, and so is a stack. A part may be as long as its stored rows, with a footer.
+	if b.Frames, err = readPayload(body, &piece.SpareFrames, b.Frames, res.FrameSize, req.MaxRowBytes()+piece.MaxMessageBytes); err != nil {
 		return err
 	}
 	if b.Index, err = readPayload(body, &piece.SpareIndexes, b.Index, res.IndexSize, piece.MaxIndexBytes); err != nil {

@@ -14,6 +14,7 @@ import (
 type pageWriter struct {
 	compressor *compressor
 	dictionary dictionary
+	pace       func(bytes int) error // may be nil
 
 	body, runs, packed []byte // kept for their room
 }
@@ -94,6 +95,11 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 
 // appendPage compresses a page, completes its header, and counts it in its chunk.
 func (w *pageWriter) appendPage(dst []byte, chunk *format.ColumnMetaData, header format.PageHeader, body []byte) (_ []byte, err error) {
+	if w.pace != nil {
+		if err := w.pace(len(body)); err != nil {
+			return nil, err
+		}
+	}
 	w.packed = w.compressor.compress(w.packed, body)
 	header.UncompressedPageSize, header.CompressedPageSize, header.CRC = int32(len(body)), int32(len(w.packed)), int32(crc32.ChecksumIEEE(w.packed))
 	start := len(dst)

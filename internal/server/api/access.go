@@ -190,7 +190,7 @@ func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
 	switch {
 	case err != nil:
 		return e, err
-	case e.Ended == "" && (known == nil || known.Sized() != e.Sized()):
+	case e.Ended == "" && (known == nil || known.Sized() != e.Sized() || known.Unmeasured() != e.Unmeasured()):
 		return e, s.refresh(c)
 	}
 	return e, c.adopt(s.Cluster.View())

@@ -17,6 +17,9 @@ const maxQuestionBytes = 128 << 20
 // delta answers a client that compares one piece with its earlier copy.
 func (s *server) delta(c *call) error {
 	e, file, err := s.signedFile(c)
+	if err == nil {
+		err = onlyOfText(&e)
+	}
 	if err != nil {
 		return err
 	}
@@ -25,7 +28,7 @@ func (s *server) delta(c *call) error {
 	} else if len(query) != 2 || c.r.ContentLength < 0 {
 		return base.Errorf(base.BadRequest, "a POST compares one piece with an earlier copy, and needs offset, length and Content-Length; use GET to download")
 	}
-	part, err := s.selectPart(c, &e)
+	part, err := s.selectBytes(c, &e, e.Size.Bytes, "offset", "length")
 	if err != nil {
 		return err
 	}

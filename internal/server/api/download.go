@@ -49,6 +49,9 @@ func (s *server) deleteByURL(c *call) error {
 	if err != nil {
 		return err
 	}
+	if _, isPart := e.PartNumber(c.r.PathValue("name")); isPart {
+		return base.Errorf(base.Forbidden, "a part's URL cannot end its export: delete the export's own url")
+	}
 	return s.release(c, &e)
 }
 
@@ -57,16 +60,16 @@ func (s *server) download(c *call) error {
 	if err != nil {
 		return err
 	}
+	if e.Encoder != "" {
+		return s.downloadEncoded(c, &e, file)
+	}
 	if err := checkValidators(c.r.Header, &e); err != nil {
 		return err
 	}
 	if c.r.URL.Query().Has(piece.BatchParameter) {
 		return s.sendBatch(c, &e, file)
 	}
-	part, err := s.selectPart(c, &e)
-	if base.CodeOf(err) == base.RangeNotSatisfiable {
-		c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
-	}
+	part, err := s.selectBytes(c, &e, e.Size.Bytes, "offset", "resume", "length", "page_bytes")
 	if err != nil {
 		return err
 	}
@@ -195,8 +198,9 @@ func exporterShown(c *call, e *meta.Export) meta.KeyID {
 	return 0
 }
 
-func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error) {
-	query, err := c.query("offset", "resume", "length", "page_bytes")
+// selectBytes returns what a request asks for of a file of some size, by a Range header or by the parameters that the file takes.
+func (s *server) selectBytes(c *call, e *meta.Export, size int64, parameters ...string) (part selection, err error) {
+	query, err := c.query(parameters...)
 	if err != nil {
 		return part, err
 	}
@@ -206,17 +210,20 @@ func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error)
 		return part, base.Errorf(base.BadRequest, "a Range header cannot be combined with parameters")
 	case len(ranges) > 0:
 		part.ranged = true
-		part.start, part.end, err = input.ParseRange(strings.Join(ranges, ","), e.Size.Bytes)
+		part.start, part.end, err = input.ParseRange(strings.Join(ranges, ","), size)
+		if base.CodeOf(err) == base.RangeNotSatisfiable {
+			c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		}
 		return part, err
 	case query.Has("offset") && query.Has("resume"):
 		return part, base.Errorf(base.BadRequest, "give offset or resume, not both")
 	case query.Has("length") && query.Has("page_bytes"):
 		return part, base.Errorf(base.BadRequest, "give length or page_bytes, not both")
 	}
-	if part.start, err = s.startIn(query, e); err != nil {
+	if part.start, err = s.startIn(query, e, size); err != nil {
 		return part, err
 	}
-	rest := e.Size.Bytes - part.start
+	rest := size - part.start
 	length, err := input.CountIn(query, "length", rest)
 	if err != nil {
 		return part, err
@@ -232,7 +239,7 @@ func (s *server) selectPart(c *call, e *meta.Export) (part selection, err error)
 	return part, err
 }
 
-func (s *server) startIn(query url.Values, e *meta.Export) (int64, error) {
+func (s *server) startIn(query url.Values, e *meta.Export, size int64) (int64, error) {
 	if query.Has("resume") {
 		at, err := s.signer.ParseToken(e, query.Get("resume"))
 		return at.Offset, err
@@ -241,30 +248,39 @@ func (s *server) startIn(query url.Values, e *meta.Export) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return offset, input.CheckOffset(offset, e.Size.Bytes)
+	return offset, input.CheckOffset(offset, size)
 }
 
 func writeHead(w http.ResponseWriter, e *meta.Export, part selection, as encoding) {
 	h := w.Header()
-	h.Set("Content-Type", contentTypes[e.Format])
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": signing.FileName(e)}))
+	setDownloadHeaders(h, object{name: signing.FileName(e), contentType: contentTypes[e.Format], etag: etag(e, as)})
+	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader+", "+piece.AcceptColumnsHeader)
+	h.Set("Tidemark-Checksum", checksumText(e.Size))
+	if as == columnar {
+		h.Set("Content-Type", "application/octet-stream")
+	} else if as != plain {
+		h.Set("Content-Encoding", "zstd")
+	}
+	part.writeHeader(w, e.Size.Bytes, as == plain && part.pageBytes == 0)
+}
+
+func setDownloadHeaders(h http.Header, o object) {
+	h.Set("Content-Type", o.contentType)
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": o.name}))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "no-store, no-transform")
-	h.Set("Vary", "Accept-Encoding, Authorization, "+patch.AcceptHeader+", "+piece.AcceptColumnsHeader)
 	h.Set("X-Accel-Buffering", "no") // nginx would spool a gigabyte, and the export would look idle while a partner reads that
 	h.Set("X-Content-Type-Options", "nosniff")
-	h.Set("Tidemark-Checksum", checksumText(e.Size))
-	h.Set("ETag", etag(e, as))
-	switch {
-	case as == columnar:
-		h.Set("Content-Type", "application/octet-stream")
-	case as != plain:
-		h.Set("Content-Encoding", "zstd")
-	case part.pageBytes == 0:
-		h.Set("Content-Length", strconv.FormatInt(part.end-part.start, 10))
+	h.Set("ETag", o.etag)
+}
+
+// writeHeader begins the answer that has the selected bytes of a file of some size.
+func (part selection) writeHeader(w http.ResponseWriter, size int64, lengthKnown bool) {
+	if lengthKnown {
+		w.Header().Set("Content-Length", strconv.FormatInt(part.end-part.start, 10))
 	}
 	if part.ranged {
-		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.start, part.end-1, e.Size.Bytes))
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.start, part.end-1, size))
 		w.WriteHeader(http.StatusPartialContent)
 		return
 	}

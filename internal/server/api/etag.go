@@ -43,13 +43,18 @@ func checkValidators(h http.Header, e *meta.Export) error {
 	if h.Get("Range") == "" {
 		tags = append(tags, etag(e, compressed), etag(e, patched), etag(e, columnar))
 	}
+	return checkTags(h, "this export's uncompressed bytes", tags...)
+}
+
+// checkTags fails if a request has validators that name none of some tags. The first is that of what.
+func checkTags(h http.Header, what string, tags ...string) error {
 	matches := func(tag string) bool { return slices.Contains(tags, strings.TrimSpace(tag)) }
 	if given := h.Get("If-Range"); given != "" && !matches(given) {
-		return base.Errorf(base.PreconditionFailed, "If-Range does not match the ETag of this export's uncompressed bytes, %s", tags[0])
+		return base.Errorf(base.PreconditionFailed, "If-Range does not match the ETag of %s, %s", what, tags[0])
 	}
 	given := strings.Join(h.Values("If-Match"), ",")
 	if given != "" && given != "*" && !slices.ContainsFunc(strings.Split(given, ","), matches) {
-		return base.Errorf(base.PreconditionFailed, "If-Match does not name the ETag of this export's uncompressed bytes, %s", tags[0])
+		return base.Errorf(base.PreconditionFailed, "If-Match does not name the ETag of %s, %s", what, tags[0])
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 	// The repeat is identified by the specs and not by the body, so that it may encode the same request differently.
 	var content []byte
 	for _, spec := range specs {
-		content = appendSlice(fmt.Appendf(content, "%q %s %q %d %d %d", spec.Table, spec.Format, spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice)
+		content = appendSlice(fmt.Appendf(content, "%q %s %q %d %d %d", spec.Table, spec.Encoder.FormatName(spec.Format), spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice)
 		if spec.Since != "" {
 			content = fmt.Appendf(content, " since %q", spec.Since)
 		}
@@ -68,12 +68,12 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 	exports, err := s.Cluster.CreateExports(c.ctx(), specs)
 	if err != nil {
 		for _, spec := range specs {
-			err = s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Format.String(), "snapshot", spec.Snapshot)
+			err = s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Encoder.FormatName(spec.Format), "snapshot", spec.Snapshot)
 		}
 		return nil, err
 	}
 	for _, e := range exports {
-		details := []any{"export", e.ID, "table", e.TableName, "format", e.Format.String(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}
+		details := []any{"export", e.ID, "table", e.TableName, "format", e.FormatName(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}
 		if e.Recipe != nil {
 			details = append(details, "slice", true, "asked", jsonText(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Asked})),
 				"grant", jsonText(describeGrant(meta.Grant{Table: e.TableName, Slice: e.Recipe.Granted})))
@@ -106,7 +106,7 @@ func exportSpec(req client.ExportRequest, key *meta.Key) (spec meta.ExportSpec, 
 	if req.Since != "" && req.Snapshot == "" {
 		return spec, base.Errorf(base.BadRequest, `"since" needs "snapshot", which names the later of the two snapshots`)
 	}
-	if spec.Format, err = base.ParseFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
+	if spec.Format, spec.Encoder, err = base.ParseExportFormat(cmp.Or(req.Format, base.NDJSON.String())); err != nil {
 		return spec, err
 	}
 	if spec.Slice, err = sliceOf(req.Columns, req.Where); err != nil {
@@ -202,15 +202,18 @@ func (s *server) usageIfAny(c *call, exports ...meta.Export) *meta.Usage {
 
 func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) client.Export {
 	d := client.Export{
-		ID: string(e.ID), Table: e.TableName, Format: e.Format.String(), Owner: e.OwnerName,
-		State: stateOf(e), Reason: string(e.Ended),
+		ID: string(e.ID), Table: e.TableName, Format: e.FormatName(), Owner: e.OwnerName,
+		Encoder: string(e.Encoder), State: stateOf(e), Reason: string(e.Ended),
 		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
 		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
 		Since: e.Since.Snapshot, SinceTS: e.Since.TS,
 	}
 	if e.Sized() {
 		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)
-		d.URL = d.URLs[0]
+		d.URL, d.Parts, d.TextBytes = d.URLs[0], e.Parts, e.TextBytes
+	}
+	if !e.Encoder.IsParquet() {
+		d.Parts = 0 // to its client it is one file
 	}
 	if e.Ended != "" {
 		return d
@@ -303,7 +306,9 @@ func (s *server) confirmProgress(c *call) error {
 	if err != nil {
 		return err
 	}
-	if e.Ended != "" || e.Preparing() {
+	if e.Preparing() {
+		return e.StillPreparing()
+	} else if e.Ended != "" {
 		return e.Refusal()
 	}
 	if err := input.CheckOffset(*req.Offset, e.Size.Bytes); err != nil {
@@ -355,6 +360,9 @@ func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset
 	}
 	if err == nil {
 		e, err = s.ownExport(c)
+	}
+	if err == nil {
+		err = onlyOfText(&e)
 	}
 	if err == nil {
 		file, err = s.open(&e)

@@ -15,6 +15,7 @@ import (
 
 const (
 	piecesPattern   = "GET /v1/exports/{id}/pieces"
+	partsPattern    = "GET /v1/exports/{id}/parts"
 	downloadPattern = signing.DownloadPrefix + "{id}/{signature}/{name}"
 	readPattern     = "GET /v1/tables/{table}/row"
 	profilesPath    = "/debug/pprof/"
@@ -84,6 +85,7 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/exports/{id}/progress", roles: partners, handle: s.confirmProgress},
 		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
 		{pattern: piecesPattern, roles: partners, handle: s.listPieces},
+		{pattern: partsPattern, roles: partners, handle: s.listParts},
 		{pattern: "GET /v1/deliveries", roles: partners, handle: s.refreshed(s.listDeliveries)},
 		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
 		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},

@@ -189,6 +189,17 @@ func (n *Node) Sections(ctx context.Context, at layout.Instant) (all []base.Exte
 	return all, nil
 }
 
+// Parts implements [export.Source].
+func (n *Node) Parts(ctx context.Context, q meta.PartsQuery) (meta.Parts, error) {
+	resp, err := n.askMeta(ctx, &control.Request{Parts: &q})
+	return resp.Parts, err
+}
+
+// ReportParts implements [export.Source].
+func (n *Node) ReportParts(ctx context.Context, r *meta.PartsReport) error {
+	return n.command(ctx, meta.Command{Parts: r})
+}
+
 // ReportMeasurement implements [export.Source].
 func (n *Node) ReportMeasurement(ctx context.Context, m *meta.Measurement) error {
 	return n.command(ctx, meta.Command{Measurement: m})

@@ -82,8 +82,14 @@ func mac(key []byte, id meta.ExportID, message []byte) []byte {
 
 func sameSecret(a, b string) bool { return hmac.Equal([]byte(a), []byte(b)) }
 
-// FileName returns the name under which an export is downloaded.
-func FileName(e *meta.Export) string { return fmt.Sprintf("%s-%s.%s", e.TableName, e.ID, e.Format) }
+// FileName returns the name under which an export is downloaded, or its list of parts.
+func FileName(e *meta.Export) string {
+	extension := e.FormatName()
+	if e.Encoder.IsParquet() {
+		extension = "parts.json"
+	}
+	return fmt.Sprintf("%s-%s.%s", e.TableName, e.ID, extension)
+}
 
 // signature covers the file name too, so that no part of a URL can be changed.
 func (s Signer) signature(id meta.ExportID, name string) string {
@@ -101,9 +107,11 @@ func (s Signer) ProvesInit(bearer string) bool {
 }
 
 // DownloadPath returns the signed path of an export's download URL.
-func (s Signer) DownloadPath(e *meta.Export) string {
-	name := FileName(e)
-	return DownloadPrefix + url.PathEscape(string(e.ID)) + "/" + s.signature(e.ID, name) + "/" + url.PathEscape(name)
+func (s Signer) DownloadPath(e *meta.Export) string { return s.PathOf(e.ID, FileName(e)) }
+
+// PathOf returns the signed path of one of an export's files.
+func (s Signer) PathOf(id meta.ExportID, name string) string {
+	return DownloadPrefix + url.PathEscape(string(id)) + "/" + s.signature(id, name) + "/" + url.PathEscape(name)
 }
 
 // A resume token is these fields in unpadded URL-safe base64, with numbers as big-endian 64-bit words:

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"net/url"
+)
+
+// Part is a whole Parquet file, with some consecutive rows of an export.
+type Part struct {
+	Name   string `json:"name"`
+	URL    string `json:"url"` // names the node that serves it without a second hop, but its path works on any
+	Rows   int64  `json:"rows"`
+	Bytes  int64  `json:"bytes"`
+	Offset int64  `json:"offset"` // the sum of the lengths of the parts before it
+	SHA256 string `json:"sha256"`
+	// FirstKey and LastKey are JSON objects, or null in the one part of an export that has no rows.
+	FirstKey json.RawMessage `json:"first_key"`
+	LastKey  json.RawMessage `json:"last_key"`
+}
+
+// PartsPage is the answer to one request for parts.
+type PartsPage struct {
+	Parts []Part `json:"parts"`
+	Next  string `json:"next,omitempty"` // unless the last part has been listed
+}
+
+// PartsPage lists the parts of a Parquet export that follow the one with some name, or the first if that is empty.
+func (c *Client) PartsPage(ctx context.Context, id, after string) (PartsPage, error) {
+	return get[PartsPage](ctx, c, exportPath(id)+"/parts", url.Values{"after": {after}}.Encode())
+}
+
+// Parts yields all the parts of a Parquet export in key order, or ends with an error.
+// While the export is preparing it waits for each to be made, and a part can be fetched as soon as it has been yielded.
+func (c *Client) Parts(ctx context.Context, id string) iter.Seq2[Part, error] {
+	return func(yield func(Part, error) bool) {
+		for after := ""; ; {
+			page, err := c.PartsPage(ctx, id, after)
+			if err != nil && c.mayBeMaking(ctx, id, err) {
+				continue
+			} else if err != nil {
+				yield(Part{}, err)
+				return
+			}
+			for _, p := range page.Parts {
+				if !yield(p, nil) {
+					return
+				}
+			}
+			if after = page.Next; after == "" {
+				return
+			}
+		}
+	}
+}
+
+// mayBeMaking reports whether a listing may have failed only because its next part takes longer than a call is retried for.
+func (c *Client) mayBeMaking(ctx context.Context, id string, failure error) bool {
+	if CodeOf(failure) != Unavailable {
+		return false
+	}
+	export, err := c.Export(ctx, id)
+	return err == nil && export.Preparing()
+}
