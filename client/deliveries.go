@@ -18,7 +18,8 @@ type Delivery struct {
 	Snapshot     string    `json:"snapshot,omitempty"`
 	Since        string    `json:"since,omitempty"` // the earlier snapshot, if it took changes
 
-	// Columns and Where are as the request gave them. Grant is what the key was confined to then, and is shown only to an admin.
+	// Columns and Where are as the request gave them, less any column that is now hidden from the key that asks.
+	// Grant is what the key was confined to then, and is shown only to an admin.
 	Columns []string    `json:"columns,omitempty"`
 	Where   []Condition `json:"where,omitempty"`
 	Grant   *Grant      `json:"grant,omitempty"`

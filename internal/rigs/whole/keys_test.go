@@ -84,6 +84,35 @@ func TestNarrowingAKeyEndsJustTheExportsThatItNoLongerAllows(t *testing.T) {
 	})
 }
 
+func TestAPartnersDeliveriesNameNoColumnThatIsNowHiddenFromIt(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 1, Export: 1}, func(c *Cluster) {
+		ctx, b := context.Background(), c.newBooks()
+		where := append(bankIs("=", "7"), client.Condition{Column: "id", Op: ">", Value: []byte("0")})
+		must.Get(b.partner.CreateExport(ctx, client.ExportRequest{Table: "a", Columns: []string{"id", "bank", "memo"}, Where: where}))
+		shownTo := func(reader *client.Client) string {
+			d := must.Get(reader.Deliveries(ctx, client.DeliveryFilter{Owner: "acme"}))[0]
+			var tested []string
+			for _, condition := range d.Where {
+				tested = append(tested, condition.Column)
+			}
+			return fmt.Sprint(d.Columns, tested)
+		}
+		const all = "[id bank memo] [bank id]"
+		for _, step := range []struct {
+			change client.KeyChange
+			want   string
+		}{
+			{client.KeyChange{Grants: []client.Grant{{Table: "a", Columns: []string{"id", "memo"}}}}, "[id memo] [id]"},
+			{client.KeyChange{Tables: []string{"a"}}, all},
+			{client.KeyChange{Tables: []string{"b"}}, "[] []"},
+		} {
+			must.Get(b.admin.ChangeKey(ctx, "acme", step.change))
+			must.Equal(t, "what the partner and an admin see", []string{shownTo(b.partner), shownTo(b.admin)}, []string{step.want, all})
+		}
+		b.end()
+	})
+}
+
 func TestARotatedKeyKeepsItsExportsAndItsOldSecretForTheOverlap(t *testing.T) {
 	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
 		ctx, b := context.Background(), c.newBooks()

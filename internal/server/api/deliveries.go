@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 const (
@@ -86,9 +87,25 @@ func describeDelivery(c *call, e *meta.Export) client.Delivery {
 		d.Rows, d.Bytes, d.Checksum = &e.Rows, &e.Size.Bytes, checksumText(e.Size)
 	}
 	if e.Recipe != nil {
-		d.Columns, d.Where, d.Grant = e.Recipe.Asked.Columns, e.Recipe.Asked.Where, grantShown(c, e)
+		asked := askedShown(c, e)
+		d.Columns, d.Where, d.Grant = asked.Columns, asked.Where, grantShown(c, e)
 	}
 	return d
+}
+
+// askedShown returns what an export's request asked for, without the columns that are now hidden from the caller, or the conditions on those.
+func askedShown(c *call, e *meta.Export) schema.Slice {
+	asked := e.Recipe.Asked
+	if !c.byPartner() {
+		return asked
+	}
+	shown := c.key.Granted(e.TableName).Columns
+	hidden := func(column string) bool {
+		return !c.key.MayUse(e.TableName) || len(shown) > 0 && !slices.Contains(shown, column)
+	}
+	asked.Columns = slices.DeleteFunc(slices.Clone(asked.Columns), hidden)
+	asked.Where = slices.DeleteFunc(slices.Clone(asked.Where), func(w schema.Condition) bool { return hidden(w.Column) })
+	return asked
 }
 
 // grantShown returns the grant that narrows an export, if it has one and the caller is not its owner.
