@@ -52,12 +52,17 @@ func (op Op) AtLeastDecimal(least string) Op {
 // Get reads the row with a key, given as a JSON object. The read is linearizable.
 // An absent row is an error with the code [RowNotFound].
 func (c *Client) Get(ctx context.Context, table string, key json.RawMessage) (Row, error) {
-	row, err := c.get(ctx, table, key)
+	return onCurrentKey(c, table, func() (Row, error) { return c.get(ctx, table, key) })
+}
+
+// onCurrentKey repeats a read that is refused, since its table may have been created anew with another key.
+func onCurrentKey[T any](c *Client, table string, read func() (T, error)) (T, error) {
+	answer, err := read()
 	if CodeOf(err) == BadRequest {
-		c.routes.Delete(table) // the table may have been created anew with another key
-		return c.get(ctx, table, key)
+		c.routes.Delete(table)
+		return read()
 	}
-	return row, err
+	return answer, err
 }
 
 func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Row, error) {

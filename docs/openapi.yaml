@@ -108,11 +108,72 @@ paths:
             Tidemark-Leader: {description: "The node to ask next time, if not this one.", schema: {type: string}}
           content:
             application/json:
+              schema: {$ref: "#/components/schemas/Row"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{table}/rows:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: scanRows
+      summary: Read a page of the rows whose keys begin with some values (admin, writer, reader)
+      parameters:
+        - name: prefix
+          in: query
+          description: One parameter for each of the primary key's first columns, or none. A column that has the name of a parameter below cannot be given.
+          style: form
+          explode: true
+          schema: {type: object, additionalProperties: {type: string}}
+        - name: _limit
+          in: query
+          description: A page also ends with the row that takes it to 1 MiB, and after 256 ranges.
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        - {name: _order, in: query, schema: {type: string, enum: [asc, desc], default: asc}}
+        - {name: _after, in: query, description: "The next of a page with the same table, prefix and order. It never expires.", schema: {type: string}}
+      responses:
+        "200":
+          description: The rows, in key order, with just the transactions up to ts.
+          content:
+            application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [row, version]
-                properties: {row: {type: object}, version: {$ref: "#/components/schemas/Timestamp"}}
+                required: [rows, ts]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+                  ts: {$ref: "#/components/schemas/Timestamp"}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/read:
+    post:
+      operationId: readRows
+      summary: Read rows of any tables at one instant (admin, writer, reader)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [reads]
+              properties:
+                reads:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  items: {type: object, additionalProperties: false, required: [table, key], properties: {table: {type: string}, key: {type: object}}}
+      responses:
+        "200":
+          description: A row or null for each read, in their order, with just the transactions up to ts. An answer of over 16 MiB is refused with too_large.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rows, ts]
+                properties:
+                  rows: {type: array, items: {nullable: true, allOf: [{$ref: "#/components/schemas/Row"}]}}
+                  ts: {$ref: "#/components/schemas/Timestamp"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tables/{table}/ranges:
@@ -1007,6 +1068,11 @@ components:
                 description: In a row, a date is a string such as 2027-01-08, a uuid its usual text, json any JSON value, and bytes a string of base64. A key may have int64, string, timestamp, date and uuid.
               nullable: {type: boolean}
               scale: {type: integer, description: A decimal's places; 2 if left out.}
+    Row:
+      type: object
+      additionalProperties: false
+      required: [row, version]
+      properties: {row: {type: object}, version: {$ref: "#/components/schemas/Timestamp"}}
     Op:
       type: object
       additionalProperties: false

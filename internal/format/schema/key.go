@@ -104,6 +104,15 @@ func (t *Table) AppendKeyJSON(dst, encodedKey []byte) ([]byte, error) {
 
 // ParseKeyQuery returns the encoded primary key in a URL query that holds just the key's columns.
 func (t *Table) ParseKeyQuery(query url.Values) ([]byte, error) {
+	b, err := t.keyCellsIn(query)
+	if err != nil {
+		return nil, err
+	}
+	return b.key()
+}
+
+// keyCellsIn returns a builder that has a query's values, which must all be of the key's columns.
+func (t *Table) keyCellsIn(query url.Values) (*Builder, error) {
 	b := t.NewBuilder()
 	for name, values := range query {
 		i, ok := t.byName[name]
@@ -119,19 +128,23 @@ func (t *Table) ParseKeyQuery(query url.Values) ([]byte, error) {
 			}
 		}
 	}
-	return b.key()
+	return b, nil
 }
 
 // KeyQuery turns a JSON key into the query that [Table.ParseKeyQuery] reads. Each value keeps its own text,
 // so the query names the same key even if the table has since been made again with other types.
 func (t *Table) KeyQuery(jsonObject []byte) (url.Values, error) {
+	return t.queryOf(jsonObject, (*jsonParser).checkKey)
+}
+
+func (t *Table) queryOf(jsonObject []byte, check func(*jsonParser) error) (url.Values, error) {
 	p := t.newJSONParser(jsonObject)
 	defer p.release()
 	p.texts = make(url.Values, len(t.key))
 	if err := p.readObject(keyOnly); err != nil {
 		return nil, err
 	}
-	if err := p.checkKey(); err != nil {
+	if err := check(p); err != nil {
 		return nil, err
 	}
 	return p.texts, nil

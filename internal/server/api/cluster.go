@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
@@ -54,6 +55,9 @@ type Rows interface {
 	// TryRead does not block. If it reports true it calls done once, perhaps on a connection's reader.
 	// With ok, done has what Read would have returned, served by this node.
 	TryRead(key base.Key, done func(row schema.Row, version base.Timestamp, ok bool)) bool
+	// ReadPage and ReadKeys are those of package txn. Once they return, the view is as after Read.
+	ReadPage(ctx context.Context, q ranges.Query) (txn.Page, error)
+	ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (map[base.Key]ranges.Found, base.Timestamp, error)
 	// Stranded reports whether a key's range seems to have lost the majority of its replicas, or to be stuck. It does no I/O.
 	Stranded(key base.Key) bool
 	// Commit runs a transaction. req.Wanted says whether the caller's key still exists.

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
@@ -79,6 +80,22 @@ func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.
 		f.pause(ctx)
 	}
 	return row, version, leader, nil
+}
+
+func (f *fakeCluster) ReadPage(_ context.Context, q ranges.Query) (txn.Page, error) {
+	first := ranges.Found{Key: base.RowKey(exporttest.TableID, f.data.Table.AppendKey(nil, f.data.Rows[0])), TS: 1, Row: f.data.Rows[0]}
+	_, rest := q.Divide(first.Key)
+	return txn.Page{TS: 42, Rows: []ranges.Found{first}, Rest: rest}, nil
+}
+
+func (f *fakeCluster) ReadKeys(_ context.Context, keys []base.Key, _ int) (map[base.Key]ranges.Found, base.Timestamp, error) {
+	rows := map[base.Key]ranges.Found{}
+	for _, key := range keys {
+		if row, _, _ := f.find(key); row != nil {
+			rows[key] = ranges.Found{Key: key, TS: 1, Row: row}
+		}
+	}
+	return rows, 42, nil
 }
 
 func (f *fakeCluster) Stranded(key base.Key) (stranded bool) {

@@ -11,9 +11,8 @@ import (
 
 var errStranded = base.Errorf(base.Unavailable, "most replicas of a range that the request needs are down, or do not answer")
 
-// admitRead counts a read by the likely size of its row, until leave is called.
-func (s *server) admitRead(ctx context.Context, key base.Key) (leave func(), _ error) {
-	weight := s.widths.Guess(key.Table())
+// admitRead counts a read by the likely size of its rows, until leave is called.
+func (s *server) admitRead(ctx context.Context, key base.Key, weight int64) (leave func(), _ error) {
 	if admission.Light(weight) || !s.Cluster.Stranded(key) {
 		return s.reading.Enter(ctx, key.Table(), weight)
 	}

@@ -68,6 +68,8 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables/{table}/recovery", roles: admins, handle: s.refreshed(s.planRecovery)},
 		{pattern: "POST /v1/tables/{table}/recovery", roles: admins, handle: s.beginRecovery},
 		{pattern: readPattern, roles: readers, handle: s.readRow, hot: true, observe: s.ObserveRead},
+		{pattern: "GET /v1/tables/{table}/rows", roles: readers, handle: s.scanRows, hot: true},
+		{pattern: "POST /v1/read", roles: readers, handle: s.readRows, hot: true},
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: readers, handle: s.openStream},
 

@@ -47,7 +47,7 @@ func (s *server) readRow(c *call) error {
 		}
 		small := smallBuffers.Get().(*[smallBytes]byte)
 		defer smallBuffers.Put(small)
-		b := t.Schema.AppendLine(append(small[:0], `{"row":`...), base.NDJSON, row)
+		b := appendRow(small[:0], t, row)
 		// The answer stays in memory while a slow client reads it. With nulls, it is far longer than the stored row.
 		if size := int64(cap(b)); size > smallBytes {
 			if !s.bodyBytes.Take(size) {
@@ -55,7 +55,7 @@ func (s *server) readRow(c *call) error {
 			}
 			defer s.bodyBytes.Give(size)
 		}
-		c.replyWithTimestamp(append(b[:len(b)-1], `,"version":`...), version)
+		c.replyWithTimestamp(b, version)
 		return nil
 	})
 }
@@ -111,8 +111,17 @@ func (s *server) referIfSlow(c *call, key base.Key) {
 
 // replyWithTimestamp ends a JSON object whose last value is a timestamp, and sends it.
 func (c *call) replyWithTimestamp(object []byte, ts base.Timestamp) {
-	object = strconv.AppendUint(append(object, '"'), uint64(ts), 10)
-	c.replyEncoded(http.StatusOK, append(object, "\"}\n"...))
+	c.replyEncoded(http.StatusOK, append(endWithTimestamp(object, ts), '\n'))
+}
+
+func endWithTimestamp(object []byte, ts base.Timestamp) []byte {
+	return append(strconv.AppendUint(append(object, '"'), uint64(ts), 10), `"}`...)
+}
+
+// appendRow appends a row's object, up to the value of its version.
+func appendRow(dst []byte, t *meta.OpenTable, row schema.Row) []byte {
+	dst = t.Schema.AppendLine(append(dst, `{"row":`...), base.NDJSON, row)
+	return append(dst[:len(dst)-1], `,"version":`...)
 }
 
 // fetchRow reads a row. It limits how many wide rows are read at once, so that
@@ -123,7 +132,7 @@ func (s *server) fetchRow(c *call, key base.Key) (row schema.Row, version base.T
 	} else if a.forbidsWaiting() {
 		return nil, 0, 0, errWouldWait
 	}
-	leave, err := s.admitRead(c.ctx(), key)
+	leave, err := s.admitRead(c.ctx(), key, s.widths.Guess(key.Table()))
 	if err != nil {
 		return nil, 0, 0, err
 	}

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/server/input"
+)
+
+func TestScanNamesWhatIsWrongWithItsQuery(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("POST", "/v1/tables", otherTable).want(201)
+	next := decoded[client.Page](n.do("GET", "/v1/tables/ledger/rows?_limit=1&_after=", "").want(200)).Next
+	n.do("GET", "/v1/tables/ledger/rows?_order=asc&_after="+next, "").want(200)
+	for query, cause := range map[string]string{
+		"ledger/rows?id=x": `"id"`, "ledger/rows?memo=a": "not part of the primary key", "ledger/rows?limit=5": `"limit"`, "ledger/rows?id=1&id=1": "twice",
+		"ledger/rows?_limit=0": "from 1 to 10000", "ledger/rows?_limit=10001": "from 1 to 10000", "ledger/rows?_limit=": "from 1 to 10000",
+		"ledger/rows?_order=down": "asc or desc", "ledger/rows?_after=7": "_after", "ledger/rows?_after=" + next[1:]: "_after",
+		"ledger/rows?_order=desc&_after=" + next: "_after", "ledger/rows?id=1&_after=" + next: "_after", "other/rows?_after=" + next: "_after",
+	} {
+		n.do("GET", "/v1/tables/"+query, "").wantError(400, base.BadRequest, cause)
+	}
+	n.do("GET", "/v1/tables/nope/rows", "").wantError(404, base.TableNotFound, "nope")
+	n.withNewKey(`{"name":"r","role":"reader","tables":["other"]}`).do("GET", "/v1/tables/ledger/rows", "").wantError(403, base.Forbidden, "ledger")
+}
+
+func TestReadOfSeveralKeys(t *testing.T) {
+	t.Parallel()
+	const first = `{"table":"ledger","key":{"id":0}}`
+	n := startNode(t, smallTable).withNewKey(`{"name":"r","role":"reader","tables":["ledger","nope"]}`)
+	read := func(more string) response { return n.do("POST", "/v1/read", `{"reads":[`+first+more+`]}`) }
+	row := fmt.Sprintf(`{"row":%s,"version":"1"}`, bytes.TrimSpace(n.data.Lines(base.NDJSON)[0]))
+	read(`,{"table":"ledger","key":{"id":-1}},` + first).want(200).wantBody([]byte(`{"rows":[` + row + `,null,` + row + `],"ts":"42"}` + "\n"))
+
+	read(`,{"table":"other","key":{}}`).wantError(403, base.Forbidden, `reads[1]: the key "r" may not use`)
+	read(`,{"table":"nope","key":{}}`).wantError(404, base.TableNotFound, "reads[1]")
+	read(`,{"table":"ledger","key":{}}`).wantError(400, base.BadRequest, `reads[1]: key column "id" is missing`)
+	read(`,{"table":"ledger"}`).wantError(400, base.BadRequest, `reads[1]: a read needs "table" and "key"`)
+	read(`,{"table":"ledger","kee":{}}`).wantError(400, base.BadRequest, "kee")
+	read(strings.Repeat(","+first, input.MaxRows)).wantError(413, base.TooLarge, "at most 10000 keys")
+	n.do("POST", "/v1/read", `{"reads":[]}`).wantError(400, base.BadRequest, "at least one")
+}
