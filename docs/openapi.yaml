@@ -1125,6 +1125,7 @@ components:
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {type: string, format: date-time}
         snapshot: {type: string}
+        since: {type: string, description: "The earlier snapshot, if it took changes."}
         columns: {$ref: "#/components/schemas/SliceColumns"}
         where: {$ref: "#/components/schemas/Where"}
         grant: {$ref: "#/components/schemas/Grant"}
@@ -1149,6 +1150,11 @@ components:
         idle_s: {type: number, minimum: 1, default: 1800}
         storage_budget_bytes: {type: integer, format: int64, minimum: 0}
         snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
+        since:
+          type: string
+          description: >-
+            With `snapshot`, asks for the net changes from this earlier live snapshot, given by its full name. Each row begins with a column `_op`,
+            which is `upsert` or `delete`, and a delete has only its key and nulls. The export holds both instants, and `held_bytes` is the sum of what each holds.
         columns: {$ref: "#/components/schemas/SliceColumns"}
         where: {$ref: "#/components/schemas/Where"}
     Export:
@@ -1166,6 +1172,8 @@ components:
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
         snapshot: {type: string, description: "The snapshot's own name, even if a schedule's was given."}
+        since: {type: string, description: The earlier snapshot of an export of changes.}
+        since_ts: {$ref: "#/components/schemas/Timestamp"}
         owner: {type: string, description: The name of the key that created it.}
         expires_at: {type: string, format: date-time}
         rows: {$ref: "#/components/schemas/Count"}
