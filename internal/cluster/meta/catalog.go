@@ -31,6 +31,7 @@ type Catalog struct {
 	Snapshots []Snapshot // the live ones
 	Schedules []Schedule `msg:",omitempty"`
 	Exports   []Export   // the active ones, and the last few to end
+	Sizing    []Export   `msg:",omitempty"` // its own, which have snapshots measured after a change of columns
 
 	Revocations []Revocation `msg:",omitempty"` // those that are pending, oldest first
 
@@ -150,6 +151,8 @@ type PinnedTable struct {
 	From base.Key
 	// Pages counts the [SectionsPage] records that it has.
 	Pages int `msg:",omitempty"`
+	// Unconverted is the NDJSON of the sections whose totals are of earlier columns. Unless it is zero, only the count of rows is right.
+	Unconverted int64 `msg:",omitempty"`
 }
 
 // Snapshot is a pin that a user has named.
@@ -245,6 +248,8 @@ type ExportSpec struct {
 	Budget   int64
 	Via      base.NodeID `msg:",omitempty"` // the node that took the request
 	Repeat   string      // optional: the same request with the same Repeat gets the same export
+	// Async says that the client can wait for a whole export that is preparing.
+	Async bool `msg:",omitempty"`
 	// CountOnly says that only the totals are wanted. No export is kept, so it needs no place among the downloads.
 	CountOnly bool `msg:",omitempty"`
 }

@@ -110,6 +110,71 @@ func (z *Activity) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AlterTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Name"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Change"
+	o = append(o, 0xa6, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Change.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Change")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AlterTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Change":
+			bts, err = z.Change.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Change")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AlterTable) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Change.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Answering) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -446,8 +511,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -457,29 +522,33 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Revocations == nil {
+	if z.Sizing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Expelled == nil {
+	if z.Revocations == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Shortenings == 0 {
+	if z.Expelled == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x20000
 	}
-	if z.Recoveries == nil {
+	if z.Shortenings == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
+	if z.Recoveries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
 	if z.SigningKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	if z.Doubt == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -607,25 +676,37 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "Revocations"
-			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
-			for za0010 := range z.Revocations {
-				o, err = z.Revocations[za0010].MarshalMsg(o)
+			// string "Sizing"
+			o = append(o, 0xa6, 0x53, 0x69, 0x7a, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizing)))
+			for za0010 := range z.Sizing {
+				o, err = z.Sizing[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Revocations", za0010)
+					err = msgp.WrapError(err, "Sizing", za0010)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Revocations"
+			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
+			for za0011 := range z.Revocations {
+				o, err = z.Revocations[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Revocations", za0011)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Expelled"
 			o = append(o, 0xa8, 0x45, 0x78, 0x70, 0x65, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expelled)))
-			for za0011 := range z.Expelled {
-				o, err = z.Expelled[za0011].MarshalMsg(o)
+			for za0012 := range z.Expelled {
+				o, err = z.Expelled[za0012].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expelled", za0011)
+					err = msgp.WrapError(err, "Expelled", za0012)
 					return
 				}
 			}
@@ -640,19 +721,19 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Era", "Began")
 			return
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Shortenings"
 			o = append(o, 0xab, 0x53, 0x68, 0x6f, 0x72, 0x74, 0x65, 0x6e, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.Shortenings)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Recoveries"
 			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries)))
-			for za0012 := range z.Recoveries {
-				o, err = z.Recoveries[za0012].MarshalMsg(o)
+			for za0013 := range z.Recoveries {
+				o, err = z.Recoveries[za0013].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recoveries", za0012)
+					err = msgp.WrapError(err, "Recoveries", za0013)
 					return
 				}
 			}
@@ -664,12 +745,12 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ClusterVersion")
 			return
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "SigningKey"
 			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
 			o = msgp.AppendBytes(o, z.SigningKey)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -915,53 +996,72 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Revocations":
+		case "Sizing":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizing")
+				return
+			}
+			if cap(z.Sizing) >= int(zb0012) {
+				z.Sizing = (z.Sizing)[:zb0012]
+			} else {
+				z.Sizing = make([]Export, zb0012)
+			}
+			for za0010 := range z.Sizing {
+				bts, err = z.Sizing[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizing", za0010)
+					return
+				}
+			}
+		case "Revocations":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revocations")
 				return
 			}
-			if cap(z.Revocations) >= int(zb0012) {
-				z.Revocations = (z.Revocations)[:zb0012]
+			if cap(z.Revocations) >= int(zb0013) {
+				z.Revocations = (z.Revocations)[:zb0013]
 			} else {
-				z.Revocations = make([]Revocation, zb0012)
+				z.Revocations = make([]Revocation, zb0013)
 			}
-			for za0010 := range z.Revocations {
-				bts, err = z.Revocations[za0010].UnmarshalMsg(bts)
+			for za0011 := range z.Revocations {
+				bts, err = z.Revocations[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Revocations", za0010)
+					err = msgp.WrapError(err, "Revocations", za0011)
 					return
 				}
 			}
 		case "Expelled":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expelled")
 				return
 			}
-			if cap(z.Expelled) >= int(zb0013) {
-				z.Expelled = (z.Expelled)[:zb0013]
+			if cap(z.Expelled) >= int(zb0014) {
+				z.Expelled = (z.Expelled)[:zb0014]
 			} else {
-				z.Expelled = make([]base.Expulsion, zb0013)
+				z.Expelled = make([]base.Expulsion, zb0014)
 			}
-			for za0011 := range z.Expelled {
-				bts, err = z.Expelled[za0011].UnmarshalMsg(bts)
+			for za0012 := range z.Expelled {
+				bts, err = z.Expelled[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expelled", za0011)
+					err = msgp.WrapError(err, "Expelled", za0012)
 					return
 				}
 			}
 		case "Era":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Era")
 				return
 			}
-			if zb0014 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0014}
+			if zb0015 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0015}
 				return
 			}
 			z.Era.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -981,21 +1081,21 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Recoveries":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recoveries")
 				return
 			}
-			if cap(z.Recoveries) >= int(zb0015) {
-				z.Recoveries = (z.Recoveries)[:zb0015]
+			if cap(z.Recoveries) >= int(zb0016) {
+				z.Recoveries = (z.Recoveries)[:zb0016]
 			} else {
-				z.Recoveries = make([]Recovery, zb0015)
+				z.Recoveries = make([]Recovery, zb0016)
 			}
-			for za0012 := range z.Recoveries {
-				bts, err = z.Recoveries[za0012].UnmarshalMsg(bts)
+			for za0013 := range z.Recoveries {
+				bts, err = z.Recoveries[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recoveries", za0012)
+					err = msgp.WrapError(err, "Recoveries", za0013)
 					return
 				}
 			}
@@ -1078,17 +1178,21 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0009 := range z.Exports {
 		s += z.Exports[za0009].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0010 := range z.Sizing {
+		s += z.Sizing[za0010].Msgsize()
+	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0010 := range z.Revocations {
-		s += z.Revocations[za0010].Msgsize()
+	for za0011 := range z.Revocations {
+		s += z.Revocations[za0011].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0011 := range z.Expelled {
-		s += z.Expelled[za0011].Msgsize()
+	for za0012 := range z.Expelled {
+		s += z.Expelled[za0012].Msgsize()
 	}
 	s += 4 + 1 + msgp.Uint32Size + z.Era.Began.Msgsize() + 12 + msgp.Uint32Size + 11 + msgp.ArrayHeaderSize
-	for za0012 := range z.Recoveries {
-		s += z.Recoveries[za0012].Msgsize()
+	for za0013 := range z.Recoveries {
+		s += z.Recoveries[za0013].Msgsize()
 	}
 	s += 15 + z.ClusterVersion.Msgsize() + 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 6
 	if z.Doubt == nil {
@@ -1335,11 +1439,80 @@ func (z *Claim) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ColumnHistory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "At"
+	o = append(o, 0x82, 0xa2, 0x41, 0x74)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	// string "Ceiling"
+	o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+	o, err = z.Ceiling.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ColumnHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "At":
+			bts, err = z.At.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		case "Ceiling":
+			bts, err = z.Ceiling.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceiling")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ColumnHistory) Msgsize() (s int) {
+	s = 1 + 3 + z.At.Msgsize() + 8 + z.Ceiling.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(61)
-	var zb0001Mask uint64 /* 61 bits */
+	zb0001Len := uint32(62)
+	var zb0001Mask uint64 /* 62 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1433,105 +1606,109 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.DeleteTable == "" {
+	if z.AlterTable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.CloseFirst == false {
+	if z.DeleteTable == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.CreateKey == nil {
+	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x80000000
 	}
-	if z.DeleteKey == "" {
+	if z.CreateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.ChangeKey == nil {
+	if z.DeleteKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.RotateKey == nil {
+	if z.ChangeKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Answering == nil {
+	if z.RotateKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.BeginLoad == nil {
+	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.RenewLoad == "" {
+	if z.BeginLoad == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FinishLoad == "" {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.AbandonLoad == "" {
+	if z.FinishLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Hearing == nil {
+	if z.AbandonLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Verdict == nil {
+	if z.Hearing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
+	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x200000000000
 	}
 	if z.Slowness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask |= 0x800000000000
 	}
 	if z.Cordon == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	if z.SigningKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask |= 0x2000000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000
+		zb0001Mask |= 0x4000000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x8000000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000000
+		zb0001Mask |= 0x10000000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000000
+		zb0001Mask |= 0x40000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000000
+		zb0001Mask |= 0x100000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000000
+		zb0001Mask |= 0x800000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000000
+		zb0001Mask |= 0x1000000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000000
+		zb0001Mask |= 0x2000000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1859,11 +2036,30 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "AlterTable"
+			o = append(o, 0xaa, 0x41, 0x6c, 0x74, 0x65, 0x72, 0x54, 0x61, 0x62, 0x6c, 0x65)
+			if z.AlterTable == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Name"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.AlterTable.Name)
+				// string "Change"
+				o = append(o, 0xa6, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65)
+				o, err = z.AlterTable.Change.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AlterTable", "Change")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -1875,7 +2071,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -1888,12 +2084,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ChangeKey"
 			o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
 			if z.ChangeKey == nil {
@@ -1906,7 +2102,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "RotateKey"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.RotateKey == nil {
@@ -1919,7 +2115,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -1932,7 +2128,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -1945,22 +2141,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Hearing"
 			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
 			if z.Hearing == nil {
@@ -1973,7 +2169,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1993,7 +2189,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -2008,7 +2204,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Slowness"
 			o = append(o, 0xa8, 0x53, 0x6c, 0x6f, 0x77, 0x6e, 0x65, 0x73, 0x73)
 			if z.Slowness == nil {
@@ -2027,7 +2223,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Slowness.Slow)
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -2046,12 +2242,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "SigningKey"
 			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
 			o = msgp.AppendBytes(o, z.SigningKey)
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -2063,7 +2259,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2090,7 +2286,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2110,7 +2306,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2122,7 +2318,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2141,7 +2337,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2153,7 +2349,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2175,7 +2371,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -2702,6 +2898,52 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "AlterTable":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AlterTable = nil
+			} else {
+				if z.AlterTable == nil {
+					z.AlterTable = new(AlterTable)
+				}
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AlterTable")
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AlterTable")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.AlterTable.Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AlterTable", "Name")
+							return
+						}
+					case "Change":
+						bts, err = z.AlterTable.Change.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AlterTable", "Change")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AlterTable")
+							return
+						}
+					}
+				}
+			}
 		case "DeleteTable":
 			z.DeleteTable, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -2813,33 +3055,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0012 string
-				zb0012, bts, err = msgp.ReadStringBytes(bts)
+				var zb0013 string
+				zb0013, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0012)
+				z.RenewLoad = LoadID(zb0013)
 			}
 		case "FinishLoad":
-			{
-				var zb0013 string
-				zb0013, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FinishLoad")
-					return
-				}
-				z.FinishLoad = LoadID(zb0013)
-			}
-		case "AbandonLoad":
 			{
 				var zb0014 string
 				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "FinishLoad")
+					return
+				}
+				z.FinishLoad = LoadID(zb0014)
+			}
+		case "AbandonLoad":
+			{
+				var zb0015 string
+				zb0015, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0014)
+				z.AbandonLoad = LoadID(zb0015)
 			}
 		case "Hearing":
 			if msgp.IsNil(bts) {
@@ -2882,26 +3124,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Complete":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if cap(z.Complete) >= int(zb0015) {
-				z.Complete = (z.Complete)[:zb0015]
+			if cap(z.Complete) >= int(zb0016) {
+				z.Complete = (z.Complete)[:zb0016]
 			} else {
-				z.Complete = make([]CatalogVersion, zb0015)
+				z.Complete = make([]CatalogVersion, zb0016)
 			}
 			for za0005 := range z.Complete {
 				{
-					var zb0016 uint64
-					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0017 uint64
+					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Complete", za0005)
 						return
 					}
-					z.Complete[za0005] = CatalogVersion(zb0016)
+					z.Complete[za0005] = CatalogVersion(zb0017)
 				}
 			}
 		case "RaiseVersion":
@@ -2921,14 +3163,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Slowness == nil {
 					z.Slowness = new(Slowness)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Slowness")
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Slowness")
@@ -2967,14 +3209,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cordon == nil {
 					z.Cordon = new(Cordon)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cordon")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cordon")
@@ -3009,16 +3251,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Recover":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0019) {
-				z.Recover = (z.Recover)[:zb0019]
+			if cap(z.Recover) >= int(zb0020) {
+				z.Recover = (z.Recover)[:zb0020]
 			} else {
-				z.Recover = make([]Recovery, zb0019)
+				z.Recover = make([]Recovery, zb0020)
 			}
 			for za0006 := range z.Recover {
 				bts, err = z.Recover[za0006].UnmarshalMsg(bts)
@@ -3038,14 +3280,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -3138,16 +3380,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0021) {
-				z.Ranges = (z.Ranges)[:zb0021]
+			if cap(z.Ranges) >= int(zb0022) {
+				z.Ranges = (z.Ranges)[:zb0022]
 			} else {
-				z.Ranges = make([]Range, zb0021)
+				z.Ranges = make([]Range, zb0022)
 			}
 			for za0007 := range z.Ranges {
 				bts, err = z.Ranges[za0007].UnmarshalMsg(bts)
@@ -3157,26 +3399,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Expel":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0022) {
-				z.Expel = (z.Expel)[:zb0022]
+			if cap(z.Expel) >= int(zb0023) {
+				z.Expel = (z.Expel)[:zb0023]
 			} else {
-				z.Expel = make([]Expel, zb0022)
+				z.Expel = make([]Expel, zb0023)
 			}
 			for za0008 := range z.Expel {
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expel", za0008)
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expel", za0008)
@@ -3205,16 +3447,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0024) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0024]
+			if cap(z.ForgetExpulsions) >= int(zb0025) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0025]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0024)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0025)
 			}
 			for za0009 := range z.ForgetExpulsions {
 				bts, err = z.ForgetExpulsions[za0009].UnmarshalMsg(bts)
@@ -3330,6 +3572,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CreateTable.Msgsize()
+	}
+	s += 11
+	if z.AlterTable == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.AlterTable.Name) + 7 + z.AlterTable.Change.Msgsize()
 	}
 	s += 12 + msgp.StringPrefixSize + len(z.DeleteTable) + 11 + msgp.BoolSize + 11 + z.PurgeTable.Msgsize() + 10
 	if z.CreateKey == nil {
@@ -4327,6 +4575,84 @@ func (z *DoubtPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z DoubtPart) Msgsize() (s int) {
 	s = 1 + 3 + msgp.DurationSize + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DroppedColumn) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	// string "Until"
+	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DroppedColumn) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "From":
+			bts, err = z.From.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "Until":
+			bts, err = z.Until.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Until")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DroppedColumn) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + z.From.Msgsize() + 6 + z.Until.Msgsize()
 	return
 }
 
@@ -5407,16 +5733,20 @@ func (z *ExportProgress) Msgsize() (s int) {
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Since == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.CountOnly == false {
+	if z.Async == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.CountOnly == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5481,6 +5811,11 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74)
 		o = msgp.AppendString(o, z.Repeat)
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Async"
+			o = append(o, 0xa5, 0x41, 0x73, 0x79, 0x6e, 0x63)
+			o = msgp.AppendBool(o, z.Async)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "CountOnly"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x4f, 0x6e, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.CountOnly)
@@ -5593,6 +5928,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Repeat")
 				return
 			}
+		case "Async":
+			z.Async, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Async")
+				return
+			}
 		case "CountOnly":
 			z.CountOnly, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -5613,7 +5954,7 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 6 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -6061,16 +6402,54 @@ func (z Gap) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Table"
-	o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendString(o, z.Table)
-	// string "Slice"
-	o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
-	o, err = z.Slice.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Slice")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Dropped == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendString(o, z.Table)
+		// string "Slice"
+		o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
+		o, err = z.Slice.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slice")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Dropped"
+			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Dropped)))
+			for za0001 := range z.Dropped {
+				// map header, size 3
+				// string "Name"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.Dropped[za0001].Name)
+				// string "From"
+				o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+				o, err = z.Dropped[za0001].From.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Dropped", za0001, "From")
+					return
+				}
+				// string "Until"
+				o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+				o, err = z.Dropped[za0001].Until.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Dropped", za0001, "Until")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -6105,6 +6484,60 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Slice")
 				return
 			}
+		case "Dropped":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
+			if cap(z.Dropped) >= int(zb0002) {
+				z.Dropped = (z.Dropped)[:zb0002]
+			} else {
+				z.Dropped = make([]DroppedColumn, zb0002)
+			}
+			for za0001 := range z.Dropped {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dropped", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Dropped", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Dropped[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Dropped", za0001, "Name")
+							return
+						}
+					case "From":
+						bts, err = z.Dropped[za0001].From.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Dropped", za0001, "From")
+							return
+						}
+					case "Until":
+						bts, err = z.Dropped[za0001].Until.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Dropped", za0001, "Until")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Dropped", za0001)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6119,7 +6552,10 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Grant) Msgsize() (s int) {
-	s = 1 + 6 + msgp.StringPrefixSize + len(z.Table) + 6 + z.Slice.Msgsize()
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Table) + 6 + z.Slice.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Dropped {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Dropped[za0001].Name) + 5 + z.Dropped[za0001].From.Msgsize() + 6 + z.Dropped[za0001].Until.Msgsize()
+	}
 	return
 }
 
@@ -6469,29 +6905,54 @@ func (z *Hearing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Table")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Missed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Replace"
-	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
-	o = msgp.AppendBool(o, z.Replace)
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendDuration(o, z.Lease)
-	// string "Deadline"
-	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
-	o, err = z.Deadline.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Deadline")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Table")
+			return
+		}
+		// string "Replace"
+		o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
+		o = msgp.AppendBool(o, z.Replace)
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		// string "Deadline"
+		o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+		o, err = z.Deadline.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Missed"
+			o = append(o, 0xa6, 0x4d, 0x69, 0x73, 0x73, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Missed)))
+			for za0001 := range z.Missed {
+				o, err = z.Missed[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Missed", za0001)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -6548,6 +7009,25 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Deadline")
 				return
 			}
+		case "Missed":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missed")
+				return
+			}
+			if cap(z.Missed) >= int(zb0003) {
+				z.Missed = (z.Missed)[:zb0003]
+			} else {
+				z.Missed = make([]schema.Change, zb0003)
+			}
+			for za0001 := range z.Missed {
+				bts, err = z.Missed[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Missed", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6562,7 +7042,10 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HiddenTable) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + z.Table.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 9 + z.Deadline.Msgsize()
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + z.Table.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 9 + z.Deadline.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Missed {
+		s += z.Missed[za0001].Msgsize()
+	}
 	return
 }
 
@@ -6808,15 +7291,9 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
 			for za0003 := range z.Grants {
-				// map header, size 2
-				// string "Table"
-				o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-				o = msgp.AppendString(o, z.Grants[za0003].Table)
-				// string "Slice"
-				o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
-				o, err = z.Grants[za0003].Slice.MarshalMsg(o)
+				o, err = z.Grants[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Grants", za0003, "Slice")
+					err = msgp.WrapError(err, "Grants", za0003)
 					return
 				}
 			}
@@ -6950,39 +7427,10 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Grants = make([]Grant, zb0005)
 			}
 			for za0003 := range z.Grants {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Grants[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Grants", za0003)
 					return
-				}
-				for zb0006 > 0 {
-					zb0006--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Grants", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Table":
-						z.Grants[za0003].Table, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Grants", za0003, "Table")
-							return
-						}
-					case "Slice":
-						bts, err = z.Grants[za0003].Slice.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Grants", za0003, "Slice")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Grants", za0003)
-							return
-						}
-					}
 				}
 			}
 		case "MaxLease":
@@ -7004,16 +7452,16 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "OldSecrets":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OldSecrets")
 				return
 			}
-			if cap(z.OldSecrets) >= int(zb0007) {
-				z.OldSecrets = (z.OldSecrets)[:zb0007]
+			if cap(z.OldSecrets) >= int(zb0006) {
+				z.OldSecrets = (z.OldSecrets)[:zb0006]
 			} else {
-				z.OldSecrets = make([]OldSecret, zb0007)
+				z.OldSecrets = make([]OldSecret, zb0006)
 			}
 			for za0004 := range z.OldSecrets {
 				bts, err = z.OldSecrets[za0004].UnmarshalMsg(bts)
@@ -7054,7 +7502,7 @@ func (z *Key) Msgsize() (s int) {
 	}
 	s += 11 + msgp.IntSize + 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Grants {
-		s += 1 + 6 + msgp.StringPrefixSize + len(z.Grants[za0003].Table) + 6 + z.Grants[za0003].Slice.Msgsize()
+		s += z.Grants[za0003].Msgsize()
 	}
 	s += 9 + msgp.DurationSize + 5 + msgp.StringPrefixSize + len(z.Seed) + 9 + msgp.Uint32Size + 11 + msgp.ArrayHeaderSize
 	for za0004 := range z.OldSecrets {
@@ -7119,15 +7567,9 @@ func (z *KeyChange) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				o = msgp.AppendArrayHeader(o, uint32(len(*z.Grants)))
 				for za0002 := range *z.Grants {
-					// map header, size 2
-					// string "Table"
-					o = append(o, 0x82, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-					o = msgp.AppendString(o, (*z.Grants)[za0002].Table)
-					// string "Slice"
-					o = append(o, 0xa5, 0x53, 0x6c, 0x69, 0x63, 0x65)
-					o, err = (*z.Grants)[za0002].Slice.MarshalMsg(o)
+					o, err = (*z.Grants)[za0002].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Grants", za0002, "Slice")
+						err = msgp.WrapError(err, "Grants", za0002)
 						return
 					}
 				}
@@ -7241,39 +7683,10 @@ func (z *KeyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					*z.Grants = make([]Grant, zb0003)
 				}
 				for za0002 := range *z.Grants {
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+					bts, err = (*z.Grants)[za0002].UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Grants", za0002)
 						return
-					}
-					for zb0004 > 0 {
-						zb0004--
-						field, bts, err = msgp.ReadMapKeyZC(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Grants", za0002)
-							return
-						}
-						switch msgp.UnsafeString(field) {
-						case "Table":
-							(*z.Grants)[za0002].Table, bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Grants", za0002, "Table")
-								return
-							}
-						case "Slice":
-							bts, err = (*z.Grants)[za0002].Slice.UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Grants", za0002, "Slice")
-								return
-							}
-						default:
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Grants", za0002)
-								return
-							}
-						}
 					}
 				}
 			}
@@ -7357,7 +7770,7 @@ func (z *KeyChange) Msgsize() (s int) {
 	} else {
 		s += msgp.ArrayHeaderSize
 		for za0002 := range *z.Grants {
-			s += 1 + 6 + msgp.StringPrefixSize + len((*z.Grants)[za0002].Table) + 6 + (*z.Grants)[za0002].Slice.Msgsize()
+			s += (*z.Grants)[za0002].Msgsize()
 		}
 	}
 	s += 11
@@ -9953,12 +10366,16 @@ func (z *Pin) Msgsize() (s int) {
 func (z *PinnedTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Pages == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Unconverted == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -9990,6 +10407,11 @@ func (z *PinnedTable) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Pages"
 			o = append(o, 0xa5, 0x50, 0x61, 0x67, 0x65, 0x73)
 			o = msgp.AppendInt(o, z.Pages)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Unconverted"
+			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x76, 0x65, 0x72, 0x74, 0x65, 0x64)
+			o = msgp.AppendInt64(o, z.Unconverted)
 		}
 	}
 	return
@@ -10037,6 +10459,12 @@ func (z *PinnedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pages")
 				return
 			}
+		case "Unconverted":
+			z.Unconverted, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unconverted")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10051,7 +10479,7 @@ func (z *PinnedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinnedTable) Msgsize() (s int) {
-	s = 1 + 6 + z.Table.Msgsize() + 7 + z.Totals.Msgsize() + 5 + z.From.Msgsize() + 6 + msgp.IntSize
+	s = 1 + 6 + z.Table.Msgsize() + 7 + z.Totals.Msgsize() + 5 + z.From.Msgsize() + 6 + msgp.IntSize + 12 + msgp.Int64Size
 	return
 }
 

@@ -53,6 +53,7 @@ type Command struct {
 	DeleteSchedule string    `msg:",omitempty"`
 
 	CreateTable *CreateTable `msg:",omitempty"`
+	AlterTable  *AlterTable  `msg:",omitempty"`
 	DeleteTable string       `msg:",omitempty"`
 	CloseFirst  bool         `msg:",omitempty"` // goes with DeleteTable, which otherwise purges at once, as older logs expect
 	PurgeTable  base.TableID `msg:",omitempty"` // its ranges are closed and finished, so they can go

@@ -16,8 +16,10 @@ func etag(kind, name string, identity ...any) ETag {
 	return ETag(hex.EncodeToString(sum[:12]))
 }
 
-// ETag returns the table's tag.
-func (t *Table) ETag() ETag { return etag("table", t.Definition.Name, t.ID, int64(t.Created)) }
+// ETag returns the table's tag, which changes with its columns.
+func (t *Table) ETag() ETag {
+	return etag("table", t.Definition.Name, t.ID, int64(t.Created), t.Revision())
+}
 
 // ETag returns the key's tag, which changes with its settings and its secret.
 func (k *Key) ETag() ETag { return etag("key", k.Name, k.ID, k.Hash, k.Revision) }
@@ -33,6 +35,8 @@ func (m *Machine) doomed(c *Command) ETag {
 	switch {
 	case c.DeleteTable != "" && m.table(c.DeleteTable) != nil:
 		return m.table(c.DeleteTable).ETag()
+	case c.AlterTable != nil && m.table(c.AlterTable.Name) != nil:
+		return m.table(c.AlterTable.Name).ETag()
 	case c.DeleteKey != "" && m.keyNamed(c.DeleteKey) != nil:
 		return m.keyNamed(c.DeleteKey).ETag()
 	case c.changedKey() != "" && m.keyNamed(c.changedKey()) != nil:

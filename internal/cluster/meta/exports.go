@@ -56,6 +56,7 @@ func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 	if refusal != nil {
 		return 0, refusal
 	}
+	ts := present
 	if spec.Snapshot != "" {
 		if m.hidden(spec.Snapshot, m.key(spec.Owner)) {
 			return 0, noSnapshot(spec.Snapshot)
@@ -71,9 +72,9 @@ func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 		if refusal := m.vetSince(spec, s, *then); refusal != nil {
 			return 0, refusal
 		}
-		tables[0] = *then
+		tables[0], ts = *then, s.TS
 	}
-	return tables[0], m.vetRecipe(spec, tables[0])
+	return tables[0], m.vetRecipe(spec, tables[0], ts)
 }
 
 // LeaseOf returns the lease that an export would get now. An export of a named snapshot ends no later than the snapshot's lease.
@@ -125,6 +126,9 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 	if slices.ContainsFunc(tables, func(id base.TableID) bool { return m.Catalog.Pinned(ts, id) == nil }) {
 		return abandoned()
 	}
+	if refusal := m.vetInstants(c, ts, named); refusal != nil {
+		return *refusal
+	}
 	m.changed()
 	if c.Snapshot != nil {
 		return m.createSnapshot(c, ts, tables)
@@ -134,11 +138,16 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 	return result
 }
 
-func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, named *Snapshot) Export {
-	table := m.table(spec.Table).ID
+// exportedTable returns the table of a spec that has been vetted. named is its snapshot, or nil.
+func (m *Machine) exportedTable(spec *ExportSpec, named *Snapshot) base.TableID {
 	if named != nil {
-		table = *m.tableIn(named, spec.Table)
+		return *m.tableIn(named, spec.Table)
 	}
+	return m.table(spec.Table).ID
+}
+
+func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, named *Snapshot) Export {
+	table := m.exportedTable(spec, named)
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
 		Table: table, TableName: spec.Table, Format: spec.Format, Encoder: spec.Encoder, TS: ts, TakenAt: c.TakenAt,

@@ -12,8 +12,9 @@ import (
 
 // Grant lets a partner export a slice of a table. The table must exist when the key is made, so that the slice can be checked.
 type Grant struct {
-	Table string
-	Slice schema.Slice
+	Table   string
+	Slice   schema.Slice
+	Dropped []DroppedColumn `msg:",omitempty"`
 }
 
 // MayUse reports whether a key's tables or grants include a name. A key of any role but a partner's has all tables if it lists none.

@@ -30,7 +30,9 @@ func set[T any](field, to *T) {
 // applied returns a key as the change would leave it.
 func (c *KeyChange) applied(k Key) Key {
 	set(&k.Tables, c.Tables)
-	set(&k.Grants, c.Grants)
+	if c.Grants != nil {
+		k.Grants = k.keepingDropped(*c.Grants)
+	}
 	set(&k.MaxExports, c.MaxExports)
 	set(&k.MaxLease, c.MaxLease)
 	set(&k.ExpiresAt, c.ExpiresAt)
@@ -97,29 +99,33 @@ func (m *Machine) changeKey(c *KeyChange, o *Origin) Result {
 func (m *Machine) allows(k *Key, e *Export) bool {
 	var r Recipe
 	set(&r, e.Recipe)
-	return k.covers(m.pinnedTable(e.Table), r)
+	return m.covers(k, m.pinnedTable(e.Table), e.TS, r)
 }
 
 // allowsAllOf reports whether a key may see all that it could before a change.
 func (m *Machine) allowsAllOf(k, was *Key) bool {
 	lost := func(name string) bool {
 		t := m.table(name)
-		return !k.MayUse(name) || t != nil && !k.covers(t, Recipe{Granted: was.Granted(name)})
+		return !k.MayUse(name) || t != nil && !m.covers(k, t, present, Recipe{Granted: was.Granted(name)})
 	}
 	if was.Role != Partner && len(was.Tables) == 0 {
 		return len(k.Tables) == 0
 	}
-	return !slices.ContainsFunc(was.Tables, lost) && !slices.ContainsFunc(was.Grants, func(g Grant) bool { return lost(g.Table) })
+	return !slices.ContainsFunc(was.Tables, lost) && !slices.ContainsFunc(was.Grants, func(g Grant) bool { return lost(g.Table) || k.lacksDroppedOf(g) })
 }
 
 // covers reports whether a key's grant has all of a recipe's rows and columns, and shows the columns that the partner's own conditions test.
-func (k *Key) covers(t *Table, r Recipe) bool {
-	name, table := t.Definition.Name, mustCompile(t.Definition)
+func (m *Machine) covers(k *Key, t *Table, ts base.Timestamp, r Recipe) bool {
+	name, table := t.Definition.Name, t.SchemaAt(ts)
 	shown, err := r.Select(table)
 	if err != nil || !k.MayUse(name) {
 		return false
 	}
-	allowed, err := table.Select(k.Granted(name), schema.Slice{Where: r.Asked.Where})
+	granted, err := m.grantedAt(k, name, ts)
+	if err != nil {
+		return false
+	}
+	allowed, err := table.Select(granted, schema.Slice{Where: r.Asked.Where})
 	return err == nil && shown.Within(allowed)
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestAChangeToAKeyIsPendingOnlyIfItTakesSomethingAway(t *testing.T) {
 	below := func(id string) []Grant {
-		return []Grant{{"t", schema.Slice{Where: []schema.Condition{{Column: "id", Op: schema.Less, Value: []byte(id)}}}}}
+		return []Grant{{Table: "t", Slice: schema.Slice{Where: []schema.Condition{{Column: "id", Op: schema.Less, Value: []byte(id)}}}}}
 	}
 	for name, c := range map[string]struct {
 		key     Key

@@ -32,6 +32,8 @@ func (c *Command) Defines() int {
 	switch {
 	case c.CreateTable != nil:
 		return c.CreateTable.Definition.Msgsize()
+	case c.AlterTable != nil:
+		return 2 * c.AlterTable.Msgsize() // in the definition, and in the lineage
 	case c.BeginLoad != nil:
 		return c.BeginLoad.Msgsize()
 	case c.CreateKey != nil:

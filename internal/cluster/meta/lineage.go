@@ -7,6 +7,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
+// present stands for an instant that is yet to be cut.
+const present = ^base.Timestamp(0)
+
 // Lineage is how a table came by its columns. It is replaced, and never changed.
 type Lineage struct {
 	First   schema.Definition
@@ -24,7 +27,7 @@ func (t *Table) First() schema.Definition {
 }
 
 // Revision returns how many changes the table's columns have had.
-func (t *Table) Revision() base.Revision { return t.Lineage.revisionAt(^base.Timestamp(0)) }
+func (t *Table) Revision() base.Revision { return t.Lineage.revisionAt(present) }
 
 // revisionAt returns the table's revision when an instant was cut. Every write in the instant was parsed before that.
 func (l *Lineage) revisionAt(ts base.Timestamp) base.Revision {
@@ -35,7 +38,7 @@ func (l *Lineage) revisionAt(ts base.Timestamp) base.Revision {
 }
 
 // Schema compiles the table as it is now.
-func (t *Table) Schema() *schema.Table { return t.SchemaAt(^base.Timestamp(0)) }
+func (t *Table) Schema() *schema.Table { return t.SchemaAt(present) }
 
 // SchemaAt compiles the table as it is at an instant that has been cut.
 func (t *Table) SchemaAt(ts base.Timestamp) *schema.Table {

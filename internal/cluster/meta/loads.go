@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // LoadID names a load, and its hidden table. It is never used again, and no table can have it for a name.
@@ -28,6 +29,8 @@ type HiddenTable struct {
 	Lease   time.Duration
 	// Deadline is current only in the meta group, since no node is told of a renewal.
 	Deadline base.Time
+	// Missed has the changes made since it began to the columns of the table that it is to replace. It takes them with the name.
+	Missed []schema.Change `msg:",omitempty"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.
@@ -63,7 +66,7 @@ func (m *Machine) obstacleTo(l *HiddenTable) *Result {
 	case t == nil:
 	case !l.Replace:
 		return new(failure(base.AlreadyExists, "table %q exists, and the load was not asked to replace it", name))
-	case !reflect.DeepEqual(t.Definition, l.Table.Definition):
+	case !reflect.DeepEqual(t.Definition, m.published(l).Definition):
 		return new(failure(base.AlreadyExists, "table %q exists with another definition", name))
 	}
 	return nil
@@ -109,7 +112,7 @@ func (m *Machine) finishLoad(id LoadID) Result {
 	name := l.Table.Definition.Name
 	if old := m.table(name); old != nil {
 		defer m.revokeIn(old.ID, subject("table", name))
-		m.replaceTable(old, l.Table)
+		m.replaceTable(old, m.published(l))
 	} else {
 		m.nameTable(l.Table)
 	}

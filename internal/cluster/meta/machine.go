@@ -214,6 +214,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.deleteSchedule(c.DeleteSchedule)
 	case c.CreateTable != nil:
 		return m.createTable(c.CreateTable)
+	case c.AlterTable != nil:
+		return m.alterTable(c.AlterTable, c.Origin)
 	case c.DeleteTable != "":
 		return m.deleteTable(c.DeleteTable, c.CloseFirst)
 	case c.PurgeTable != 0:

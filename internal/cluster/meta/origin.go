@@ -37,6 +37,8 @@ func (c *Command) Subject() (s Subject, deletes bool) {
 	switch {
 	case c.CreateTable != nil:
 		return subject("table", c.CreateTable.Definition.Name), false
+	case c.AlterTable != nil:
+		return subject("table", c.AlterTable.Name), false
 	case c.DeleteTable != "":
 		return subject("table", c.DeleteTable), true
 	case c.CreateKey != nil:

@@ -72,14 +72,18 @@ func (m *Machine) addSections(p *SectionsPage) Result {
 		return abandoned()
 	}
 	t := m.Catalog.Pinned(p.TS, p.Table)
-	m.storeSections(t, sectionsKey{p.TS, p.Table}.page(t.Pages), p.Sections)
+	m.storeSections(p.TS, t, sectionsKey{p.TS, p.Table}.page(t.Pages), p.Sections)
 	t.Pages++
 	return Result{}
 }
 
-func (m *Machine) storeSections(t *PinnedTable, key string, sections Sections) {
+func (m *Machine) storeSections(ts base.Timestamp, t *PinnedTable, key string, sections Sections) {
+	var table Table
+	set(&table, m.pinnedTable(t.Table))
 	for _, s := range sections {
-		t.Totals.Add(s.Totals)
+		if t.Totals.Add(s.Totals); s.Revision != table.Lineage.revisionAt(ts) {
+			t.Unconverted += s.Totals.In[base.NDJSON].Bytes
+		}
 	}
 	m.store.Set(key, statemachine.Encode(nil, sections))
 }
@@ -200,7 +204,7 @@ func (m *Machine) finishPin(c *FinishPin) Result {
 	}
 	pin.Ready = true
 	for i, sections := range c.Sections {
-		m.storeSections(&pin.Tables[i], sectionsKey{c.TS, pin.Tables[i].Table}.String(), sections)
+		m.storeSections(c.TS, &pin.Tables[i], sectionsKey{c.TS, pin.Tables[i].Table}.String(), sections)
 	}
 	var result Result
 	for _, claim := range c.Claims {
@@ -218,6 +222,7 @@ func (m *Machine) evictPin(ts base.Timestamp) {
 
 // trimPins follows a change to which exports and snapshots there are.
 func (m *Machine) trimPins() {
+	m.endSizing()
 	m.releaseUnneeded()
 	m.changed()
 }

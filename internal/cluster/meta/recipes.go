@@ -3,7 +3,6 @@ package meta
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -64,21 +63,28 @@ func (e *Export) Sized() bool { return !e.Unmeasured() && (e.Encoder == "" || e.
 // Preparing reports whether the export waits to be measured, or for its parts.
 func (e *Export) Preparing() bool { return e.Ended == "" && !e.Sized() }
 
-// recipeFor returns the recipe of an export of a table, and its selection. Both are nil if the export is whole.
-func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID) (*Recipe, *schema.Selection, error) {
+// recipeFor returns the recipe of an export of a table, and its selection. Both are nil if the write path has its totals.
+func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID, ts base.Timestamp) (_ *Recipe, _ *schema.Selection, err error) {
 	r := &Recipe{Asked: spec.Slice, Changes: spec.Since != ""}
 	if owner := m.key(spec.Owner); owner != nil {
-		r.Granted = owner.Granted(spec.Table)
+		if r.Granted, err = m.grantedAt(owner, spec.Table, ts); err != nil {
+			return nil, nil, err
+		}
 	}
-	if r.Asked.IsZero() && r.Granted.IsZero() && !r.Changes {
+	pinned := m.Catalog.Pinned(ts, table)
+	counted := pinned == nil || pinned.Unconverted == 0
+	if r.Asked.IsZero() && r.Granted.IsZero() && !r.Changes && counted {
 		return nil, nil, nil
 	}
-	selection, err := r.Select(mustCompile(m.pinnedTable(table).Definition))
-	if err != nil || selection.IsWhole() {
+	selection, err := r.Select(m.pinnedTable(table).SchemaAt(ts))
+	if err != nil || selection.IsWhole() && counted {
 		return nil, nil, err
 	}
 	identity := selection.AppendIdentity([]byte(base.TableSpan(table).Start))
 	if earlier, _ := m.earlierSnapshot(spec); earlier != nil {
+		if !selection.IsSameIn(m.earlierSelection(spec, table, earlier.TS)) {
+			return nil, nil, base.Errorf(base.BadRequest, "the columns of table %q have changed since snapshot %q: take a whole copy, or name only columns that both snapshots have", spec.Table, earlier.Name)
+		}
 		identity = append(identity, " since "+earlier.TS.String()...)
 	}
 	sum := sha256.Sum256(identity)
@@ -86,8 +92,8 @@ func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID) (*Recipe, *sch
 	return r, selection, nil
 }
 
-func (m *Machine) vetRecipe(spec *ExportSpec, table base.TableID) *Result {
-	r, _, err := m.recipeFor(spec, table)
+func (m *Machine) vetRecipe(spec *ExportSpec, table base.TableID, ts base.Timestamp) *Result {
+	r, _, err := m.recipeFor(spec, table, ts)
 	if r == nil {
 		if err != nil {
 			return &Result{Err: base.AsError(err)}
@@ -109,21 +115,25 @@ func (m *Machine) vetRecipe(spec *ExportSpec, table base.TableID) *Result {
 // size gives a new export its rows and size, or else its recipe. Its spec has been vetted.
 func (m *Machine) size(e *Export, spec *ExportSpec) {
 	var selection *schema.Selection
-	if e.Recipe, selection, _ = m.recipeFor(spec, e.Table); e.Recipe == nil {
-		e.setSize(mustCompile(m.pinnedTable(e.Table).Definition), m.Catalog.Pinned(e.TS, e.Table).Totals)
+	if e.Recipe, selection, _ = m.recipeFor(spec, e.Table, e.TS); e.Recipe == nil {
+		e.setSize(m.pinnedTable(e.Table).SchemaAt(e.TS), m.Catalog.Pinned(e.TS, e.Table).Totals)
 		return
 	}
 	if keys := selection.KeySpans(e.Table); len(keys) > 0 {
 		m.need(e, keys[0].Start)
 	}
-	if i := slices.IndexFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) && !o.Unmeasured() }); i >= 0 {
-		e.setMeasured(selection, *m.Catalog.Exports[i].Measured)
+	if other := m.Catalog.FindServed(e.hasMeasurementOf); other != nil {
+		e.setMeasured(selection, *other.Measured)
 	}
 }
 
 // shares reports whether e has not ended, and has the same measurement as another export.
 func (e *Export) shares(other *Export) bool {
 	return e.Ended == "" && e.TS == other.TS && e.RecipeID() == other.RecipeID()
+}
+
+func (e *Export) hasMeasurementOf(other *Export) bool {
+	return other.shares(e) && other.Measured != nil
 }
 
 func (e *Export) setSize(table *schema.Table, rows base.Totals) {
@@ -164,13 +174,12 @@ func (c *Catalog) Measure(made *Measurement) bool {
 		totals.Add(s.Totals)
 	}
 	var selection *schema.Selection
-	for i := range c.Exports {
-		e := &c.Exports[i]
-		if e.Ended != "" || !e.Unmeasured() || e.TS != made.TS || e.Recipe.ID != made.Recipe {
+	for e := range c.Served {
+		if !e.Unmeasured() || e.TS != made.TS || e.Recipe.ID != made.Recipe {
 			continue
 		}
 		if selection == nil {
-			selection, _ = e.Recipe.Select(mustCompile(find(c.Stored(), hasID(e.Table)).Definition)) // it has been vetted
+			selection, _ = e.Recipe.Select(find(c.Stored(), hasID(e.Table)).SchemaAt(e.TS)) // it has been vetted
 		}
 		e.setMeasured(selection, totals)
 	}
@@ -196,7 +205,7 @@ func (m *Machine) fileSections(e *Export) (Sections, base.Totals) {
 // dropMeasurements deletes the measurements that only some exports, which have just ended, had.
 func (m *Machine) dropMeasurements(ended []Export) {
 	for i := range ended {
-		if e := &ended[i]; e.Measured != nil && !slices.ContainsFunc(m.Catalog.Exports, func(o Export) bool { return o.shares(e) }) {
+		if e := &ended[i]; e.Measured != nil && m.Catalog.FindServed(func(o *Export) bool { return o.shares(e) }) == nil {
 			m.store.Delete(measurementKey(e.TS, e.Recipe.ID))
 		}
 	}

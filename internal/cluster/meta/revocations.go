@@ -22,6 +22,8 @@ func (c *Command) Revokes() Subject {
 		return subject("key", c.DeleteKey)
 	case c.ChangeKey != nil, c.RotateKey != nil && c.RotateKey.Overlap == 0:
 		return subject("key", c.changedKey())
+	case c.AlterTable != nil && len(c.AlterTable.Change.Drop) > 0:
+		return subject("table", c.AlterTable.Name)
 	case c.DeleteTable != "":
 		return subject("table", c.DeleteTable)
 	case c.FinishLoad != "":

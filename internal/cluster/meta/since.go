@@ -2,6 +2,7 @@ package meta
 
 import (
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // An export of changes has a recipe that names an earlier instant. It holds that as it holds its own, and ends no later than either snapshot's lease.
@@ -84,4 +85,16 @@ func (e *Export) endWith(named *Snapshot) {
 	if e.CrossedGap = e.CrossedGap || named.CrossedGap; e.CrossedGap && named.ExpiresAt.Add(named.Leeway).Before(e.ExpiresAt.Add(e.Leeway)) {
 		e.ExpiresAt, e.Leeway = named.ExpiresAt, named.Leeway
 	}
+}
+
+// earlierSelection returns what a spec would select of a table at an earlier instant, or nil if it would be refused there.
+func (m *Machine) earlierSelection(spec *ExportSpec, table base.TableID, ts base.Timestamp) *schema.Selection {
+	var owner Key
+	set(&owner, m.key(spec.Owner))
+	granted, err := m.grantedAt(&owner, spec.Table, ts)
+	if err != nil {
+		return nil
+	}
+	selection, _ := m.pinnedTable(table).SchemaAt(ts).Select(granted, spec.Slice) // nil after an error
+	return selection
 }

@@ -166,3 +166,16 @@ func (t *Table) LastDrop(r base.Revision) base.Revision {
 	}
 	return r
 }
+
+// IsSameIn reports whether a selection of another revision, which may be nil, shows and tests the very same columns.
+func (s *Selection) IsSameIn(other *Selection) bool {
+	places := func(s *Selection) (used []int) {
+		for i, shown := range s.shown {
+			if shown || slices.ContainsFunc(s.tests, func(t test) bool { return t.column == i }) {
+				used = append(used, s.source.Place(i))
+			}
+		}
+		return used
+	}
+	return other != nil && s.table.Width() == other.table.Width() && slices.Equal(places(s), places(other))
+}
