@@ -83,7 +83,7 @@ func (f *File) renderAhead(ctx context.Context, offset int64, as form) {
 // fillOwnPieces caches the pieces between two offsets whose home is this node. It stops at the first failure, since a client that needs the piece will try again.
 func (f *File) fillOwnPieces(start, end int64, as form) error {
 	s := f.service
-	ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
+	ctx, cancel := context.WithTimeout(f.withRank(context.Background()), aheadTimeout)
 	defer cancel()
 	for start < end {
 		p, err := f.pieceAt(ctx, start)

@@ -35,6 +35,7 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 	if err != nil {
 		return err
 	}
+	ctx = f.withRank(ctx)
 	report := &meta.PartsReport{Of: job.PartsID}
 	rest, offset := f.rows.Span, int64(0)
 	for {

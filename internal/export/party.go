@@ -3,9 +3,11 @@ package export
 import (
 	"context"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // PartyOf returns the governor's party to which work for a key is charged.
@@ -27,5 +29,10 @@ func (f *File) withParty(ctx context.Context) context.Context {
 			}
 		}
 	}
-	return pace.WithParty(ctx, party)
+	return pace.WithParty(f.withRank(ctx), party)
+}
+
+// withRank lets the work under ctx go ahead of that for longer files.
+func (f *File) withRank(ctx context.Context) context.Context {
+	return wait.WithRank(ctx, wait.RankOf(f.rows.Totals.In[base.NDJSON].Bytes))
 }

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
@@ -26,19 +24,18 @@ const (
 	// measuringWindow is how many sections a node has measured at once for the measurements that scan, shared out among them.
 	measuringWindow = 32
 	// followingCalls bounds the requests of the other measurements, which mostly read what those have sorted.
-	// Those whose last answer was slow work wait in a line of their own, so that small slices pass them.
-	followingCalls = 16
+	followingCalls = 32
 	// quietRounds is how often a measurement fails before that is logged.
 	quietRounds = 8
 )
 
 // preparer has the measurements that a node leads.
 type preparer struct {
-	mu          sync.Mutex
-	running     map[meta.PartsID]*preparing
-	quick, slow *semaphore.Weighted
-	changed     chan struct{} // has a token if there is a new view
-	ended       sync.WaitGroup
+	mu        sync.Mutex
+	running   map[meta.PartsID]*preparing
+	following *wait.Line
+	changed   chan struct{} // has a token if there is a new view
+	ended     sync.WaitGroup
 }
 
 // preparing is the making of one list of parts or, without an encoder, one measurement.
@@ -47,8 +44,14 @@ type preparing struct {
 	stop    context.CancelFunc
 	exports []*meta.Export // that wait for it; guarded by the preparer's mu
 	percent atomic.Int32
-	// A measurement's window is zero unless it is the node's oldest of its instant, which goes ahead of the others.
+	// A measurement's window is zero unless it is the node's shortest of its instant, which goes ahead of the others.
 	window atomic.Int32
+	rank   atomic.Pointer[wait.Rank] // of a measurement, by its length so far; nil before the first answer
+}
+
+func (m *preparing) isShorterThan(other *preparing) bool {
+	rank, others := m.rank.Load(), other.rank.Load()
+	return rank != nil && (others == nil || *rank < *others)
 }
 
 // keepPreparing follows the views, and the nodes that come and go between them.
@@ -71,7 +74,7 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 	p := &s.preparer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	mine, oldest, live := map[meta.PartsID]*preparing{}, map[layout.Instant]*preparing{}, s.source.LiveNodes()
+	mine, shortest, live := map[meta.PartsID]*preparing{}, map[layout.Instant]*preparing{}, s.source.LiveNodes()
 	var encoding []*preparing
 	for i := range v.Exports {
 		e := &v.Exports[i]
@@ -84,14 +87,18 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 			mine[at].exports = nil
 			if whole := layout.InstantOf(e).Whole(); at.Encoder != "" {
 				encoding = append(encoding, mine[at])
-			} else if oldest[whole] == nil {
-				oldest[whole] = mine[at]
+			} else if shortest[whole] == nil || mine[at].isShorterThan(shortest[whole]) {
+				shortest[whole] = mine[at]
 			}
 		}
 		mine[at].exports = append(mine[at].exports, e)
 	}
-	for _, m := range oldest {
-		m.window.Store(int32(max(1, measuringWindow/len(oldest))))
+	for at, m := range mine {
+		if shortest[layout.Instant{TS: at.TS, Table: at.Table}] == m {
+			m.window.Store(int32(max(1, measuringWindow/len(shortest))))
+		} else if at.Encoder == "" {
+			m.window.Store(0)
+		}
 	}
 	for _, m := range encoding {
 		m.window.Store(int32(max(1, partsPerNode*len(meta.Exporters(live))/len(encoding))))
@@ -147,15 +154,17 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 	if err != nil {
 		return err
 	}
-	sections, done := layout.JoinSections(recipe.Keys), 0
-	var line atomic.Pointer[semaphore.Weighted] // nil at first, since the line depends on the last answer
+	sections, done, bytes := layout.JoinSections(recipe.Keys), 0, int64(0)
 	ask := func(ctx context.Context, req piece.Request) (got piece.Result, err error) {
+		rank := m.rank.Load()
+		ctx = wait.WithRank(ctx, *cmp.Or(rank, new(wait.Rank)))
 		err = s.persist(ctx, m, func(round int) (err error) {
-			if line := line.Load(); line != nil && m.window.Load() == 0 {
-				if err := line.Acquire(ctx, 1); err != nil {
+			if rank != nil && m.window.Load() == 0 {
+				leave, err := s.preparer.following.Enter(ctx)
+				if err != nil {
 					return err
 				}
-				defer line.Release(1)
+				defer leave()
 			}
 			req.Round = round
 			got, err = s.supplier.Measure(ctx, req)
@@ -164,11 +173,12 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 		return got, err
 	}
 	err = pace.InOrder(ctx, sources, func() int { return int(m.window.Load()) }, ask, func(got piece.Result) error {
-		if line.Store(s.preparer.quick); got.Slow {
-			line.Store(s.preparer.slow)
+		for _, run := range got.Measured {
+			bytes += run.Totals.In[base.NDJSON].Bytes
 		}
 		sections.Add(got.Measured)
 		done++
+		m.rank.Store(new(wait.RankOf(bytes / int64(done) * int64(len(sources)))))
 		m.percent.Store(int32(min(99, 100*done/len(sources))))
 		return nil
 	})

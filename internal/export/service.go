@@ -129,7 +129,7 @@ func New(cfg Config) (*Service, error) {
 		small:       piece.NewPool(cfg.Memory.Bytes(smallPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
-		preparer:    preparer{changed: make(chan struct{}, 1), quick: semaphore.NewWeighted(followingCalls), slow: semaphore.NewWeighted(followingCalls)},
+		preparer:    preparer{changed: make(chan struct{}, 1), following: wait.NewLine(followingCalls)},
 	}
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)

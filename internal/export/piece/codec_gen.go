@@ -492,8 +492,8 @@ func (z *Part) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -558,6 +558,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Part")
 		return
 	}
+	o = msgp.AppendUint8(o, z.Rank)
 	return
 }
 
@@ -770,6 +771,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rank, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rank")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -784,15 +793,15 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 3 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Since.Msgsize() + msgp.Int64Size + z.Part.Msgsize()
+	s = 3 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Since.Msgsize() + msgp.Int64Size + z.Part.Msgsize() + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -858,7 +867,6 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Measured[za0004].Cut)
 	}
-	o = msgp.AppendBool(o, z.Slow)
 	o, err = z.Encoded.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Encoded")
@@ -1134,14 +1142,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Slow, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Slow")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.Encoded.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Encoded")
@@ -1180,7 +1180,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0004 := range z.Measured {
 		s += 1 + z.Measured[za0004].Start.Msgsize() + z.Measured[za0004].Totals.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize + z.Encoded.Msgsize()
+	s += z.Encoded.Msgsize()
 	return
 }
 

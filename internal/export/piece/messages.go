@@ -50,6 +50,8 @@ type Request struct {
 
 	Part Part
 
+	Rank uint8 // the asker's [wait.Rank]
+
 	SortedBy string `msg:"-"` // see [ID]
 }
 
@@ -132,7 +134,6 @@ type Result struct {
 
 	// Measured answers a request to measure, as far as End.
 	Measured []Run
-	Slow     bool // that took a scan, or more reading than a small slice does
 
 	Encoded Encoded // answers a request for a part
 }

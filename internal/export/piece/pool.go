@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // maxSpareBytes keeps the rare huge piece from pinning its memory for ever.
@@ -16,10 +16,9 @@ const maxSpareBytes = 8 << 20
 // Tenure is how long a reader may keep a piece while others are waiting for memory.
 const Tenure = time.Second
 
-// Pool lends a bounded number of buffers, first come, first served.
+// Pool lends a bounded number of buffers, as a [wait.Line] does.
 type Pool struct {
-	slots   *semaphore.Weighted
-	waiters atomic.Int32
+	slots   *wait.Line
 	refused atomic.Pointer[time.Time] // when TryGet last failed
 }
 
@@ -30,39 +29,35 @@ type Buffer struct {
 	Rows   []byte        // as a replica has stored them, until they are rendered
 	shared *SharedFrames // if not nil, it owns frames
 	pool   *Pool
+	leave  func() // gives its slot back to that
 }
 
 // NewPool returns a pool of so many buffers.
-func NewPool(buffers int64) *Pool { return &Pool{slots: semaphore.NewWeighted(buffers)} }
+func NewPool(buffers int64) *Pool { return &Pool{slots: wait.NewLine(buffers)} }
 
 // Get waits for a buffer.
 func (p *Pool) Get(ctx context.Context) (*Buffer, error) {
-	if p.slots.TryAcquire(1) {
-		return p.lend(), nil
-	}
-	p.waiters.Add(1)
-	defer p.waiters.Add(-1)
-	if err := p.slots.Acquire(ctx, 1); err != nil {
+	leave, err := p.slots.Enter(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return p.lend(), nil
+	return &Buffer{pool: p, leave: leave}, nil
 }
 
 // TryGet returns a buffer, or nil if none is free.
 func (p *Pool) TryGet() *Buffer {
-	if !p.slots.TryAcquire(1) {
+	leave := p.slots.TryEnter()
+	if leave == nil {
 		p.refused.Store(new(time.Now()))
 		return nil
 	}
-	return p.lend()
+	return &Buffer{pool: p, leave: leave}
 }
-
-func (p *Pool) lend() *Buffer { return &Buffer{pool: p} }
 
 // Crowded reports whether someone is waiting for a buffer, or has just had to do without.
 func (p *Pool) Crowded() bool {
 	refused := p.refused.Load()
-	return p.waiters.Load() > 0 || refused != nil && time.Since(*refused) < Tenure
+	return p.slots.Waiting() > 0 || refused != nil && time.Since(*refused) < Tenure
 }
 
 // Crowded reports whether others are short of buffers like b.
@@ -70,7 +65,7 @@ func (b *Buffer) Crowded() bool { return b.pool.Crowded() }
 
 // Release gives b and its memory back.
 func (b *Buffer) Release() {
-	b.pool.slots.Release(1)
+	b.leave()
 	b.Recycle()
 }
 

@@ -32,7 +32,7 @@ func (n *Renderer) Convert(ctx context.Context, req piece.Request, frames piece.
 		return piece.Result{}, err
 	}
 	defer keys.close()
-	return n.inSlot(ctx, req, func() (piece.Result, error) {
+	return n.inSlot(ctx, func() (piece.Result, error) {
 		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
 		err := r.convert(ctx, block, keys)
 		return r.finish(piece.Result{}, req.Span.End), err

@@ -10,14 +10,13 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // BlockBytes is how much text makes a block. Smaller ones compress worse, but a changed row spoils less.
@@ -35,14 +34,12 @@ type Renderer struct {
 	codec   *piece.Codec
 	pacer   *pace.Pacer
 	metrics *metrics.Set
-	scans   *semaphore.Weighted
-	short   *semaphore.Weighted // the same for short pieces of slices, so that those do not wait behind long ones
-	sorts   *precedence
+	cores   *wait.Line
 }
 
 // New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
 func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale) *Renderer {
-	return &Renderer{source, codec, pacer, metrics, semaphore.NewWeighted(Slots(scale)), semaphore.NewWeighted(Slots(scale)), newPrecedence(Slots(scale))}
+	return &Renderer{source, codec, pacer, metrics, wait.NewLine(Slots(scale))}
 }
 
 // mostSlots bounds the pieces that a node with many cores works on at once. Each takes up to 35 MB as columns.
@@ -92,7 +89,7 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 			return vacant, err
 		}
 	}
-	return n.inSlot(ctx, req, func() (res piece.Result, err error) {
+	return n.inSlot(ctx, func() (res piece.Result, err error) {
 		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
 		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
 			res, err = r.run(ctx, rows)
@@ -102,27 +99,17 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 	})
 }
 
-// shortBytes is the most text that a short piece has.
-const shortBytes = 1 << 20
+// Cores returns the line for the node's slots, in which all long work on rows must wait.
+func (n *Renderer) Cores() *wait.Line { return n.cores }
 
 // inSlot calls render once a slot is free.
-func (n *Renderer) inSlot(ctx context.Context, req piece.Request, render func() (piece.Result, error)) (piece.Result, error) {
-	slots := n.scans
-	if req.Recipe != "" && req.Want.Size.Bytes <= shortBytes {
-		slots = n.short
-	} else if !req.Stored {
-		leave, err := n.sorts.follow(ctx)
-		if err != nil {
-			return piece.Result{}, err
-		}
-		defer leave()
-	}
+func (n *Renderer) inSlot(ctx context.Context, render func() (piece.Result, error)) (piece.Result, error) {
 	resume := pace.Waiting(ctx)
-	err := slots.Acquire(ctx, 1)
+	leave, err := n.cores.Enter(ctx)
 	if resume(); err != nil {
 		return piece.Result{}, err
 	}
-	defer slots.Release(1)
+	defer leave()
 	res, err := render()
 	if errors.Is(err, errSurplus) {
 		n.metrics.Mismatches.Inc()

@@ -44,6 +44,7 @@ type Builder struct {
 	// byKey finds a group. It is left empty for as long as the rows come in order.
 	byKey map[string]int32
 	order []placed
+	bin   []byte
 }
 
 // placed is where a row lies in data.
@@ -130,10 +131,10 @@ func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error 
 	if len(b.groups) > mostBins {
 		least += int32(len(rows) / (mostBins / 2))
 	}
-	out.Frames = piece.SpareFrames.Grow(out.Frames, int64(len(b.data)+len(b.data)/8))
+	out.Frames = slices.Grow(out.Frames, cap(b.data)) // so that it need not grow again for a slightly longer copy
 	most := max(len(rows)/leastBins, 2*int(least))
-	bin, compress := piece.SpareFrames.Grow(nil, 0), b.compresses()
-	defer func() { piece.SpareFrames.Put(bin) }()
+	bin, compress := b.bin, b.compresses()
+	defer func() { b.bin = bin }()
 	for groups := b.groups; len(rows) > 0; {
 		key, n := b.key(groups[0]), groups[0].rows
 		for groups = groups[1:]; len(groups) > 0 && n < least && groups[0].rows < least; groups = groups[1:] {

@@ -62,7 +62,9 @@ func (s *Supplier) totalsWithin(ctx context.Context, ts base.Timestamp, table *s
 		return sum, err
 	}
 	req := piece.Request{TS: ts, Span: part, From: part.Start}
-	err = s.sift(ctx, req, newRecipe("", part.Start.Table(), whole, 0), p, new(bool), func(int) {}, func(row schema.Row) error {
+	var core place
+	defer core.leave()
+	err = s.sift(ctx, req, newRecipe("", part.Start.Table(), whole, 0), p, &core, func(int) {}, func(row schema.Row) error {
 		sum.Add(table.Measure(row))
 		return nil
 	})

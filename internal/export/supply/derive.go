@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -45,7 +44,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		}
 		return nil
 	}
-	expect := func(bytes int) { b.Rows = slices.Grow(b.Rows, bytes) }
+	expect := func(bytes int) { b.Rows = withRoom(b.Rows, bytes) }
 	if req.Measure {
 		expect = func(int) {}
 		take = func(row schema.Row) error {
@@ -55,12 +54,15 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		}
 	}
 	res.End = req.Span.End
+	defer s.sortAhead(ctx, req.TS, recipe, batches)()
+	var core place // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
+	defer core.leave()
 	for _, batch := range batches {
 		if res.Msgsize() > meta.PageBytes {
 			res.End = batch.Span.Start
 			break
 		}
-		if err := s.sift(ctx, req, recipe, batch, &res.Slow, expect, take); err != nil {
+		if err := s.sift(ctx, req, recipe, batch, &core, expect, take); err != nil {
 			return piece.Result{}, err
 		}
 	}

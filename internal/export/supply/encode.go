@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
@@ -14,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A part is made whole, beside its rows if one node has most of them, and is cached at its home in chunks.
@@ -29,13 +28,13 @@ const shortPartBytes = 1 << 20
 const heldPerSlot = 4
 
 // partLanes bound some work on parts.
-type partLanes struct{ long, short *semaphore.Weighted }
+type partLanes struct{ long, short *wait.Line }
 
 func newPartLanes(slots int64) partLanes {
-	return partLanes{semaphore.NewWeighted(slots), semaphore.NewWeighted(slots)}
+	return partLanes{wait.NewLine(slots), wait.NewLine(slots)}
 }
 
-func (l partLanes) of(req piece.Request) *semaphore.Weighted {
+func (l partLanes) of(req piece.Request) *wait.Line {
 	if req.Part.Totals.In[base.NDJSON].Bytes <= shortPartBytes {
 		return l.short
 	}

@@ -7,14 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A measured export's rows come from the homes of the table's sections. This file asks those, and derive.go answers.
@@ -22,14 +21,14 @@ import (
 // gatherWindow is how many sections are asked at once for one piece, or for one list of pieces.
 func gatherWindow() int { return 8 }
 
-// Measure returns the runs that a recipe's rows make in one section, and whether that was slow work. The request is one of [Supplier.Sources].
+// Measure returns the runs that a recipe's rows make in one section. The request is one of [Supplier.Sources].
 func (s *Supplier) Measure(ctx context.Context, req piece.Request) (all piece.Result, _ error) {
 	for req.Measure = true; req.From < req.Span.End; {
 		got, err := s.askSection(ctx, req)
 		if err != nil {
 			return piece.Result{}, err
 		}
-		all.Measured, all.Slow, req.From = append(all.Measured, got.Measured...), all.Slow || got.Slow, got.End
+		all.Measured, req.From = append(all.Measured, got.Measured...), got.End
 	}
 	return all, nil
 }
@@ -88,6 +87,7 @@ func (s *Supplier) gather(ctx context.Context, req piece.Request, take func(rows
 		if room -= int64(len(got.rows)); room < 0 {
 			return errSurplus
 		}
+		defer giveBack(got.rows)
 		return take(got.rows)
 	})
 }
@@ -95,7 +95,24 @@ func (s *Supplier) gather(ctx context.Context, req piece.Request, take func(rows
 // derived is the answer of a section's home.
 type derived struct {
 	piece.Result
-	rows []byte // which are mostly few, and so take none of the spare memory for whole pieces
+	rows []byte
+}
+
+// fewRowBytes is the most that an answer's rows take without the spare memory for whole pieces. Most answers are far shorter.
+const fewRowBytes = 256 << 10
+
+// withRoom returns some rows with room for so many more bytes.
+func withRoom(rows []byte, bytes int) []byte {
+	if len(rows)+bytes > fewRowBytes && cap(rows) <= fewRowBytes {
+		return append(piece.SpareFrames.Grow(nil, int64(len(rows)+bytes)), rows...)
+	}
+	return slices.Grow(rows, bytes)
+}
+
+func giveBack(rows []byte) {
+	if cap(rows) > fewRowBytes {
+		piece.SpareFrames.Put(rows)
+	}
 }
 
 // askSection puts a request to the home of its section, or to other nodes if that fails.
@@ -148,9 +165,9 @@ const gatheringCalls = 32
 
 func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Request) (derived, error) {
 	if !req.Measure {
-		calls, _ := s.gathering.LoadOrStore(node.ID, semaphore.NewWeighted(gatheringCalls))
+		calls, _ := s.gathering.LoadOrStore(node.ID, wait.NewLine(gatheringCalls))
 		var slot place
-		if err := slot.enter(ctx, calls.(*semaphore.Weighted)); err != nil {
+		if err := slot.enter(ctx, calls.(*wait.Line)); err != nil {
 			return derived{}, err
 		}
 		defer slot.leave()
@@ -158,7 +175,7 @@ func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Reque
 			return derived{}, errSilent // an earlier caller found the home silent, so the others do not each wait for it
 		}
 	}
-	b := &piece.Buffer{Rows: []byte{}}
+	b := new(piece.Buffer)
 	res, err := s.peers.call(ctx, node, derivePath, req, b)
 	return derived{res, b.Rows}, err
 }

@@ -96,6 +96,7 @@ func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req p
 	defer answer.silence.Stop()
 	parts := &partReader{r: answer, patient: p.slow(node.ID)}
 
+	req.Rank = uint8(wait.RankIn(ctx))
 	body := bytes.NewBuffer(piece.SpareIndexes.Grow(nil, 0))
 	if err := errors.Join(writeMessage(body, &req), writeIndex(body, req)); err != nil {
 		return res, err
@@ -164,7 +165,7 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 			http.Error(w, "malformed request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		ctx, unfollow := s.pacer.Follow(r.Context())
+		ctx, unfollow := s.pacer.Follow(wait.WithRank(r.Context(), wait.Rank(req.Rank)))
 		defer unfollow()
 		if req.StandIn {
 			ctx = pace.WithParty(ctx, governor.StandIn)

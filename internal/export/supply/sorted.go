@@ -2,50 +2,44 @@ package supply
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
-	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// lightBytes is the most of a sorted copy that a small slice reads.
-const lightBytes = 256 << 10
+// sortingLanes bound the copies that are being made, and so their memory. Those that wait for another node's rows do not keep the others from the cores.
+type sortingLanes struct{ own, fetched *wait.Line }
 
-// A node remembers so many directories of sorted copies, of up to so many bytes. A small slice's own rows in a copy are often shorter than its directory.
-const keptDirectories, keptDirectoryBytes = 1024, 32 << 10
-
-// copyID names a sorted copy.
-type copyID struct {
-	ts    base.Timestamp
-	span  base.Span
-	order string
+// newSortingLanes allows more copies than there are slots, so that the cores go on sorting while some copies are written.
+func newSortingLanes(slots int64) sortingLanes {
+	return sortingLanes{wait.NewLine(slots + max(slots/3, 1)), wait.NewLine(slots)}
 }
 
-// lanes bound the work on sorted copies. Each kind has its own, so that a small slice waits neither for scans nor for large slices.
-type lanes struct{ sorting, heavy, light *semaphore.Weighted }
-
-func newLanes(slots int64) lanes {
-	return lanes{semaphore.NewWeighted(slots), semaphore.NewWeighted(slots), semaphore.NewWeighted(2 * slots)}
-}
+// sharingSlices is about how many slices one sort serves. So it has the rank of that part of its table.
+const sharingSlices = 256
 
 // place is a slot in at most one lane.
-type place struct{ lane *semaphore.Weighted }
+type place struct {
+	lane     *wait.Line
+	giveBack func()
+}
 
-func (p *place) enter(ctx context.Context, lane *semaphore.Weighted) error {
+func (p *place) enter(ctx context.Context, lane *wait.Line) (err error) {
+	if p.lane == lane {
+		return nil
+	}
 	p.leave()
 	defer pace.Waiting(ctx)()
-	err := lane.Acquire(ctx, 1)
-	if err == nil {
+	if p.giveBack, err = lane.Enter(ctx); err == nil {
 		p.lane = lane
 	}
 	return err
@@ -53,116 +47,69 @@ func (p *place) enter(ctx context.Context, lane *semaphore.Weighted) error {
 
 func (p *place) leave() {
 	if p.lane != nil {
-		p.lane.Release(1)
+		p.giveBack()
 		p.lane = nil
 	}
 }
 
-var (
-	spareBuilders = sync.Pool{New: func() any { return new(sorted.Builder) }}
-	spareReaders  = sync.Pool{New: func() any { return new(sorted.Reader) }}
-)
-
-// sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
-// First it says about how long they will be. It sets slow unless it could do so in the light lane.
-func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slow *bool, expect func(bytes int), yield func(schema.Row) error) error {
-	var slot place
-	defer slot.leave()
-	b := new(piece.Buffer)
-	defer func() { piece.SpareFrames.Put(b.Frames) }()
-	cached, err := s.loadBins(ctx, req, recipe, from, &slot, b)
-	if err != nil {
-		return err
-	}
-	*slow = *slow || !cached || slot.lane != s.lanes.light
-	reader := spareReaders.Get().(*sorted.Reader)
-	defer spareReaders.Put(reader)
-	sieve, sifting, asked := recipe.NewSieve(), s.pacer.NewMeter(pace.Sifting), req.Rest()
-	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
-	length := 0
-	keep := func(row schema.Row) (bool, error) {
-		kept := sieve.Passes(row)
-		if kept && !all {
-			key = recipe.Source().AppendKey(key[:piece.TableKeyLen], row)
-			kept = string(asked.Start) <= string(key) && string(key) < string(asked.End)
-		}
-		if kept {
-			length += len(row) + binary.MaxVarintLen16
-		}
-		return kept, sifting.Add(ctx, len(row))
-	}
-	changes := netter{sieve: sieve, yield: yield}
-	project := func(row schema.Row) error {
-		if length > 0 {
-			expect(length)
-			length = 0
-		}
-		if recipe.since != 0 {
-			return changes.add(row)
-		}
-		return yield(sieve.Project(row))
-	}
-	if err := reader.Read(b.Frames, keep, project); err != nil {
-		return err
-	}
-	return errors.Join(changes.finishKey(nil), sifting.Finish(ctx))
+// sorter is the memory for making one copy, which is more than a piece's.
+type sorter struct {
+	sorted.Builder
+	made piece.Buffer
 }
 
-// loadBins puts into b those bins of a batch's sorted copy that may have a request's rows, and perhaps others. It reports whether the cache had the copy, and otherwise makes it.
-func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, slot *place, b *piece.Buffer) (cached bool, _ error) {
-	spans := recipe.sortKeys
-	if recipe.order == nil {
-		for _, keys := range recipe.within(overlap(req.Rest(), from.Span)) {
-			spans = append(spans, overlap(keys, req.Rest()))
+var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
+
+func copyRequest(ts base.Timestamp, recipe *Recipe, of batch) piece.Request {
+	return piece.Request{TS: ts, Span: of.Span, SortedBy: recipe.orderName}
+}
+
+// sortAhead starts on the missing copies of all batches but the first, so that one section can keep all cores at work. Whoever reads a copy learns of its failure.
+func (s *Supplier) sortAhead(ctx context.Context, ts base.Timestamp, recipe *Recipe, batches []batch) (stop func()) {
+	ctx, stop = context.WithCancel(pace.Apart(ctx))
+	for i, from := range batches {
+		if i > 0 && !s.cache.Has(copyRequest(ts, recipe, from)) && !s.cache.TooSmall() {
+			contain.Go(func() error { return s.sort(ctx, ts, recipe, from, func(*piece.Buffer) {}) }, s.logPanic)
 		}
 	}
-	first, end := from.numbers(req.Rest())
-	id := copyID{req.TS, from.Span, recipe.orderName}
-	known, _ := s.directories.Get(id)
-	pick := func(directory []byte) (patch.Layout, error) {
-		if known == nil && len(directory) <= keptDirectoryBytes {
-			s.directories.Add(id, directory)
+	return stop
+}
+
+// sort puts a batch's sorted copy into the cache, unless someone else does so first. If it makes the copy, it shows that to made.
+func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, made func(*piece.Buffer)) error {
+	fill := func(ctx context.Context, whole piece.Request, _ *piece.Buffer) (*piece.Contents, error) {
+		if v, err := s.source.View(); err == nil && recipe.order != nil && v.IsReady(ts, from.Span.Start.Table()) {
+			ctx = wait.WithRank(ctx, wait.RankOf(v.Pinned(ts, from.Span.Start.Table()).Totals.In[base.NDJSON].Bytes/sharingSlices))
 		}
-		bins := sorted.Find(directory, spans, first, end)
-		if bins.Len() > lightBytes {
-			return bins, slot.enter(ctx, s.lanes.heavy)
+		if err := s.total(ctx, ts, recipe, from); err != nil {
+			return nil, err
 		}
-		return bins, slot.enter(ctx, s.lanes.light)
+		var slot place
+		defer slot.leave()
+		lane := s.sorting.fetched
+		if s.replicasFor(piece.Request{From: from.Span.Start})[0].ID == s.source.Self() {
+			lane = s.sorting.own
+		}
+		if err := slot.enter(ctx, lane); err != nil {
+			return nil, err
+		}
+		room := spareSorters.Get().(*sorter)
+		defer spareSorters.Put(room)
+		b := &room.made
+		b.Frames, b.Index = b.Frames[:0], b.Index[:0]
+		if err := s.sortBatch(ctx, ts, recipe, from, &room.Builder, b); err != nil {
+			return nil, err
+		}
+		s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(ts, b.Frames.PlainLen())}, b, nil)
+		made(b)
+		return nil, nil
 	}
-	made := false
-	fill := func(ctx context.Context, whole piece.Request, b *piece.Buffer) (*piece.Contents, error) {
-		err := s.total(ctx, whole.TS, recipe, from)
-		if err == nil {
-			err = slot.enter(ctx, s.lanes.sorting)
-		}
-		if err == nil {
-			err = s.sortBatch(ctx, whole.TS, recipe, from, b)
-		}
-		if made = err == nil; made {
-			s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(whole.TS, b.Frames.PlainLen())}, b, nil)
-		}
-		return nil, err
-	}
-	whole := piece.Request{TS: req.TS, Span: from.Span, SortedBy: recipe.orderName}
-	for cached = true; !made; cached = false {
-		if found, err := s.cache.Select(ctx, whole, known, b, pick); found || err != nil {
-			return cached, err
-		}
-		slot.leave()
-		if _, err := s.cache.FillInTurn(ctx, s.lasting(fill), whole, b); err != nil {
-			return false, err
-		}
-	}
-	return false, nil
+	_, err := s.cache.FillInTurn(ctx, s.lasting(fill), copyRequest(ts, recipe, from), new(piece.Buffer))
+	return err
 }
 
 // sortBatch appends to b a batch's sorted copy, in a recipe's order.
-func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, b *piece.Buffer) error {
-	if s.replicasFor(piece.Request{From: from.Span.Start})[0].ID == s.source.Self() { // otherwise it mostly waits
-		defer s.renderer.MakeWay()()
-	}
-	builder := spareBuilders.Get().(*sorted.Builder)
-	defer spareBuilders.Put(builder)
+func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, builder *sorted.Builder, b *piece.Buffer) error {
 	builder.Reset()
 	builder.Expect(from.Totals.Rows, from.Totals.In[base.NDJSON].Bytes)
 	table, sorting := recipe.Source(), s.pacer.NewMeter(pace.Sorting)
@@ -207,6 +154,11 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		if err != nil {
 			return err
 		}
+	}
+	var core place
+	defer core.leave()
+	if err := core.enter(ctx, s.renderer.Cores()); err != nil {
+		return err
 	}
 	packing := s.pacer.NewMeter(pace.Packing)
 	if err := builder.Finish(b, func(bytes int) error { return packing.Add(ctx, bytes) }); err != nil {
@@ -254,11 +206,16 @@ func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piec
 	return req.Done, nil
 }
 
-// fetchStored yields what the range that holds req.From answers to a request for stored rows.
+// fetchStored yields what the range that holds req.From answers to a request for stored rows. It holds a core while it yields.
 func (s *Supplier) fetchStored(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
 	b := new(piece.Buffer)
 	defer b.Recycle()
 	part, _, err := s.renderAnywhere(ctx, req, b)
+	var core place
+	defer core.leave()
+	if err == nil {
+		err = core.enter(ctx, s.renderer.Cores())
+	}
 	if err != nil {
 		return part, err
 	}

@@ -92,8 +92,8 @@ type Supplier struct {
 	layouts  *layout.Layouts
 
 	recipes           sync.Map // base.RecipeID to *Recipe
-	gathering         sync.Map // base.NodeID to the *semaphore.Weighted that bounds the calls to it
-	lanes             lanes
+	gathering         sync.Map // base.NodeID to the *wait.Line that bounds the calls to it
+	sorting           sortingLanes
 	encoding, holding partLanes
 	descriptions      *lru.Cache[partID, piece.Encoded]
 	directories       *lru.Cache[copyID, []byte]
@@ -130,7 +130,7 @@ func New(cfg Config) (*Supplier, error) {
 		descriptions: descriptions, encoding: newPartLanes(render.Slots(cfg.Memory)), holding: newPartLanes(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
-		lanes: newLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories,
+		sorting: newSortingLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))

@@ -76,6 +76,9 @@ func readPayloads(body io.Reader, req piece.Request, res piece.Result, b *piece.
 	if b.Index, err = readPayload(body, &piece.SpareIndexes, b.Index, res.IndexSize, piece.MaxIndexBytes); err != nil {
 		return err
 	}
+	if 0 < res.RowSize && res.RowSize <= req.MaxRowBytes() {
+		b.Rows = withRoom(b.Rows, int(res.RowSize))
+	}
 	if b.Rows, err = readPayload(body, &piece.SpareFrames, b.Rows, res.RowSize, req.MaxRowBytes()); err != nil {
 		return err
 	}

@@ -1,0 +1,103 @@
+package supply
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/sorted"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// A node remembers so many directories of sorted copies, of up to so many bytes. A small slice's own rows in a copy are often shorter than its directory.
+const keptDirectories, keptDirectoryBytes = 1024, 32 << 10
+
+// copyID names a sorted copy.
+type copyID struct {
+	ts    base.Timestamp
+	span  base.Span
+	order string
+}
+
+var spareReaders = sync.Pool{New: func() any { return new(sorted.Reader) }}
+
+// sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
+// First it says about how long they will be. It takes a core, which the caller leaves.
+func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, expect func(bytes int), yield func(schema.Row) error) error {
+	b := new(piece.Buffer)
+	defer func() { piece.SpareFrames.Put(b.Frames) }()
+	if err := s.loadBins(ctx, req, recipe, from, core, b); err != nil {
+		return err
+	}
+	reader := spareReaders.Get().(*sorted.Reader)
+	defer spareReaders.Put(reader)
+	sieve, sifting, asked := recipe.NewSieve(), s.pacer.NewMeter(pace.Sifting), req.Rest()
+	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
+	length := 0
+	keep := func(row schema.Row) (bool, error) {
+		kept := sieve.Passes(row)
+		if kept && !all {
+			key = recipe.Source().AppendKey(key[:piece.TableKeyLen], row)
+			kept = string(asked.Start) <= string(key) && string(key) < string(asked.End)
+		}
+		if kept {
+			length += len(row) + binary.MaxVarintLen16
+		}
+		return kept, sifting.Add(ctx, len(row))
+	}
+	changes := netter{sieve: sieve, yield: yield}
+	project := func(row schema.Row) error {
+		if length > 0 {
+			expect(length)
+			length = 0
+		}
+		if recipe.since != 0 {
+			return changes.add(row)
+		}
+		return yield(sieve.Project(row))
+	}
+	if err := reader.Read(b.Frames, keep, project); err != nil {
+		return err
+	}
+	return errors.Join(changes.finishKey(nil), sifting.Finish(ctx))
+}
+
+// loadBins puts into b those bins of a batch's sorted copy that may have a request's rows. It makes the copy if the cache lacks it.
+func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, b *piece.Buffer) error {
+	spans := recipe.sortKeys
+	if recipe.order == nil {
+		for _, keys := range recipe.within(overlap(req.Rest(), from.Span)) {
+			spans = append(spans, overlap(keys, req.Rest()))
+		}
+	}
+	first, end := from.numbers(req.Rest())
+	id := copyID{req.TS, from.Span, recipe.orderName}
+	known, _ := s.directories.Get(id)
+	pick := func(directory []byte) (patch.Layout, error) {
+		if known == nil && len(directory) <= keptDirectoryBytes {
+			s.directories.Add(id, directory)
+		}
+		return sorted.Find(directory, spans, first, end), core.enter(ctx, s.renderer.Cores())
+	}
+	for made := false; !made; {
+		if found, err := s.cache.Select(ctx, copyRequest(req.TS, recipe, from), known, b, pick); found || err != nil {
+			return err
+		}
+		core.leave()
+		err := s.sort(ctx, req.TS, recipe, from, func(whole *piece.Buffer) { // which the cache may have no room for
+			made, b.Frames = true, piece.SpareFrames.Grow(b.Frames[:0], 0)
+			for _, bins := range sorted.Find(whole.Index, spans, first, end) {
+				b.Frames = append(b.Frames, whole.Frames[bins.Start:bins.End]...)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return core.enter(ctx, s.renderer.Cores())
+}
