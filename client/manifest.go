@@ -64,6 +64,9 @@ type Manifest struct {
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
+	// Since and SinceTS are set if the parts hold only the changes since that snapshot.
+	Since   string    `json:"since,omitempty"`
+	SinceTS Timestamp `json:"since_ts,omitzero,string"`
 
 	Schema *Table      `json:"schema"`
 	Where  []Condition `json:"where,omitempty"`

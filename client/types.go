@@ -107,6 +107,9 @@ type Export struct {
 	TextBytes int64  `json:"text_bytes,omitempty"`
 	Parts     int    `json:"parts,omitempty"` // of a Parquet export; see [Client.Parts]
 
+	// S3 is set while a Parquet export is active. Lists leave it out.
+	S3 *S3Access `json:"s3,omitempty"`
+
 	// Progress is set while the export is preparing, and runs from 0 to 1. Until then Rows, Bytes, Checksum and the URLs are not known.
 	Progress *float64 `json:"progress,omitempty"`
 

@@ -449,6 +449,17 @@ paths:
                   offset: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/exports/{id}/manifest:
+    parameters: [{$ref: "#/components/parameters/ExportID"}]
+    get:
+      operationId: getManifest
+      summary: Give the signed manifest of an active Parquet export (admin, partner)
+      responses:
+        "200":
+          description: What a folder's manifest.json has for each of its tables.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/exports/{id}/pieces:
     parameters: [{$ref: "#/components/parameters/ExportID"}, {$ref: "#/components/parameters/Offset"}]
     get:
@@ -1195,6 +1206,49 @@ components:
         schema: {$ref: "#/components/schemas/Table"}
         where: {$ref: "#/components/schemas/Where"}
         grant: {$ref: "#/components/schemas/Grant"}
+        s3: {$ref: "#/components/schemas/S3"}
+    S3:
+      type: object
+      description: |
+        Opens an active Parquet export to S3's tools, path-style and read-only. Lists leave it out.
+        The endpoint has both versions of ListObjects, HeadObject, GetObject with one range, HeadBucket and GetBucketLocation.
+        It takes Signature Version 4 in the Authorization header, for any region, dated within 15 minutes of the node's clock.
+        Errors are in S3's XML. Another export's prefix is 403, and everything is 410 once the export has ended.
+        A request that would get 429 or 503 is held for up to 20 s first.
+      additionalProperties: false
+      required: [endpoint, endpoints, region, bucket, prefix, access_key_id, secret_access_key]
+      properties:
+        endpoint: {type: string}
+        endpoints: {type: array, items: {type: string}, description: "That one, and then others that serve the same."}
+        region: {type: string}
+        bucket: {type: string}
+        prefix: {type: string, description: "ID/TABLE/, which holds only the parts. ID/manifest.json is as pull writes it."}
+        access_key_id: {type: string}
+        secret_access_key: {type: string}
+    Manifest:
+      type: object
+      required: [export_id, table, format, owner, snapshot_ts, schema, rows, bytes, parts, signature]
+      properties:
+        export_id: {type: string}
+        table: {type: string}
+        format: {$ref: "#/components/schemas/Format"}
+        owner: {type: string, description: "The key that made the export. Its grant, which is not shown, may have narrowed the rows."}
+        snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+        snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+        snapshot: {type: string}
+        since: {type: string}
+        since_ts: {$ref: "#/components/schemas/Timestamp"}
+        schema: {$ref: "#/components/schemas/Table"}
+        where: {$ref: "#/components/schemas/Where"}
+        rows: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count"}
+        parts:
+          type: array
+          items:
+            type: object
+            required: [name, rows, bytes, sha256]
+            properties: {name: {type: string}, rows: {type: integer}, bytes: {type: integer}, sha256: {type: string}}
+        signature: {type: string, description: "Ed25519, in hex, of the other members in the canonical form of RFC 8785, but with numbers as they are written."}
     Snapshot:
       type: object
       additionalProperties: false

@@ -174,6 +174,7 @@ func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) clie
 	if e.Ended != "" {
 		return described
 	}
+	described.S3 = s.s3Access(c.view, e)
 	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
 		described.Where, described.Grant = e.Recipe.Asked.Where, grantShown(c, e)
 	}

@@ -1,9 +1,9 @@
 package api
 
 import (
-	"net/http"
 	"strconv"
 
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 )
 
@@ -37,19 +37,26 @@ func (s *server) replyLong(c *call, items int, build func() any) (err error) {
 	if err != nil {
 		return err
 	}
-	if len(body) <= shortListBytes {
+	return s.sendLong(c, c.key, body, func() {
 		c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-		c.replyEncoded(http.StatusOK, body)
+		c.w.Header()["Content-Type"] = jsonType
+	})
+}
+
+// sendLong sends a body that may be long, and counts it against a key.
+func (s *server) sendLong(c *call, key *meta.Key, body []byte, writeHead func()) error {
+	if len(body) <= shortListBytes {
+		writeHead()
+		_, _ = c.w.Write(body) // if the client has gone, there is nobody to tell
 		return nil
 	}
-	sent, err := s.answers.Hold(c.key.ID, int64(cap(body)))
+	sent, err := s.answers.Hold(key.ID, int64(cap(body)))
 	if err != nil {
 		return err
 	}
 	defer sent()
-	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	c.w.Header()["Content-Type"] = jsonType
-	_ = s.Governor.Send(c.ctx(), export.PartyOf(c.key), int64(len(body)), func(from, to int64) error {
+	writeHead()
+	_ = s.Governor.Send(c.ctx(), export.PartyOf(key), int64(len(body)), func(from, to int64) error {
 		_, err := c.w.Write(body[from:to])
 		return err
 	}) // it fails only if the client has gone

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"path"
 	"strings"
+
+	"github.com/quarrytide/tidemark/internal/server/s3"
 )
 
 // prefix is the path of a node's public URL. Some proxies pass it on and others take it off, so a node accepts both.
@@ -14,7 +16,7 @@ type prefix struct {
 }
 
 func newPrefix(path string, routes []route) prefix {
-	p := prefix{path: path, roots: map[string]bool{"": true}}
+	p := prefix{path: path, roots: map[string]bool{"": true, s3.Bucket: true}}
 	for _, r := range routes {
 		_, pattern, _ := strings.Cut(r.pattern, " ")
 		p.roots[firstSegment(pattern)] = true

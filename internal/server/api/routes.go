@@ -23,9 +23,10 @@ const (
 
 type route struct {
 	pattern  string
-	roles    []meta.Role // whose keys may call it; nil if it takes no key
-	bySecret bool        // proof of the cluster's secret does in place of a key, and the call must work without the meta group
-	signed   bool        // its path must carry an export's signature
+	roles    []meta.Role               // whose keys may call it; nil if it takes no key
+	bySecret bool                      // proof of the cluster's secret does in place of a key, and the call must work without the meta group
+	signed   bool                      // its path must carry an export's signature
+	opens    func(*http.Request) error // if set, it checks another kind of signature than that in the path
 	handle   func(*call) error
 	download bool                // it may last for hours, so it has a limit of its own
 	hot      bool                // its answers leave out the time, unless they are errors
@@ -86,6 +87,7 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/exports/{id}", roles: partners, handle: s.deleteExport},
 		{pattern: "POST /v1/exports/{id}/progress", roles: partners, handle: s.confirmProgress},
 		{pattern: "GET /v1/exports/{id}/token", roles: partners, handle: s.getToken},
+		{pattern: "GET /v1/exports/{id}/manifest", roles: partners, handle: s.getManifest},
 		{pattern: piecesPattern, roles: partners, handle: s.listPieces},
 		{pattern: partsPattern, roles: partners, handle: s.listParts},
 		{pattern: "GET /v1/deliveries", roles: partners, handle: s.refreshed(s.listDeliveries)},

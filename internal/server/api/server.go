@@ -6,7 +6,7 @@
 //   - A 2xx to a download means export bytes, and a failure after that aborts the connection.
 //   - Connections and requests are bounded in number, size and time.
 //   - A caller's key is checked again after each wait that the caller can draw out.
-//   - Keys and download URLs never reach a log.
+//   - Keys, download URLs and S3 secrets never reach a log.
 package api
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/listener"
+	"github.com/quarrytide/tidemark/internal/server/s3"
 	"github.com/quarrytide/tidemark/internal/server/signing"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -58,6 +59,7 @@ type server struct {
 	signer  signing.Signer
 	metrics *metrics
 	mux     *http.ServeMux
+	bucket  http.Handler
 	entry   http.Handler // takes off the public path, and dispatches
 
 	calls, downloads, bodyBytes admission.Quota
@@ -132,6 +134,7 @@ func New(cfg Config) Handler {
 	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: admission.Quota{Limit: cfg.Memory.Bytes(maxStreams)}}
 	s.streams.alive, s.streams.closeAll = context.WithCancel(context.Background())
 	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
+	s.bucket = s.s3Handler()
 	s.entry = newPrefix(cfg.PublicPath, s.routes()).around(http.HandlerFunc(s.dispatch))
 	return s
 }
@@ -142,6 +145,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) dispatch(w http.ResponseWriter, r *http.Request) {
+	if s3.Addressed(r.URL.Path) { // a key need not be a clean path
+		s.bucket.ServeHTTP(w, r)
+		return
+	}
 	// The mux would redirect these.
 	if p := r.URL.Path; !strings.HasPrefix(p, "/") || path.Clean(p) != p && p != profilesPath {
 		s.fail(&call{w: w, r: r}, unknownPath(p))
@@ -187,6 +194,10 @@ func (s *server) serve(c *call, route *route) (err error) {
 		}
 	case route.roles != nil:
 		if err := s.authorize(c, route.roles); err != nil {
+			return err
+		}
+	case route.opens != nil:
+		if err := route.opens(c.r); err != nil {
 			return err
 		}
 	case route.signed:

@@ -8,16 +8,25 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-func (s *server) downloadURLs(v *meta.View, e *meta.Export) (urls []string) {
-	self, path, live := s.Cluster.Self(), s.signer.DownloadPath(e), s.Cluster.LiveNodes()
+func (s *server) downloadURLs(v *meta.View, e *meta.Export) []string {
+	urls, path := s.downloadRoots(v, e), s.signer.DownloadPath(e)
+	for i := range urls {
+		urls[i] += path
+	}
+	return urls
+}
+
+// downloadRoots returns the URLs of one or more nodes that serve an export.
+func (s *server) downloadRoots(v *meta.View, e *meta.Export) (urls []string) {
+	self, live := s.Cluster.Self(), s.Cluster.LiveNodes()
 	if me := v.Node(self); me != nil && !slices.Contains(live, *me) {
 		live = append(slices.Clip(live), *me)
 	}
 	for _, n := range downloadNodes(live, self, e.ID) {
-		urls = append(urls, n.PartnerURL()+path)
+		urls = append(urls, n.PartnerURL())
 	}
 	if len(urls) == 0 { // an export node that is draining, and sees no other node
-		urls = []string{partnerURL(v, self) + path}
+		urls = []string{partnerURL(v, self)}
 	}
 	return urls
 }

@@ -31,9 +31,9 @@ var (
 // Signer holds the signing keys. Every node derives the same keys
 // from the cluster's secret, one for each purpose.
 type Signer struct {
-	urlKey, tokenKey, adminKey []byte
-	initProof                  string  // what POST /v1/init takes as its bearer
-	other                      *Signer // of a secret that is accepted too, or nil
+	urlKey, tokenKey, adminKey, s3Key []byte
+	initProof                         string  // what POST /v1/init takes as its bearer
+	other                             *Signer // of a secret that is accepted too, or nil
 }
 
 // New derives the keys from the cluster's secret.
@@ -42,6 +42,7 @@ func New(secret []byte) Signer {
 		urlKey:    hmacOf(secret, []byte("download url")),
 		tokenKey:  hmacOf(secret, []byte("resume token")),
 		adminKey:  hmacOf(secret, []byte("first admin key")),
+		s3Key:     hmacOf(secret, []byte("s3 secret")),
 		initProof: InitProof(secret),
 	}
 }

@@ -125,5 +125,10 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 	if e.Checksum != "" {
 		lines = append(lines, [][]string{{"Rows", count(e.Rows)}, {"Bytes", count(e.Bytes)}, {"Checksum", e.Checksum}, {"Held", size(e.HeldBytes)}, {"URL", e.URL}}...)
 	}
+	if s3 := e.S3; s3 != nil {
+		lines = append(lines, [][]string{
+			{"S3 path", "s3://" + s3.Bucket + "/" + s3.Prefix}, {"S3 endpoint", s3.Endpoint}, {"S3 access key", s3.AccessKeyID}, {"S3 secret", s3.SecretAccessKey},
+		}...)
+	}
 	return printColumns(cmd.OutOrStdout(), lines)
 }
