@@ -2,7 +2,7 @@ package client
 
 import "sync"
 
-var pieceBuffers, wireBuffers bufferPool
+var pieceBuffers, wireBuffers, partBuffers bufferPool
 
 // bufferPool recycles buffers of about one size.
 type bufferPool struct{ pool sync.Pool }

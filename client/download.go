@@ -78,26 +78,50 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 	if err != nil {
 		return err
 	}
-	d, err := c.newDownload(export, opts)
+	_, path := splitDownloadURL(export.URL)
+	if path == "" {
+		return fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
+	}
+	d, at := c.newDownload(export, path, opts), opts.From
+	list := func(ctx context.Context, group *sync.WaitGroup, queue chan<- *fetch) {
+		d.list(ctx, group, opts.From.Offset, queue)
+	}
+	err = d.run(ctx, opts, list, func(f *fetch) error {
+		p := f.received(at)
+		at = p.End
+		if err := take(p); err != nil || opts.OnPiece == nil {
+			return err
+		}
+		return opts.OnPiece(at)
+	})
 	if err != nil {
 		return err
 	}
+	if at != (Position{Offset: export.Bytes, Checksum: want}) {
+		return fmt.Errorf("export %s should have %d bytes with checksum %s, but its pieces make %d with %s",
+			export.ID, export.Bytes, export.Checksum, at.Offset, FormatChecksum(at.Checksum))
+	}
+	return nil
+}
 
+// run has list queue and start the fetches, and hands each to take, in order, once it is whole.
+func (d *download) run(
+	ctx context.Context, opts DownloadOptions, list func(context.Context, *sync.WaitGroup, chan<- *fetch), take func(*fetch) error,
+) (err error) {
 	downloads.Add(1)
 	defer downloads.Add(-1)
 	ctx, cancel := context.WithCancelCause(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel(nil)
-	queue := make(chan *fetch, max(opts.Parallel, maxWindowPieces)+1) // room for the window, and a failure
+	queue, listed := make(chan *fetch, max(opts.Parallel, maxWindowPieces)+1), false // room for the window, and a failure
 	group.Go(func() { orCancel(cancel, func() { d.keepAlive(ctx, max(opts.Idle, shortestIdle)/3) }) })
 	group.Go(func() { orCancel(cancel, func() { d.fitToLink(ctx) }) })
 	group.Go(func() {
 		defer close(queue)
-		orCancel(cancel, func() { d.list(ctx, &group, opts.From.Offset, queue) })
+		orCancel(cancel, func() { list(ctx, &group, queue); listed = true })
 	})
 
-	at := opts.From
 	for f := range queue {
 		select {
 		case err = <-f.done:
@@ -109,24 +133,13 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 		} else if err != nil {
 			return err
 		}
-		p := f.received(at)
-		at = p.End
-		if err := take(p); err != nil {
+		if err := take(f); err != nil {
 			return err
-		}
-		if opts.OnPiece != nil {
-			if err := opts.OnPiece(at); err != nil {
-				return err
-			}
 		}
 		d.window.leave(time.Now())
 	}
-	if at.Offset < export.Bytes && ctx.Err() != nil {
+	if !listed {
 		return ended(ctx)
-	}
-	if at != (Position{Offset: export.Bytes, Checksum: want}) {
-		return fmt.Errorf("export %s should have %d bytes with checksum %s, but its pieces make %d with %s",
-			export.ID, export.Bytes, export.Checksum, at.Offset, FormatChecksum(at.Checksum))
 	}
 	return nil
 }
@@ -158,11 +171,7 @@ type download struct {
 	gotColumns, batchRefused atomic.Bool
 }
 
-func (c *Client) newDownload(export Export, opts DownloadOptions) (*download, error) {
-	_, path := splitDownloadURL(export.URL)
-	if path == "" {
-		return nil, fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
-	}
+func (c *Client) newDownload(export Export, path string, opts DownloadOptions) *download {
 	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
 	if table := tableOf(export); table != nil {
 		if d.columns = columns.NewDecoder(table, d.format); opts.Base != nil {
@@ -179,7 +188,7 @@ func (c *Client) newDownload(export Export, opts DownloadOptions) (*download, er
 		root, _ := splitDownloadURL(u)
 		c.nodes.learn(root)
 	}
-	return d, nil
+	return d
 }
 
 // takesFrames reports whether pieces are now best asked for as the nodes' zstd frames.
@@ -240,6 +249,16 @@ func formatOf(export Export) base.Format {
 	return format
 }
 
+// KeepExport counts as a use of an export, so that its idle limit begins again. Downloads see to that by themselves.
+func (c *Client) KeepExport(ctx context.Context, export Export) (err error) {
+	if export.Format == "parquet" {
+		_, err = c.PartsPage(ctx, export.ID, "")
+	} else {
+		_, err = c.Pieces(ctx, export.ID, export.Bytes)
+	}
+	return err
+}
+
 // keepAlive shows the server that the client is still there while it asks for no bytes.
 func (d *download) keepAlive(ctx context.Context, interval time.Duration) {
 	for tick := time.Tick(interval); ; {
@@ -252,7 +271,7 @@ func (d *download) keepAlive(ctx context.Context, interval time.Duration) {
 			continue
 		}
 		// Errors are not reported here. If another fetch is needed, it will get the same error and report it.
-		if _, err := d.client.Pieces(ctx, d.export.ID, d.export.Bytes); CodeOf(err) == SnapshotExpired {
+		if err := d.client.KeepExport(ctx, d.export); CodeOf(err) == SnapshotExpired {
 			return
 		}
 	}

@@ -58,10 +58,30 @@ var (
 	}()
 )
 
+// cargo is what differs between fetching a piece and fetching a span of a part.
+type cargo interface {
+	// request asks for the bytes that are still missing.
+	request(context.Context, *node) *http.Request
+	// isAnswer tells those bytes from a refusal, and from a proxy's own page.
+	isAnswer(*http.Response) bool
+	// receive keeps as much of them as it can.
+	receive(http.Header, *watchedBody) error
+	// finish reports whether the bytes, which have all come, are right.
+	finish() bool
+}
+
+func (f *fetch) cargo() cargo {
+	if f.span != nil {
+		return f.span
+	}
+	return f
+}
+
 // fetch gets one piece.
 type fetch struct {
 	*download
 	Piece
+	span       *span         // nil unless the piece is some bytes of a part
 	second     string        // another node to ask: the home of the next piece
 	listing    time.Duration // how long it took to list this piece, which is at least a round trip
 	place      *place
@@ -144,7 +164,7 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 			f.restart()
 		}
 		n, had, fetched, path := f.pick(&retry), f.arrived(), f.fetched.Load(), f.path.Load()
-		fail := f.attempt(ctx, n, &retry, f.request, f.receive)
+		fail := f.attempt(ctx, n, &retry, f.cargo().request, f.cargo().receive)
 		if fail == nil {
 			f.pace.record(n, f.took)
 		}
@@ -155,7 +175,7 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 		// A dropped link is not the node's fault, and any other node would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
 		switch got := int64(len(*f.data)); {
-		case got == f.length() && f.finish():
+		case got == f.length() && f.cargo().finish():
 			return nil
 		case got >= f.length() || fail == nil:
 			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length, checksum and digest",
@@ -266,7 +286,7 @@ func (f *fetch) attempt(
 	resp, fail := f.client.roundTrip(n, req)
 	if fail == nil {
 		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK || !hasExportBytes(resp.Header) {
+		if !f.cargo().isAnswer(resp) {
 			fail := refusal(n, resp)
 			fail.disowned = fail.disowned || fail.code == Forbidden
 			return fail
@@ -299,6 +319,10 @@ func (f *fetch) attempt(
 		f.pace.avoid(n)
 	}
 	return fail
+}
+
+func (f *fetch) isAnswer(resp *http.Response) bool {
+	return resp.StatusCode == http.StatusOK && hasExportBytes(resp.Header)
 }
 
 // hasExportBytes tells a node's answer to a download from a proxy's own page.

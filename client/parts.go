@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"iter"
 	"net/url"
+	"time"
 )
 
 // Part is a whole Parquet file, with some consecutive rows of an export.
@@ -43,9 +44,14 @@ func (c *Client) Parts(ctx context.Context, id string) iter.Seq2[Part, error] {
 				yield(Part{}, err)
 				return
 			}
-			for _, p := range page.Parts {
+			listed := time.Now()
+			for i, p := range page.Parts {
 				if !yield(p, nil) {
 					return
+				}
+				if i >= leastListUse && i < len(page.Parts)-leastListUse && time.Since(listed) > listLife { // the homes may have changed
+					page.Next = p.Name
+					break
 				}
 			}
 			if after = page.Next; after == "" {

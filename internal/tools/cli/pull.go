@@ -37,6 +37,7 @@ type pullCommand struct {
 	parallel  int
 	wait      time.Duration
 	limitRate byteSize
+	shard     client.Shard
 }
 
 func newPullCommand() *cobra.Command {
@@ -52,6 +53,8 @@ command goes on with the same export. The name of FILE sets the format, unless
 
 With -o FOLDER/, pull takes one or more tables at one instant. It writes a file for each,
 and then FOLDER/manifest.json, which exists only while the files are those that it describes.
+With --format parquet, each table is a folder of parts in place of a file, and the manifest is signed
+by the cluster. Earlier parts in that folder are removed, and those that are right are not fetched again.
 
 With --exec, sh runs COMMAND and gets the table as its input. If the pull fails or is
 killed, that input ends with a read error, so a part of a table cannot pass for all of it.
@@ -66,6 +69,7 @@ run (the next run starts a new export).`,
   tidemark pull ledger -o new.csv --base old.csv --changes changes.csv
   tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
   tidemark pull ledger -o ledger.parquet --json
+  tidemark pull ledger -o lake/ --format parquet --snapshot nightly@2027-01-06T01:00:00Z --shard 2/8
   tidemark pull ledger --format csv --exec 'gzip > ledger.csv.gz'
   tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
     psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
@@ -84,6 +88,7 @@ run (the next run starts a new export).`,
 	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file` or folder; only rows that differ from it are fetched")
 	flags.StringVar(&p.changes, "changes", "", "also write the changes from --base to this `file`, as --since would; unless its name sets a format, it has that of -o")
 	flags.DurationVar(&p.wait, "wait", 0, "wait this long for a --snapshot that a schedule has yet to take")
+	flags.TextVar(&p.shard, "shard", client.Shard{}, "take only every Nth Parquet part of a --snapshot, as machine `I/N`; number the machines from 0 or from 1")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	// Without the SHA-256 a pull takes a third less CPU, and is no longer held to the 1.3 to 1.7 GB/s that one core can hash. It is off by
 	// default because that hash is the only proof of a copy once its export has ended. Use it on a link of over 2 Gbit/s, for a copy that
@@ -197,7 +202,14 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 		if job.Container == pull.Zstd {
 			return job, errCompressedParquet
 		}
-		job.Request.Format, job.Container = "ndjson", pull.Parquet
+		if job.Container = pull.Parts; !strings.HasSuffix(p.output, "/") {
+			job.Request.Format, job.Container = "ndjson", pull.Parquet
+		}
+	}
+	if job.Shard = p.shard; p.shard.N > 0 && job.Container != pull.Parts {
+		return job, usageErrorf("--shard divides Parquet parts, so it needs --format parquet and -o FOLDER/")
+	} else if p.shard.N > 0 && p.snapshot == "" {
+		return job, usageErrorf("--shard needs --snapshot, or each machine would get an instant of its own")
 	}
 	return job, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,9 @@ type verifyCommand struct {
 	checksum string
 	sha256   string
 	bytes    int64
+
+	publicKey string
+	shard     client.Shard
 }
 
 // evidence is the strongest thing that a copy was compared with.
@@ -54,18 +58,22 @@ type expectation struct {
 func newVerifyCommand() *cobra.Command {
 	v := new(verifyCommand)
 	cmd := &cobra.Command{
-		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX)",
-		Short: "Check that a file is a copy of an export",
+		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER --public-key KEY",
+		Short: "Check that a file or a folder is a copy of an export",
 		Long: `Verify reads an NDJSON or CSV copy, plain or compressed with zstd (- is stdin), and
 exits with 1 unless it is the export. A Parquet file from pull counts as the NDJSON that its
 rows make.
 
 --export checks each piece's digest while the export is active, and afterwards the SHA-256
 that pull left with the cluster; with neither, it fails. --sha256 and --checksum need no cluster.
-The checksum by itself misses reordered lines, and about one in ten thousand swaps of two values.`,
+The checksum by itself misses reordered lines, and about one in ten thousand swaps of two values.
+
+With --public-key, it checks a folder of Parquet parts against its manifest.json, and that against
+the cluster's signature. That needs no cluster. It fails if a part is missing, altered or added.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
-  tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000`,
+  tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000
+  tidemark verify lake/ --public-key cluster.pub`,
 		Args: exactArgs("FILE"),
 		RunE: v.run,
 	}
@@ -75,12 +83,21 @@ The checksum by itself misses reordered lines, and about one in ten thousand swa
 	flags.StringVar(&v.sha256, "sha256", "", "the file's SHA-256, in `hex`, as pull --json gives it")
 	flags.StringVar(&v.checksum, "checksum", "", "the export's checksum, in `hex`")
 	flags.Int64Var(&v.bytes, "bytes", 0, "the export's length, to check beside --checksum or --sha256")
+	flags.StringVar(&v.publicKey, "public-key", "", "the `key` that 'tidemark public-key' prints, or a file that has it")
+	flags.TextVar(&v.shard, "shard", client.Shard{}, "with --public-key, check only the parts of shard `I/N`")
+	for _, ofFile := range []string{"export", "sha256", "checksum", "bytes"} {
+		cmd.MarkFlagsMutuallyExclusive("public-key", ofFile)
+		cmd.MarkFlagsMutuallyExclusive("shard", ofFile)
+	}
 	cmd.MarkFlagsMutuallyExclusive("export", "checksum")
 	cmd.MarkFlagsMutuallyExclusive("export", "bytes")
 	return cmd
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
+	if info, err := os.Stat(args[0]); cmd.Flags().Changed("public-key") || err == nil && info.IsDir() {
+		return v.runOnFolder(cmd, args[0])
+	}
 	want, err := v.expectedByFlags(cmd)
 	if err != nil {
 		return err

@@ -52,15 +52,19 @@ func (d *fingerprint) Write(p []byte) (int, error) {
 }
 
 // fingerprintOf reads at most the first size bytes of a file.
-func fingerprintOf(ctx context.Context, path string, size int64) (fingerprint, error) {
+func fingerprintOf(ctx context.Context, path string, size int64) (d fingerprint, err error) {
+	err = readInto(ctx, &d, path, size)
+	return d, err
+}
+
+func readInto(ctx context.Context, w io.Writer, path string, size int64) error {
 	f, err := os.Open(path)
 	if err != nil {
-		return fingerprint{}, err
+		return err
 	}
 	defer f.Close()
-	var d fingerprint
-	_, err = io.CopyBuffer(&d, base.ContextReader(ctx, io.LimitReader(f, size)), make([]byte, copyBufferBytes))
-	return d, err
+	_, err = io.CopyBuffer(w, base.ContextReader(ctx, io.LimitReader(f, size)), make([]byte, copyBufferBytes))
+	return err
 }
 
 // matches reports whether path is a file with just these bytes.
@@ -77,6 +81,11 @@ func renameDurably(from, to string) error {
 		return err
 	}
 	dir, _ := filepath.Split(to)
+	return syncFolder(dir)
+}
+
+// syncFolder takes a path that is empty or ends with a slash.
+func syncFolder(dir string) error {
 	folder, err := os.Open(dir + ".")
 	if errors.Is(err, fs.ErrPermission) { // the folder may be one that can be written and not read
 		return nil

@@ -35,12 +35,19 @@ type folderRun struct {
 	turn     sync.Mutex // is held while an export that is not small is fetched
 }
 
+// ready is a table that has been fetched, and has yet to be put in place.
+type ready struct {
+	copy    TableCopy
+	entry   any // in the manifest's file
+	publish func(context.Context) error
+}
+
 // ToFolder pulls the tables of some jobs, at one instant, into a folder that it creates if need be, and whose name ends with a slash.
 // It goes on from wherever an earlier run stopped. The jobs may differ only in their tables, slices, bases and callbacks,
 // and those of different jobs may be called at the same time.
 func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err error) {
 	f := &folderRun{dir: dir}
-	if f.manifest, err = f.claim(jobs[0], ManifestName); err != nil {
+	if f.manifest, err = f.claim(jobs[0], client.ManifestName); err != nil {
 		return Manifest{}, err
 	}
 	defer f.manifest.claim.release()
@@ -53,7 +60,11 @@ func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err erro
 			return Manifest{}, err
 		}
 		defer r.claim.release()
-		f.tables = append(f.tables, r)
+		if f.tables = append(f.tables, r); j.Container == Parts {
+			if err := f.partsOf(j.Request).stranger(isPartName); err != nil {
+				return Manifest{}, fmt.Errorf("%w: move it away, or choose another folder", err)
+			}
+		}
 	}
 
 	manifest, err := f.resume(ctx)
@@ -75,8 +86,8 @@ func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err erro
 // FileName returns the name of the job's file within a folder.
 func (j Job) FileName() string {
 	switch j.Container {
-	case Parquet:
-		return j.Request.Table + "/part-00000.parquet"
+	case Parts:
+		return j.Request.Table + "/.parts" // only the stem of its working files
 	case Zstd:
 		return j.Request.Table + "." + j.Request.Format + ".zst"
 	}
@@ -85,6 +96,10 @@ func (j Job) FileName() string {
 
 // path does not clean its result, because ".." after a link is not the folder before it.
 func (f *folderRun) path(name string) string { return f.dir + name }
+
+func (f *folderRun) partsOf(req client.ExportRequest) partsFolder {
+	return partsFolder(f.path(req.Table + "/"))
+}
 
 func (f *folderRun) claim(j Job, name string) (*run, error) {
 	if table := j.Request.Table; !filepath.IsLocal(table) || filepath.Base(table) != table {
@@ -139,7 +154,7 @@ func (f *folderRun) begin(ctx context.Context) (Manifest, error) {
 func (f *folderRun) discard(ctx context.Context) error {
 	m := f.manifest
 	for _, req := range m.state.Batch {
-		p, err := pathsFor(f.path(Job{Request: req, Container: m.state.Container}.FileName()))
+		p, err := pathsFor(f.path(Job{Request: req, Container: m.state.Container}.FileName()), m.Shard)
 		if err != nil {
 			return err
 		}
@@ -148,6 +163,10 @@ func (f *folderRun) discard(ctx context.Context) error {
 			if err := errors.Join(removeIfThere(p.part), removeIfThere(p.state)); err != nil {
 				return err
 			}
+		}
+		// Another export of the same snapshot will have the same parts.
+		if m.state.Container == Parts && (req.Snapshot == "" || !slices.ContainsFunc(f.tables, func(r *run) bool { return r.Request.Table == req.Table && r.Container == Parts })) {
+			_ = f.partsOf(req).sweep(func(_ string, staged bool) bool { return staged }) // a leftover costs only space
 		}
 	}
 	for _, r := range f.tables {
@@ -172,9 +191,9 @@ func (f *folderRun) complete(ctx context.Context) (Manifest, error) {
 	if i := slices.IndexFunc(exports, func(e client.Export) bool { return e.Reason != "" }); i >= 0 {
 		return Manifest{}, base.Expired(base.EndReason(exports[i].Reason))
 	}
-	files, manifest, err := f.fetch(ctx, exports)
+	tables, err := f.fetch(ctx, exports)
 	if err == nil {
-		err = f.publish(ctx, files, manifest)
+		err = f.publish(ctx, tables)
 	}
 	if err != nil {
 		return Manifest{}, err
@@ -183,6 +202,7 @@ func (f *folderRun) complete(ctx context.Context) (Manifest, error) {
 		_, err := r.finish(ctx, 0)
 		return err
 	})
+	manifest := manifestOf(tables, m.Shard, func(t ready) TableCopy { return t.copy })
 	return manifest, errors.Join(err, removeIfThere(m.paths.part), removeIfThere(m.paths.state))
 }
 
@@ -206,45 +226,52 @@ func (r *run) join(fresh state) (err error) {
 	return r.reset(fresh)
 }
 
-// fetch returns each table's finished file, or nil if an earlier run has put that in place.
-func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]*finished, Manifest, error) {
+func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]ready, error) {
 	stored := make([]atomic.Bool, len(exports))
 	for i, r := range f.tables {
 		defer r.attend(ctx, exports[i].ID, &stored[i])()
 	}
-	files := make([]*finished, len(exports))
-	manifest := Manifest{SnapshotTS: exports[0].SnapshotTS, SnapshotTime: exports[0].SnapshotTime, Snapshot: exports[0].Snapshot}
-	manifest.Tables = make([]TableCopy, len(exports))
+	tables, fetchOne := make([]ready, len(exports)), f.fetchFile
+	if f.manifest.Container == Parts {
+		fetchOne = f.fetchParts
+	}
 	ctx, fail := context.WithCancel(ctx)
 	defer fail()
 	var first sync.Once
 	err := f.eachTable(func(i int, r *run) (cause error) {
-		resumedFrom := r.state.Mark.Offset
-		file, err := f.fetchTable(ctx, r, exports[i])
+		table, err := fetchOne(ctx, r, exports[i])
 		if err != nil {
 			first.Do(func() { cause = err; fail() })
 			return cause
 		}
 		stored[i].Store(true)
-		files[i], manifest.Tables[i] = file, r.describe(resumedFrom)
+		tables[i] = table
 		return nil
 	})
-	return files, manifest, err
+	return tables, err
 }
 
-func (f *folderRun) fetchTable(ctx context.Context, r *run, export client.Export) (*finished, error) {
+func (f *folderRun) fetchFile(ctx context.Context, r *run, export client.Export) (ready, error) {
+	resumedFrom := r.state.Mark.Offset
 	if err := r.adopt(ctx, export); err != nil {
-		return nil, err
+		return ready{}, err
 	}
 	if r.state.Export.Bytes > smallExportBytes {
 		f.turn.Lock()
 		defer f.turn.Unlock()
 	}
-	if delivered, err := r.delivered(ctx); err != nil || delivered {
-		return nil, err
+	publish := func(context.Context) error { return nil }
+	delivered, err := r.delivered(ctx)
+	if err == nil && !delivered {
+		var file finished
+		file, err = r.fetch(ctx)
+		publish = func(ctx context.Context) error { return r.publish(ctx, file) }
 	}
-	file, err := r.fetch(ctx)
-	return &file, err
+	if err != nil {
+		return ready{}, err
+	}
+	copied := r.describe(resumedFrom)
+	return ready{copied, copied, publish}, nil
 }
 
 // attend keeps an export from going idle while others are downloaded, and lets the cluster free its history once it is stored.
@@ -255,15 +282,15 @@ func (r *run) attend(ctx context.Context, id string, stored *atomic.Bool) (stop 
 		if err != nil || e.State != "active" {
 			return
 		}
-		if _, err = r.Client.Pieces(ctx, id, e.Bytes); err == nil && stored != nil && stored.Load() && e.ConfirmedBytes < e.Bytes {
+		if r.Client.KeepExport(ctx, e) == nil && stored != nil && stored.Load() && e.ConfirmedBytes < e.Bytes {
 			_ = r.Client.ConfirmProgress(ctx, id, e.Bytes)
 		}
 	})
 }
 
-func (f *folderRun) publish(ctx context.Context, files []*finished, manifest Manifest) error {
+func (f *folderRun) publish(ctx context.Context, tables []ready) error {
 	m := f.manifest
-	last, err := m.writeManifest(manifest)
+	last, err := m.writeManifest(manifestOf(tables, m.Shard, func(t ready) any { return t.entry }))
 	if err != nil {
 		return err
 	}
@@ -272,11 +299,9 @@ func (f *folderRun) publish(ctx context.Context, files []*finished, manifest Man
 		return err
 	}
 	ctx = context.WithoutCancel(ctx) // the folder is of no use until the manifest is back
-	for i, r := range f.tables {
-		if files[i] != nil {
-			if err := r.publish(ctx, *files[i]); err != nil {
-				return err
-			}
+	for _, table := range tables {
+		if err := table.publish(ctx); err != nil {
+			return err
 		}
 	}
 	if err := m.claim.check(); err != nil {

@@ -4,28 +4,29 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"time"
 
 	"github.com/quarrytide/tidemark/client"
 )
 
-// ManifestName is the file that describes a folder. While it exists, the files that it names are those of its instant.
-const ManifestName = "manifest.json"
-
-// Manifest describes the tables in a folder.
-type Manifest struct {
-	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
-	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
-	Snapshot     string           `json:"snapshot,omitempty"`
-	Tables       []TableCopy      `json:"tables"`
-}
+// Manifest describes the tables in a folder. While its file exists, the files that it names are those of its instant.
+type Manifest = client.FolderManifest[TableCopy]
 
 // TableCopy describes one table's file in a folder.
 type TableCopy struct {
 	Result
-	File   string             `json:"file"` // within the folder
+	File   string             `json:"file"` // within the folder; for Parquet parts, their own folder
 	Schema *client.Table      `json:"schema,omitempty"`
 	Where  []client.Condition `json:"where,omitempty"`
+}
+
+// manifestOf returns a manifest with one entry for each table.
+func manifestOf[T any](tables []ready, shard client.Shard, entry func(ready) T) client.FolderManifest[T] {
+	first := tables[0].copy
+	m := client.FolderManifest[T]{SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, Shard: shard}
+	for _, t := range tables {
+		m.Tables = append(m.Tables, entry(t))
+	}
+	return m
 }
 
 // describe takes a run whose file is finished.
@@ -35,7 +36,7 @@ func (r *run) describe(resumedFrom int64) TableCopy {
 }
 
 // writeManifest writes a manifest to the run's part file, with the permissions of the one that it will replace, and returns that file's path.
-func (r *run) writeManifest(m Manifest) (string, error) {
+func (r *run) writeManifest(m client.FolderManifest[any]) (string, error) {
 	f, err := os.Create(r.paths.part)
 	if err != nil {
 		return "", err

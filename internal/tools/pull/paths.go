@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/client"
 )
 
 // maxStemBytes leaves room for the endings of the working files, where a name has at most 255 bytes.
@@ -23,7 +25,8 @@ type paths struct {
 
 // pathsFor names the working files of a target. They lie beside it, unless only the target itself may be written.
 // Like cp, it refuses a target that may not be written, although a rename could replace it.
-func pathsFor(target string) (paths, error) {
+// Each shard has its own, so that several machines can write to one folder.
+func pathsFor(target string, shard client.Shard) (paths, error) {
 	dir, name := filepath.Split(target)
 	switch err := unix.Access(target, unix.W_OK); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -43,17 +46,21 @@ func pathsFor(target string) (paths, error) {
 	if len(name) > maxStemBytes {
 		name = strings.ToValidUTF8(name[:maxStemBytes/2], "") + "-" + shortHash(name)
 	}
+	if shard.N > 0 {
+		name += fmt.Sprintf(".%d-of-%d", shard.I, shard.N)
+	}
 	part := dir + name + ".part"
 	return paths{target: target, part: part, state: part + ".json", lock: part + ".lock", owner: part + ".owner"}, nil
 }
 
 func shortHash(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }
 
-// newState is private to the run that has a token.
+// newState and newPart are private to the run that has a token.
 func (p paths) newState(token string) string { return p.state + "." + token }
+func (p paths) newPart(token string) string  { return p.part + "." + token }
 
 func (p paths) removeOwn(token string) {
-	_ = removeIfThere(p.newState(token)) // a leftover costs only space
+	_ = errors.Join(removeIfThere(p.newState(token)), removeIfThere(p.newPart(token))) // a leftover costs only space
 }
 
 func removeIfThere(path string) error {

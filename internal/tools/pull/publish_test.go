@@ -52,7 +52,7 @@ func TestAReplacedFileKeepsItsExtendedAttributes(t *testing.T) {
 func TestTheLongestNameCanBePulled(t *testing.T) {
 	p := newPullTest(t)
 	dir := t.TempDir()
-	p.job.Container, p.paths = Parquet, must.Get(pathsFor(filepath.Join(dir, strings.Repeat("é", 127))))
+	p.job.Container, p.paths = Parquet, must.Get(pathsFor(filepath.Join(dir, strings.Repeat("é", 127)), p.job.Shard))
 	p.interrupt()
 	p.finish(1, "")
 	must.Equal(t, "the files in the folder", len(must.Get(os.ReadDir(dir))), 1)

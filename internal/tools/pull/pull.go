@@ -37,6 +37,7 @@ const (
 	Plain   Container = "plain"
 	Zstd    Container = "zstd"
 	Parquet Container = "parquet-groups" // made from an NDJSON export
+	Parts   Container = "parquet-parts"  // those of a Parquet export, only for [ToFolder]
 
 	// firstParquet is how the first release's state names Parquet. Its part holds compressed text, not row groups.
 	firstParquet Container = "parquet"
@@ -53,6 +54,8 @@ type Job struct {
 	Base string
 	// Changes, if set, has [Job.ToFile] also write the changes from Base to the copy.
 	Changes *ChangesFile
+	// Shard confines a pull of [Parts] to some of them.
+	Shard client.Shard
 	// SkipSHA256 leaves out the copy's hashes, so that the result has none and the cluster is left none.
 	SkipSHA256 bool
 
@@ -150,7 +153,7 @@ type run struct {
 func (j Job) newRun(path string) (_ *run, err error) {
 	j.wire = new(atomic.Int64)
 	r := &run{Job: j}
-	if r.paths, err = pathsFor(path); err == nil {
+	if r.paths, err = pathsFor(path, j.Shard); err == nil {
 		r.claim, err = newClaim(r.paths)
 	}
 	return r, err
@@ -323,7 +326,7 @@ func (r *run) publish(ctx context.Context, file finished) error {
 
 // finish ends a run whose target is in place.
 func (r *run) finish(ctx context.Context, resumedFrom int64) (Result, error) {
-	if r.state.SHA256 == nil || *r.state.SHA256 == (Sums{}) && !r.SkipSHA256 { // the last run saved none
+	if r.state.SHA256 == nil || *r.state.SHA256 == (Sums{}) && !r.SkipSHA256 && r.Container != Parts { // the last run saved none
 		sums, err := sumsOf(ctx, r.paths.target)
 		if err != nil {
 			return Result{}, err
@@ -352,7 +355,7 @@ func (j Job) release(ctx context.Context, export *client.Export, sums *Sums) {
 	defer cancel()
 	var err error
 	var sum string
-	if sums == nil {
+	if sums == nil || j.Shard.N > 1 { // a shard is no whole copy
 		err = j.Client.DeleteExport(ctx, export.ID)
 	} else {
 		sum = sums.Export

@@ -47,7 +47,7 @@ func newPullTest(t *testing.T) *pullTest {
 }
 
 func newSerialPullTest(t *testing.T) *pullTest {
-	p := &pullTest{T: t, paths: must.Get(pathsFor(filepath.Join(t.TempDir(), "copy")))}
+	p := &pullTest{T: t, paths: must.Get(pathsFor(filepath.Join(t.TempDir(), "copy"), client.Shard{}))}
 	p.job = Job{
 		Request: client.ExportRequest{Table: "ledger", Format: "ndjson"}, Container: Plain,
 		Notify: func(message string) { p.notes = append(p.notes, message) }, Progress: func(int64, int64) {},

@@ -80,11 +80,15 @@ func (r *run) save() error {
 	if err != nil {
 		return err
 	}
+	return r.writeDurably(r.paths.state, r.paths.newState(r.claim.token), data, 0o600)
+}
+
+// writeDurably replaces a file by way of a temporary one.
+func (r *run) writeDurably(path, temporary string, data []byte, mode os.FileMode) error {
 	if err := r.claim.check(); err != nil { // a run that has been taken over puts no more files beside the target
 		return err
 	}
-	temporary := r.paths.newState(r.claim.token)
-	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
@@ -92,7 +96,7 @@ func (r *run) save() error {
 	if err = errors.Join(err, syncFile(f), f.Close(), r.claim.check()); err != nil {
 		return errors.Join(err, removeIfThere(temporary))
 	}
-	if err := renameDurably(temporary, r.paths.state); err != nil {
+	if err := renameDurably(temporary, path); err != nil {
 		return err
 	}
 	return r.claim.check()

@@ -49,17 +49,7 @@ func idleLimit(req client.ExportRequest) time.Duration {
 // run hands the pieces to store, in order, each with the state of the hash after it.
 // Hashing takes one core all of its time, so store is called on another goroutine, while later pieces are hashed.
 func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashState []byte) error) error {
-	var confirmed int64
-	var confirmedAt time.Time
-	stop := every(ctx, confirmEvery, func(ctx context.Context) {
-		offset := t.safe.Load()
-		due := offset-confirmed >= t.export.Bytes/confirmPart || time.Since(confirmedAt) >= confirmAtLeastEvery || t.export.StorageBudgetBytes > 0
-		// A confirmation only frees storage sooner. If one fails, the next makes up for it.
-		if offset > confirmed && due && t.Client.ConfirmProgress(ctx, t.export.ID, offset) == nil {
-			confirmed, confirmedAt = offset, time.Now()
-		}
-	})
-	defer stop()
+	defer t.confirm(ctx, t.export, &t.safe)()
 
 	earlier, closeBase := t.openBase()
 	defer closeBase()
@@ -99,6 +89,20 @@ func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashS
 		return fmt.Errorf("%w: %w", ctx.Err(), context.Cause(ctx))
 	}
 	return err
+}
+
+// confirm keeps the cluster told of an offset below which bytes will never be needed again.
+func (j Job) confirm(ctx context.Context, export client.Export, safe *atomic.Int64) (stop func()) {
+	var confirmed int64
+	var confirmedAt time.Time
+	return every(ctx, confirmEvery, func(ctx context.Context) {
+		offset := safe.Load()
+		due := offset-confirmed >= export.Bytes/confirmPart || time.Since(confirmedAt) >= confirmAtLeastEvery || export.StorageBudgetBytes > 0
+		// A confirmation only frees storage sooner. If one fails, the next makes up for it.
+		if offset > confirmed && due && j.Client.ConfirmProgress(ctx, export.ID, offset) == nil {
+			confirmed, confirmedAt = offset, time.Now()
+		}
+	})
 }
 
 // every calls f at intervals until stop is called. stop waits for f to return.

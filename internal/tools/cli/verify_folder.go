@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
+)
+
+const bySignature evidence = "signature"
+
+// folderVerdict is what verify found in a folder.
+type folderVerdict struct {
+	Folder    string            `json:"folder"`
+	OK        bool              `json:"ok"`
+	CheckedBy evidence          `json:"checked_by"`
+	Shard     client.Shard      `json:"shard,omitzero"`
+	Tables    []client.Manifest `json:"tables,omitempty"`
+}
+
+func (v *verifyCommand) runOnFolder(cmd *cobra.Command, dir string) error {
+	if info, err := os.Stat(dir); err != nil {
+		return err
+	} else if !info.IsDir() {
+		return usageErrorf("--public-key checks a folder of Parquet parts, with its %s, but %s is a file", client.ManifestName, dir)
+	}
+	key, err := readPublicKey(v.publicKey)
+	if err != nil {
+		return err
+	}
+	tables, mismatch := pull.VerifyFolder(cmd.Context(), dir, key, v.shard)
+	if v.json {
+		err = printJSON(cmd.OutOrStdout(), folderVerdict{dir, mismatch == nil, bySignature, v.shard, tables})
+	} else {
+		for _, m := range tables {
+			_, failure := fmt.Fprintln(cmd.OutOrStdout(), describeSigned(m, v.shard))
+			err = errors.Join(err, failure)
+		}
+	}
+	if mismatch != nil {
+		return errors.Join(fmt.Errorf("%s is not a verified copy: %w", dir, mismatch), err)
+	}
+	return err
+}
+
+func describeSigned(m client.Manifest, shard client.Shard) string {
+	var rows int64
+	parts := m.PartsOf(shard)
+	for _, p := range parts {
+		rows += p.Rows
+	}
+	text := fmt.Sprintf("%s: OK, %s rows in %d of %d parts at snapshot %s (%s), signed for the key %q",
+		m.Table, count(rows), len(parts), len(m.Parts), m.SnapshotTS, wallTime(m.SnapshotTime), m.Owner)
+	var conditions []string
+	for _, c := range m.Where {
+		conditions = append(conditions, describeCondition(c))
+	}
+	if conditions != nil {
+		text += ", where " + strings.Join(conditions, " and ")
+	}
+	return text
+}
+
+// readPublicKey takes a key or the cluster's answer that has it, or the name of a file with either.
+func readPublicKey(given string) (key client.PublicKey, _ error) {
+	parses := func(text []byte) bool {
+		var answer struct {
+			Key string `json:"public_key"`
+		}
+		if json.Unmarshal(text, &answer) == nil {
+			text = []byte(answer.Key)
+		}
+		return key.UnmarshalText(bytes.TrimSpace(text)) == nil
+	}
+	if parses([]byte(given)) {
+		return key, nil
+	}
+	saved, err := os.ReadFile(given)
+	if err == nil {
+		saved, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), saved)
+	}
+	if err != nil || !parses(saved) {
+		return key, usageError{errors.Join(errors.New("a folder needs --public-key, with the 64 hexadecimal digits that 'tidemark public-key' prints, or a file that has them"), err)}
+	}
+	return key, nil
+}

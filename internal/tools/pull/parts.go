@@ -1,0 +1,161 @@
+package pull
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// partsRun gets one table's Parquet parts. The files are their own state: one with the right name and SHA-256 is not fetched again, whichever export it came from.
+type partsRun struct {
+	*run
+	folder   partsFolder
+	manifest client.Manifest // these two are set once the export is active
+	signed   client.SignedManifest
+
+	files             sync.Map     // the paths of the checked files, by their [client.ManifestPart]
+	found, got, total atomic.Int64 // bytes of parts
+	safe              atomic.Int64 // the end of the last part that was stored
+}
+
+func describePart(p client.Part) client.ManifestPart {
+	return client.ManifestPart{Name: p.Name, Rows: p.Rows, Bytes: p.Bytes, SHA256: p.SHA256}
+}
+
+// fetchParts stages the parts that the folder lacks.
+func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Export) (ready, error) {
+	r := &partsRun{run: table, folder: f.partsOf(table.Request)}
+	if err := r.folder.sweep(func(name string, staged bool) bool { return staged && !isPartOf(name, export.SnapshotTS) }); err != nil {
+		return ready{}, err
+	}
+	if r.Base != "" {
+		r.Notify("fetching every row, because the base cannot be used: only NDJSON and CSV are compared, not Parquet")
+	}
+	group, running := errgroup.WithContext(ctx)
+	fetched := make(chan struct{})
+	group.Go(func() error {
+		defer close(fetched)
+		return r.download(running, export, &f.turn)
+	})
+	group.Go(func() error {
+		if err := r.awaitManifest(running, export); err != nil {
+			return err
+		}
+		defer r.confirm(running, *r.state.Export, &r.safe)()
+		<-fetched
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return ready{}, err
+	}
+	r.state.SHA256 = new(Sums)
+	copied := r.describe(r.found.Load())
+	copied.File, copied.Rows, copied.Bytes = r.Request.Table+"/", 0, 0
+	for _, p := range r.manifest.PartsOf(r.Shard) {
+		if _, has := r.files.Load(p); !has {
+			return ready{}, fmt.Errorf("export %s does not list %.100q as its manifest does", export.ID, p.Name)
+		}
+		copied.Rows, copied.Bytes = copied.Rows+p.Rows, copied.Bytes+p.Bytes
+	}
+	return ready{copied, r.signed, r.publishParts}, nil
+}
+
+func (r *partsRun) awaitManifest(ctx context.Context, export client.Export) error {
+	key, err := r.Client.PublicKey(ctx)
+	if err == nil {
+		err = r.adopt(ctx, export)
+	}
+	if err == nil {
+		r.signed, err = r.Client.Manifest(ctx, export.ID)
+	}
+	if err == nil {
+		r.manifest, err = r.signed.Verify(key)
+	}
+	var total int64
+	for _, p := range r.manifest.PartsOf(r.Shard) {
+		total += p.Bytes
+	}
+	r.total.Store(total)
+	return err
+}
+
+// download waits for its turn once the export has turned out not to be small.
+func (r *partsRun) download(ctx context.Context, export client.Export, turn *sync.Mutex) error {
+	var hasTurn bool
+	defer func() {
+		if hasTurn {
+			turn.Unlock()
+		}
+	}()
+	options := client.PartsOptions{
+		Shard: r.Shard, Parallel: r.Parallel, BytesPerSecond: r.BytesPerSecond, Idle: idleLimit(r.Request), WireBytes: r.wire,
+		Has: func(p client.Part) bool { return r.find(ctx, describePart(p)) },
+	}
+	return r.Client.DownloadParts(ctx, export, options, func(p client.Part, data []byte) error {
+		if err := r.stage(describePart(p), data); err != nil {
+			return err
+		}
+		r.gained = true
+		r.safe.Store(p.Offset + p.Bytes)
+		if r.count(&r.got, p.Bytes); !hasTurn && r.got.Load() > smallExportBytes {
+			turn.Lock()
+			hasTurn = true
+		}
+		return nil
+	})
+}
+
+func (r *partsRun) count(counter *atomic.Int64, bytes int64) {
+	if counter.Add(bytes); r.total.Load() > 0 {
+		r.Progress(r.found.Load()+r.got.Load(), r.total.Load())
+	}
+}
+
+// find reports whether the folder has a part already.
+func (r *partsRun) find(ctx context.Context, p client.ManifestPart) bool {
+	if _, has := r.files.Load(p); has || !isPartName(p.Name) {
+		return has
+	}
+	for _, path := range []string{r.folder.staged(p.Name), r.folder.placed(p.Name)} {
+		if checkPart(ctx, path, p) == nil {
+			r.files.Store(p, path)
+			r.count(&r.found, p.Bytes)
+			return true
+		}
+	}
+	return false
+}
+
+// stage writes a part to a file of this run's own first, so that it cannot harm a run that has taken over.
+func (r *partsRun) stage(p client.ManifestPart, data []byte) error {
+	if !isPartName(p.Name) {
+		return fmt.Errorf("%.100q cannot be the name of a part", p.Name)
+	}
+	err := r.writeDurably(r.folder.staged(p.Name), r.paths.newPart(r.claim.token), data, 0o666)
+	if err == nil {
+		r.files.Store(p, r.folder.staged(p.Name))
+	}
+	return err
+}
+
+// publishParts removes the earlier copy before it shows the new one, so that the folder never has parts of both.
+func (r *partsRun) publishParts(context.Context) error {
+	belongs := namedIn(r.manifest)
+	if err := r.folder.sweep(func(name string, _ bool) bool { return !belongs(name) }); err != nil {
+		return err
+	}
+	for _, p := range r.manifest.PartsOf(r.Shard) {
+		path, _ := r.files.Load(p)
+		if err := os.Rename(path.(string), r.folder.placed(p.Name)); err != nil {
+			return changedIfGone(path.(string), err)
+		}
+	}
+	return errors.Join(syncFolder(string(r.folder)), r.claim.check())
+}
