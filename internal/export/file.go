@@ -70,11 +70,11 @@ func (s *Service) Open(id meta.ExportID) (*File, error) {
 }
 
 func (s *Service) fileIn(v *meta.View, e *meta.Export) (*File, error) {
-	table, pinned := v.TableByID(e.Table), v.Pinned(e.TS, e.Table)
+	table, pinned := v.SchemaAt(e.TS, e.Table), v.Pinned(e.TS, e.Table)
 	if table == nil || pinned == nil {
 		return nil, base.Errorf(base.Unavailable, "the instant of export %s is not pinned on this node", e.ID)
 	}
-	f := &File{service: s, export: *e, id: fileOf(e), table: table.Schema, rows: base.Extent{Span: base.TableSpan(e.Table), Totals: pinned.Totals}}
+	f := &File{service: s, export: *e, id: fileOf(e), table: table, rows: base.Extent{Span: base.TableSpan(e.Table), Totals: pinned.Totals}}
 	if e.Recipe != nil {
 		recipe, err := s.supplier.Recipe(v, e.Recipe.ID)
 		if err != nil {
@@ -318,5 +318,5 @@ func (f *File) request(p filePiece, as form) piece.Request {
 		return f.partRequest(p.part, int((p.start-p.part.Offset)/piece.ChunkBytes), 0)
 	}
 	want := piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[f.id.format]}
-	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Columns: as.columns, Want: want, Entitled: as.entitled, From: p.Span.Start, Recipe: f.id.Recipe}
+	return piece.Request{TS: f.id.TS, Format: f.id.format, Span: p.Span, Columns: as.columns, Revision: p.Revision, Want: want, Entitled: as.entitled, From: p.Span.Start, Recipe: f.id.Recipe}
 }

@@ -76,8 +76,7 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 	defer p.mu.Unlock()
 	mine, shortest, live := map[meta.PartsID]*preparing{}, map[layout.Instant]*preparing{}, s.source.LiveNodes()
 	var encoding []*preparing
-	for i := range v.Exports {
-		e := &v.Exports[i]
+	for e := range v.Served {
 		at, name := awaitedBy(e)
 		if !e.Preparing() || supply.Choose(live, name).ID != s.source.Self() {
 			continue

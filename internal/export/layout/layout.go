@@ -129,12 +129,10 @@ func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list f
 // Retain forgets the sections of the instants that have no active export in v. Their lists of pieces are left to be evicted by newer ones.
 func (l *Layouts) Retain(v *meta.View) {
 	active := map[Instant]bool{}
-	for i := range v.Exports {
-		if e := &v.Exports[i]; e.Ended == "" {
-			active[InstantOf(e)] = true
-			for ts := range e.Holds {
-				active[Instant{TS: ts, Table: e.Table}] = true
-			}
+	for e := range v.Served {
+		active[InstantOf(e)] = true
+		for ts := range e.Holds {
+			active[Instant{TS: ts, Table: e.Table}] = true
 		}
 	}
 	for at := range l.sections.Range {

@@ -4,6 +4,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
@@ -52,6 +53,11 @@ type Request struct {
 
 	Rank uint8 // the asker's [wait.Rank]
 
+	// Revision is that of the columns by which Want was counted. Unconverted says that the instant has later ones.
+	// A replica that is asked for stored rows then gives their tally by Revision.
+	Revision    base.Revision
+	Unconverted bool
+
 	SortedBy string `msg:"-"` // see [ID]
 }
 
@@ -75,12 +81,17 @@ type Encoded struct {
 func (r Request) Unfinished() bool { return r.From < r.Span.End && r.Done.Rows < r.Want.Rows }
 
 // MaxRowBytes is more than the piece's rows take as they are stored. At worst a float has nine bytes there, and two in CSV.
-func (r Request) MaxRowBytes() int64 { return 6 * r.Want.Size.Bytes }
+func (r Request) MaxRowBytes() int64 {
+	if r.Unconverted {
+		return 4 * schema.MaxRowBytes * (2*r.Want.Rows - r.Gain)
+	}
+	return 6 * r.Want.Size.Bytes
+}
 
 // Piece returns what the request is for.
 func (r Request) Piece() ID {
 	return ID{
-		Format: r.Format, Span: r.Span, Columns: r.Columns, Recipe: r.Recipe, SortedBy: r.SortedBy,
+		Format: r.Format, Span: r.Span, Columns: r.Columns, Revision: r.Revision, Recipe: r.Recipe, SortedBy: r.SortedBy,
 		Encoder: r.Part.Encoder, Sum: [8]byte(r.Part.SHA256[:]), Chunk: r.Part.Chunk,
 	}
 }

@@ -13,6 +13,8 @@ type ID struct {
 	Format  base.Format
 	Span    base.Span
 	Columns bool // the rows are packed as columns, for the Go client, and not as compressed text
+	// Revision is that of a whole table's columns, so that no piece is built on one that has others.
+	Revision base.Revision
 	// Recipe is set for a piece of a measured export, so that it is never taken for one with other rows or columns.
 	Recipe base.RecipeID
 	// SortedBy is set for a sorted copy of some pieces, which no client is ever sent. It names the order.

@@ -92,7 +92,7 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 	return n.inSlot(ctx, func() (res piece.Result, err error) {
 		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
 		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
-			res, err = r.run(ctx, rows)
+			res, err = withColumns(table, req, rows, func(rows Rows) (piece.Result, error) { return r.run(ctx, rows) })
 			return err
 		})
 		return res, err
@@ -255,13 +255,13 @@ func (r *job) compress(ctx context.Context, plain []byte) error {
 func (n *Renderer) tableOf(ctx context.Context, req piece.Request) (*schema.Table, error) {
 	id := req.Span.Start.Table()
 	v, err := n.source.View()
-	if err != nil || v.TableByID(id) == nil {
+	if err != nil || v.TableByID(id) == nil || v.Ceiling <= req.TS {
 		if v, err = n.source.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if table := v.TableByID(id); table != nil {
-		return table.Schema, nil
+	if table := v.SchemaAt(req.TS, id); table != nil {
+		return table, nil
 	}
 	return nil, fmt.Errorf("table %d has been deleted", id)
 }

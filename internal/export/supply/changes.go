@@ -40,7 +40,7 @@ func (s *Supplier) total(ctx context.Context, ts base.Timestamp, recipe *Recipe,
 		for instant, ts := range [...]base.Timestamp{recipe.since, ts} {
 			st.totals[instant] = base.Totals{}
 			for _, p := range st.pieces[instant] {
-				part, err := s.totalsWithin(ctx, ts, recipe.Source(), p, overlap(p.Span, st.span))
+				part, err := s.totalsWithin(ctx, ts, recipe.tables[instant], p, overlap(p.Span, st.span))
 				if err != nil {
 					return err
 				}
@@ -76,7 +76,8 @@ func (s *Supplier) scanVersions(ctx context.Context, ts base.Timestamp, recipe *
 	sum, want := st.totals[earlier], st.totals[later]
 	req := piece.Request{
 		TS: ts, Since: recipe.since, Gain: want.Rows - sum.Rows, Span: st.span, From: st.span.Start, Stored: true, Format: base.CSV, Round: round,
-		Want: piece.Tally{Rows: want.Rows, Size: base.Size{Bytes: sum.In[base.CSV].Bytes + want.In[base.CSV].Bytes}},
+		Unconverted: !st.isCountedAt(recipe.Source().Revision()),
+		Want:        piece.Tally{Rows: want.Rows, Size: base.Size{Bytes: sum.In[base.CSV].Bytes + want.In[base.CSV].Bytes}},
 	}
 	count := func(row schema.Row) error {
 		if v := render.Version(row); v.IsLater() {
@@ -93,6 +94,9 @@ func (s *Supplier) scanVersions(ctx context.Context, ts base.Timestamp, recipe *
 		}
 		req.From = part.End
 		req.Done.Add(part.Tally)
+	}
+	if req.Unconverted { // only the counts of rows can be compared
+		sum.In = want.In
 	}
 	return sum, nil
 }

@@ -208,7 +208,7 @@ func (s *Supplier) piecesIn(ctx context.Context, ts base.Timestamp, span base.Sp
 		}
 		found = append(found, pieces.Within(span)...)
 	}
-	return v.TableByID(at.Table).Schema, found, nil
+	return v.SchemaAt(ts, at.Table), found, nil
 }
 
 func (s *Supplier) scanPieces(ctx context.Context, table *schema.Table, part piece.Request, pieces []base.Extent, yield func(schema.Row) error) error {

@@ -3,7 +3,6 @@ package supply
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -46,10 +45,10 @@ func (s *Supplier) wanted(req piece.Request) bool {
 		return false
 	}
 	v, err := s.source.View()
-	reads := func(e meta.Export) bool {
-		return e.Ended == "" && e.TS == req.TS && e.Table == req.Span.Start.Table() && serves(req.Piece(), e.RecipeID())
+	reads := func(e *meta.Export) bool {
+		return e.TS == req.TS && e.Table == req.Span.Start.Table() && serves(req.Piece(), e.RecipeID())
 	}
-	return err != nil || !v.Released(req.TS, req.Span) && slices.ContainsFunc(v.Exports, reads)
+	return err != nil || !v.Released(req.TS, req.Span) && v.FindServed(reads) != nil
 }
 
 // lasting makes a fill outlast its caller's context. It still runs on the caller's goroutine, and in the caller's buffer, which bounds how many there are.

@@ -50,9 +50,8 @@ func serves(id piece.ID, recipe base.RecipeID) bool {
 
 func demandIn(v *meta.View) demand {
 	d := demand{}
-	for i := range v.Exports {
-		e := &v.Exports[i]
-		if pinned := v.Pinned(e.TS, e.Table); e.Ended == "" && pinned != nil {
+	for e := range v.Served {
+		if pinned := v.Pinned(e.TS, e.Table); pinned != nil {
 			d[e.Table] = append(d[e.Table], unread{e.TS, e.Format, pinned.From, e.RecipeID(), e.Encoder})
 		}
 	}
@@ -81,10 +80,8 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 		named[v.Snapshots[i].TS] = true
 	}
 	recipes := map[base.RecipeID]bool{}
-	for i := range v.Exports {
-		if e := &v.Exports[i]; e.Ended == "" {
-			recipes[e.RecipeID()] = true
-		}
+	for e := range v.Served {
+		recipes[e.RecipeID()] = true
 	}
 	for id := range s.recipes.Range {
 		if !recipes[id.(base.RecipeID)] {

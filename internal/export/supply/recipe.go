@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -22,8 +21,9 @@ type Recipe struct {
 	// Keys runs from the first key that it may select to the end of the table.
 	Keys base.Span
 
-	since     base.Timestamp // of the earlier instant, if it makes changes
-	keys      []base.Span    // outside which it selects nothing
+	since     base.Timestamp   // of the earlier instant, if it makes changes
+	keys      []base.Span      // outside which it selects nothing
+	tables    [2]*schema.Table // at the two instants of changes
 	order     schema.Order
 	orderName string
 	sortKeys  []base.Span // the same in that order, if there is one
@@ -36,16 +36,16 @@ func (s *Supplier) Recipe(v *meta.View, id base.RecipeID) (*Recipe, error) {
 	if r, ok := s.recipes.Load(id); ok {
 		return r.(*Recipe), nil
 	}
-	i := slices.IndexFunc(v.Exports, func(e meta.Export) bool { return e.Ended == "" && e.RecipeID() == id })
-	if i < 0 {
+	e := v.FindServed(func(e *meta.Export) bool { return e.RecipeID() == id })
+	if e == nil {
 		return nil, errNoRecipe
 	}
-	e := &v.Exports[i]
-	selection, err := e.Recipe.Select(v.TableByID(e.Table).Schema)
+	selection, err := e.Recipe.Select(v.SchemaAt(e.TS, e.Table))
 	if err != nil {
 		return nil, err
 	}
 	r := newRecipe(id, e.Table, selection, e.Since.TS)
+	r.tables = [...]*schema.Table{earlier: v.SchemaAt(e.Since.TS, e.Table), later: r.Source()}
 	s.recipes.Store(id, r)
 	return r, nil
 }

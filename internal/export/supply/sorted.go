@@ -170,7 +170,7 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 func asCSV(t base.Totals) piece.Tally { return piece.Tally{Rows: t.Rows, Size: t.In[base.CSV]} }
 
 func storedRequest(ts base.Timestamp, p base.Extent, round int) piece.Request {
-	return piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: asCSV(p.Totals), Format: base.CSV, Round: round}
+	return piece.Request{TS: ts, Span: p.Span, From: p.Span.Start, Stored: true, Want: asCSV(p.Totals), Format: base.CSV, Round: round, Revision: p.Revision}
 }
 
 // checkRows fails, and logs that, unless some rows have matched their totals.
@@ -195,13 +195,17 @@ func tallying(table *schema.Table, f base.Format, sum *piece.Tally, yield func(s
 
 // scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
 func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
-	count := tallying(table, req.Format, &req.Done, yield)
+	if req.Unconverted = req.Revision != table.Revision(); !req.Unconverted {
+		yield = tallying(table, req.Format, &req.Done, yield)
+	}
 	for req.Unfinished() {
-		part, err := s.fetchStored(ctx, req, count)
+		part, err := s.fetchStored(ctx, req, yield)
 		if err != nil {
 			return piece.Tally{}, err
 		}
-		req.From = part.End
+		if req.From = part.End; req.Unconverted {
+			req.Done.Add(part.Tally)
+		}
 	}
 	return req.Done, nil
 }

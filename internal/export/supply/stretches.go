@@ -1,6 +1,8 @@
 package supply
 
 import (
+	"slices"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 )
@@ -26,6 +28,11 @@ func (s *stretch) weight() (most int64) {
 		most = max(most, sortingWeight(sum))
 	}
 	return most
+}
+
+// isCountedAt reports whether the totals of all its pieces are of one revision.
+func (s *stretch) isCountedAt(revision base.Revision) bool {
+	return !slices.ContainsFunc(slices.Concat(s.pieces[:]...), func(p batch) bool { return p.Revision != revision })
 }
 
 // stretchesOf tiles a span, given pieces that cover it at each instant. It leaves out the stretches that have rows at neither.
