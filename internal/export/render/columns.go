@@ -123,11 +123,13 @@ func (n *Renderer) PackRows(
 		return r.out.Frames, err
 	}
 	block, blockText, _ := from.Cut()
-	if err := errors.Join(n.pacer.Wait(ctx, pace.Unpacking, len(block)), encoder.Pick(block, int(blockText), rows)); err != nil {
-		return nil, err
-	}
-	err := r.packBlock(ctx, textBytes, nil, encoder.AppendBlock)
-	return r.out.Frames, err
+	r.out.Frames = slices.Grow(r.out.Frames, int(3*int64(len(block))*int64(textBytes)/(2*blockText))) // fewer rows compress less well
+	var malformed error
+	err := r.packBlock(ctx, textBytes, nil, func(dst []byte, worked func(int)) []byte {
+		dst, malformed = encoder.AppendPicked(dst, block, int(blockText), rows, worked)
+		return dst
+	})
+	return r.out.Frames, errors.Join(err, malformed)
 }
 
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.

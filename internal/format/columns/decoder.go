@@ -28,7 +28,6 @@ type column struct {
 	schema.Column
 	printer schema.Printer
 	margins margins
-	raw     bool // its strings are wanted as they are stored, with no escapes
 }
 
 // NewDecoder returns a decoder for a table and a format.

@@ -26,6 +26,8 @@ type Encoder struct {
 type packer struct {
 	pace    func(bytes int)
 	unpaced int
+	// zstdLost says that the values are picked from some for which zstd did not win, so that it need not be sampled again.
+	zstdLost bool
 
 	zstd      *zstd.Encoder
 	frame     bytes.Buffer

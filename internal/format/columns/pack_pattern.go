@@ -48,9 +48,9 @@ func (p *packer) appendPattern(dst []byte, t texts) []byte {
 	if pattern.template == nil {
 		return dst
 	}
-	for letterCase := range hexDigits {
-		if groups, ok := p.digitGroups(t, pattern.holes(), &digitValues[letterCase]); ok {
-			dst = append(append(appendCount(append(dst, patternStrings), len(pattern.template)), pattern.template...), byte(letterCase))
+	for pattern.letterCase = range hexDigits {
+		if groups, ok := p.digitGroups(t, pattern.holes(), &digitValues[pattern.letterCase]); ok {
+			dst = pattern.appendTo(dst)
 			for _, numbers := range groups {
 				dst = p.appendIntegers(dst, numbers)
 			}
@@ -58,6 +58,10 @@ func (p *packer) appendPattern(dst []byte, t texts) []byte {
 		}
 	}
 	return dst
+}
+
+func (p pattern) appendTo(dst []byte) []byte {
+	return append(append(appendCount(append(dst, patternStrings), len(p.template)), p.template...), byte(p.letterCase))
 }
 
 // digitGroups returns the numbers that the strings have in some places, unless a byte there is no digit.

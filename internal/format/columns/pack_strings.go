@@ -153,6 +153,11 @@ func (p *packer) appendLiterally(dst []byte, t texts, zstd zstdUse) []byte {
 	if total <= len(t.data)/4 {
 		return p.appendPlain(append(dst, plainStrings), t, zstd)
 	}
+	return p.appendPrefixed(dst, t, shared, total, zstd)
+}
+
+// appendPrefixed takes what [packer.sharedPrefixes] has returned.
+func (p *packer) appendPrefixed(dst []byte, t texts, shared []int64, total int, zstd zstdUse) []byte {
 	rests := p.newTexts(t.len(), len(t.data)-total)
 	for i, n := range shared {
 		rests.add(t.at(i)[n:])

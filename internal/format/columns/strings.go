@@ -39,9 +39,6 @@ func (r *reader) distinct(c *column, n int) source {
 	default:
 		s.source, alphabet = r.literal(n, c.margins)
 	}
-	if c.raw {
-		return s.source
-	}
 	if s.plain = c.printer.IsPlain(alphabet); s.plain && c.printer.Quote != "" {
 		return s.source // the quotes tell an empty string from a null
 	}

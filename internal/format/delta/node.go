@@ -75,22 +75,24 @@ func (s Summary) Answer(q Question) (bitmaps []byte, lacking []int, err error) {
 	if q.GroupRows < 1 || q.GroupRows > len(s.Hashes) || len(q.Wanted) != bitmapBytes(groupCount(len(s.Hashes), q.GroupRows)) || len(q.Spare)%rowHashBytes != 0 {
 		return nil, nil, ErrMalformed
 	}
-	var wanted []int
-	for i := range len(s.Hashes) {
-		if bitmap(q.Wanted).has(i / q.GroupRows) {
-			wanted = append(wanted, i)
+	wanted := make([]int32, 0, len(s.Hashes))
+	for group := range groupCount(len(s.Hashes), q.GroupRows) {
+		if bitmap(q.Wanted).has(group) {
+			for i := group * q.GroupRows; i < min((group+1)*q.GroupRows, len(s.Hashes)); i++ {
+				wanted = append(wanted, int32(i))
+			}
 		}
 	}
-	spare := matcher{hashes: q.Spare}
-	bitmaps = make([]byte, bitmapBytes(len(wanted))+bitmapBytes(spare.len()))
+	spare := newMatcher(q.Spare)
+	bitmaps = make([]byte, bitmapBytes(len(wanted))+bitmapBytes(len(spare.hashes)))
 	sent, used := bitmap(bitmaps), bitmap(bitmaps[bitmapBytes(len(wanted)):])
 	for n, i := range wanted {
 		following := s.Hashes[wanted[min(n+1, len(wanted)-1)]]
-		if found, ok := spare.take(shortHash(s.Hashes[i]), shortHash(following)); ok {
+		if found, ok := spare.take(s.Hashes[i]&shortMask, following&shortMask); ok {
 			used.set(found)
 		} else {
 			sent.set(n)
-			lacking = append(lacking, i)
+			lacking = append(lacking, int(i))
 		}
 	}
 	return bitmaps, lacking, nil
@@ -99,32 +101,40 @@ func (s Summary) Answer(q Question) (bitmaps []byte, lacking []int, err error) {
 // nearRows is how many spare rows are searched for a row by its hash alone. More would make false matches more likely.
 const nearRows = 12
 
+// shortMask keeps the bits that [shortHash] does.
+const shortMask = 1<<(8*rowHashBytes) - 1
+
 // matcher finds rows among a client's spare rows. Both are in key order, so each comes after the last that was found.
 type matcher struct {
-	hashes []byte
+	hashes []uint32
 	next   int
 	pairs  []int32 // by a hash of two neighbours, the second one's place; made when it is first needed
 }
 
-func (m *matcher) len() int { return len(m.hashes) / rowHashBytes }
-
-func (m *matcher) at(i int) [rowHashBytes]byte { return [rowHashBytes]byte(m.hashes[i*rowHashBytes:]) }
+func newMatcher(spare []byte) *matcher {
+	m := &matcher{hashes: make([]uint32, len(spare)/rowHashBytes)}
+	for i := range m.hashes {
+		short := (*[rowHashBytes]byte)(spare[i*rowHashBytes:])
+		m.hashes[i] = uint32(short[0]) | uint32(short[1])<<8 | uint32(short[2])<<16
+	}
+	return m
+}
 
 // take returns the spare row that has a hash. Past the nearest few, the following row has to match too.
-func (m *matcher) take(hash, following [rowHashBytes]byte) (found int, ok bool) {
-	for i := m.next; i < min(m.next+nearRows, m.len()); i++ {
-		if m.at(i) == hash {
+func (m *matcher) take(hash, following uint32) (found int, ok bool) {
+	for i := m.next; i < min(m.next+nearRows, len(m.hashes)); i++ {
+		if m.hashes[i] == hash {
 			m.next = i + 1
 			return i, true
 		}
 	}
 	if m.pairs == nil {
-		m.pairs = make([]int32, 4<<bits.Len(uint(m.len())))
-		for i := 1; i < m.len(); i++ {
-			*m.slot(m.at(i-1), m.at(i)) = int32(i)
+		m.pairs = make([]int32, 4<<bits.Len(uint(len(m.hashes))))
+		for i := 1; i < len(m.hashes); i++ {
+			*m.slot(m.hashes[i-1], m.hashes[i]) = int32(i)
 		}
 	}
-	if found = int(*m.slot(hash, following)) - 1; found < m.next || m.at(found) != hash || m.at(found+1) != following {
+	if found = int(*m.slot(hash, following)) - 1; found < m.next || m.hashes[found] != hash || m.hashes[found+1] != following {
 		return 0, false
 	}
 	m.next = found + 1
@@ -132,8 +142,8 @@ func (m *matcher) take(hash, following [rowHashBytes]byte) (found int, ok bool) 
 }
 
 // slot may be shared by two pairs. The first of them is then not found, which costs one row on the wire.
-func (m *matcher) slot(a, b [rowHashBytes]byte) *int32 {
+func (m *matcher) slot(a, b uint32) *int32 {
 	const spread = 0x9e3779b97f4a7c15
-	pair := uint64(a[0]) | uint64(a[1])<<8 | uint64(a[2])<<16 | uint64(b[0])<<24 | uint64(b[1])<<32 | uint64(b[2])<<40
+	pair := uint64(a) | uint64(b)<<(8*rowHashBytes)
 	return &m.pairs[pair*spread>>32&uint64(len(m.pairs)-1)]
 }
