@@ -18,16 +18,16 @@ type LoadRequest struct {
 
 // Load describes a hidden table that is being filled.
 type Load struct {
-	// ID is also the hidden table's name, for [Client.Commit], [Client.Get], [Client.Ranges] and [Client.SplitTable].
 	ID           string  `json:"id"`
 	Table        string  `json:"table"`
 	Replace      bool    `json:"replace"`
 	LeaseSeconds float64 `json:"lease_s"`
+	Nodes        int     `json:"nodes"` // that can build its parts
 }
 
 func loadPath(id string) string { return "/v1/loads/" + url.PathEscape(id) }
 
-// BeginLoad creates a hidden table. It is deleted unless [Client.RenewLoad] or [Client.FinishLoad] is called within each lease.
+// BeginLoad creates a hidden table, for [Client.SendParts] to fill. It is deleted unless [Client.RenewLoad] or [Client.FinishLoad] is called within each lease.
 func (c *Client) BeginLoad(ctx context.Context, req LoadRequest) (Load, error) {
 	return exchange[Load](ctx, c, call{method: http.MethodPost, path: "/v1/loads", effect: idempotent, admin: true}, req)
 }
@@ -43,16 +43,14 @@ func (c *Client) RenewLoad(ctx context.Context, id string) error {
 	return c.send(ctx, call{method: http.MethodPost, path: loadPath(id) + "/renew"}, nil)
 }
 
-// FinishLoad gives a hidden table its table's name, in one step. Call it once every write to the hidden table has been answered.
+// FinishLoad gives a hidden table its table's name, in one step. It fails with [ConditionFailed] while some keys are in no stored part.
 // It is safe to repeat. It fails with [AlreadyExists] if a table that the load may not replace has taken the name.
 func (c *Client) FinishLoad(ctx context.Context, load Load) error {
-	defer c.routes.Delete(load.ID)
 	defer c.routes.Delete(load.Table)
 	return c.send(ctx, call{method: http.MethodPost, path: loadPath(load.ID) + "/finish", effect: idempotent}, nil)
 }
 
 // AbandonLoad deletes a hidden table, if it is still there. It fails with [AlreadyExists] if the load has finished.
 func (c *Client) AbandonLoad(ctx context.Context, id string) error {
-	defer c.routes.Delete(id)
 	return c.send(ctx, call{method: http.MethodDelete, path: loadPath(id), effect: idempotent}, nil)
 }

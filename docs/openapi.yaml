@@ -288,7 +288,7 @@ paths:
     post:
       operationId: beginLoad
       summary: Create a hidden table, to be filled and then swapped in (admin)
-      description: The load's id names the hidden table in transactions, reads and splits. It cannot be exported.
+      description: It is filled with parts, and cannot be read, written or exported.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
@@ -332,6 +332,59 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/loads/{id}/parts:
+    parameters: [{$ref: "#/components/parameters/LoadID"}]
+    post:
+      operationId: beginLoadPart
+      summary: Begin a part of a load, which is a span of keys with all of its rows (admin)
+      description: >-
+        Each part becomes a range, and ranges never merge, so a part of a large table should have 32 to 128 MiB of NDJSON.
+        Any client may send any part, in any order. If the load has stored a part with this span, the answer says so, and has no id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                from: {type: object, description: "The span's first key, or a row that has it. The default is the table's start."}
+                to: {type: object, description: "The first key beyond the span, or a row that has it. The default is the table's end."}
+                allow_year_zero: {type: boolean, default: false, description: As for a put.}
+      responses:
+        "200": {$ref: "#/components/responses/LoadPart"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/loads/{id}/parts/{part}/rows:
+    parameters: [{$ref: "#/components/parameters/LoadID"}, {$ref: "#/components/parameters/LoadPartID"}]
+    post:
+      operationId: addLoadRows
+      summary: Add a batch of rows to a part (admin)
+      description: >-
+        A part's keys must rise, and it may have 1 GiB of NDJSON. A bad row fails the whole part. The answer is 404 if
+        the part's node is lost, or has had no call for it in five minutes. Begin the part again then.
+      parameters:
+        - {name: batch, in: query, required: true, description: "Its number in the part, from 0. A repeat changes nothing.", schema: {$ref: "#/components/schemas/Count"}}
+      requestBody:
+        required: true
+        description: Whole lines of NDJSON, up to 16 MiB.
+        content: {application/x-ndjson: {}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/loads/{id}/parts/{part}/finish:
+    parameters: [{$ref: "#/components/parameters/LoadID"}, {$ref: "#/components/parameters/LoadPartID"}]
+    post:
+      operationId: finishLoadPart
+      summary: Store a part on its replicas (admin)
+      description: >-
+        It answers within about 10 s, so repeat it until the part is stored. If another part has been finished with
+        some of the same keys, the answer is 409 already_exists, unless that one has the same span and rows.
+      responses:
+        "200": {$ref: "#/components/responses/LoadPart"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/loads/{id}/renew:
     parameters: [{$ref: "#/components/parameters/LoadID"}]
     post:
@@ -346,7 +399,7 @@ paths:
     post:
       operationId: finishLoad
       summary: Give a hidden table its table's name, in one step (admin)
-      description: A repeat changes nothing.
+      description: The answer is 409 condition_failed while some keys are in no stored part. A repeat changes nothing.
       responses:
         "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
@@ -897,6 +950,7 @@ components:
     SHA256: {name: sha256, in: query, description: "Does the same, and leaves the hash of the export's bytes for the cluster to keep.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
     Table: {name: table, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
+    LoadPartID: {name: part, in: path, required: true, schema: {type: string}}
     LoadID: {name: id, in: path, required: true, schema: {type: string}}
     ExportID: {name: id, in: path, required: true, schema: {type: string}}
     Offset: {name: offset, in: query, description: Zero if left out., schema: {$ref: "#/components/schemas/Count"}}
@@ -917,6 +971,18 @@ components:
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
+    LoadPart:
+      description: The state of a part of a load.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [stored]
+            properties:
+              stored: {type: boolean}
+              id: {type: string, description: Only for a part that has just been begun.}
+              node: {type: string, description: "The URL of the node that builds it, to which any other passes its calls."}
     Pending:
       description: The change has been made, but nodes that are out of reach could still serve without it. Send the same request again until it gets 204.
       content:
@@ -1271,9 +1337,10 @@ components:
     Load:
       type: object
       additionalProperties: false
-      required: [id, table, replace, lease_s]
+      required: [id, table, replace, lease_s, nodes]
       properties:
-        id: {type: string, description: Also the name of its hidden table.}
+        id: {type: string}
+        nodes: {type: integer, description: How many nodes can build its parts. Send about four parts at once for each.}
         table: {type: string}
         replace: {type: boolean}
         lease_s: {type: number}

@@ -67,7 +67,8 @@ type Leader struct {
 	oracleMu sync.Mutex
 	oracle   meta.Oracle
 
-	sets placement.Sets // only within place
+	sets    placement.Sets      // only place changes it, and holds mu for that
+	placing *semaphore.Weighted // held from choosing the nodes for a part of a load until the range map has it
 
 	revocations revocations
 
@@ -120,7 +121,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
 	l.inherited = c.told.Load().inherit(cfg.Host.Clock())
 	l.revocations.wanted = make(chan struct{}, 1)
-	l.pinner.wake, l.losing = make(chan struct{}, 1), semaphore.NewWeighted(1)
+	l.pinner.wake, l.losing, l.placing = make(chan struct{}, 1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}
 	}

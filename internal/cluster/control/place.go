@@ -32,6 +32,7 @@ type situation struct {
 	members      []meta.Node
 	storage      []meta.Node  // those of the members that may vote
 	ranges       []meta.Range // the meta group first
+	awaited      []meta.Range // the parts of loads that have yet to begin, which are not among those
 	exports      []meta.Export
 	tables       []TableName
 	expelled     map[base.Expulsion]bool
@@ -43,7 +44,14 @@ type situation struct {
 func (l *Leader) situation() situation {
 	s := situation{ranges: []meta.Range{route.Describe(l.replica)}}
 	l.inspect(func(m *meta.Machine) {
-		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), append(s.ranges, m.Ranges...)
+		s.members, s.ranges = slices.Clone(m.Catalog.Nodes), slices.Grow(s.ranges, len(m.Ranges))
+		for _, r := range m.Ranges {
+			if r.HasBegun() || !m.Catalog.IsHidden(r.Descriptor.Span.Start.Table()) {
+				s.ranges = append(s.ranges, r)
+			} else {
+				s.awaited = append(s.awaited, r)
+			}
+		}
 		s.exports, s.replicas, s.pins = activeExports(m), m.Catalog.Replicas, len(m.Catalog.Pins)
 		s.tables, s.expelled = tableNames(&m.Catalog), m.Catalog.ExpelledSet()
 	})
@@ -144,14 +152,14 @@ func (l *Leader) place() {
 	nodes, ranges, busy := l.forPlanner(s)
 	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
 	l.mu.Unlock()
-	l.sets = l.sets.Arrange(nodes, ranges) // without the lock, which heartbeats need
-	moves := placement.Plan(l.sets, live, nodes, ranges)
+	sets := l.sets.Arrange(nodes, ranges) // without the lock, which heartbeats need
+	moves := placement.Plan(sets, live, nodes, ranges)
 	moves = append(moves, placement.PlanObservers(nodes, exportNodes, ranges, moves)...)
 	l.expel(placement.PlanExpulsions(live, nodes, ranges))
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if busy || len(moves) > 0 {
+	if l.sets = sets; busy || len(moves) > 0 {
 		l.calm = 0
 	}
 	for _, move := range moves {
@@ -216,34 +224,5 @@ func (l *Leader) awaitBalance(ctx context.Context) error {
 	return nil
 }
 
-// placeTable gives a new table its first range.
-func (l *Leader) placeTable(c *meta.CreateTable) *base.Error {
-	s := l.situation()
-	s.storage = slices.DeleteFunc(s.storage, func(n meta.Node) bool { return n.Lost })
-	l.mu.Lock()
-	nodes, ranges, _ := l.forPlanner(s)
-	l.mu.Unlock()
-	holders, demoted := placement.First(nodes, ranges, s.replicas), []base.NodeID(nil)
-	for _, n := range nodes {
-		if n.Silent && slices.Contains(holders, n.ID) { // First leaves a majority that is up
-			demoted = append(demoted, n.ID)
-		}
-	}
-	if group := l.replica.Descriptor(); group.Voters() == 1 { // the cluster needs no other node for now, and neither must the table
-		demoted = nil
-		for _, member := range group.Replicas {
-			if member.Demoted && len(demoted) < s.replicas-1 {
-				demoted = append(demoted, member.ID.Node())
-			}
-		}
-		holders = append([]base.NodeID{l.Host.Node}, demoted...)
-	}
-	if holders == nil {
-		return base.Errorf(base.Unavailable, "too few nodes are up to keep %d replicas", s.replicas)
-	}
-	c.Range, c.Nodes, c.Demoted = NewRangeID(), holders, demoted
-	return nil
-}
-
 // NewRangeID returns an id for a new range. It is random, so that a split needs no other group.
-func NewRangeID() base.RangeID { return base.MetaRange + 1 + base.RangeID(rand.Uint64()>>2) }
+func NewRangeID() base.RangeID { return base.RangeIDOf(rand.Uint64()) }

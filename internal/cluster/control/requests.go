@@ -99,7 +99,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 // command applies a user's change, and tells the nodes.
 func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
 	result, err := l.apply(ctx, c)
-	if err != nil || result.Err != nil || c.Confirm != nil || c.Parts != nil && !c.Parts.Completes() || c.Verdict != nil {
+	if err != nil || result.Err != nil || c.Confirm != nil || c.Parts != nil && !c.Parts.Completes() || c.Verdict != nil || c.AddPart != nil || c.Ranges != nil {
 		return result, err
 	}
 	l.requestHeartbeats()
@@ -124,7 +124,12 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 		}
 		refusal.Err = cmp.Or(taken, l.placeTable(c.CreateTable))
 	case c.BeginLoad != nil:
-		refusal.Err = l.placeTable(&c.BeginLoad.Table)
+		var err error
+		if c.BeginLoad.TS, err = l.issue(ctx, 1); err != nil {
+			return meta.Result{}, err
+		}
+	case c.AddPart != nil:
+		return l.addPart(ctx, c)
 	case c.CreateSchedule != nil:
 		refusal.Err = l.dateSchedule(c.CreateSchedule)
 	case c.RotateKey != nil:

@@ -31,7 +31,7 @@ func (l *Leader) sweepVerdicts() {
 	var spans []base.Span
 	l.inspect(func(m *meta.Machine) {
 		oldest = m.Verdicts.Oldest
-		for _, t := range tableNames(&m.Catalog) {
+		for _, t := range m.Catalog.Stored() {
 			spans = append(spans, base.TableSpan(t.ID))
 		}
 	})

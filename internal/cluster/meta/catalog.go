@@ -95,6 +95,8 @@ type Table struct {
 	Created base.Time `msg:",omitempty"`
 	// Succeeded is when it was created, if an earlier table had its name. A transaction that was sent before then may be meant for that one.
 	Succeeded base.Time `msg:",omitempty"`
+	// Loaded is the timestamp of the rows with which a load made it. No replica of such a table may begin empty.
+	Loaded base.Timestamp `msg:",omitempty"`
 	// Until is set once a load has replaced it. A repeat of one of its transactions may come until then.
 	Until base.Time `msg:",omitempty"`
 	// Lineage is nil until its columns change.

@@ -110,6 +110,75 @@ func (z *Activity) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AddPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Load"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
+	o = msgp.AppendString(o, string(z.Load))
+	// string "Range"
+	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AddPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Load":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Load")
+					return
+				}
+				z.Load = LoadID(zb0002)
+			}
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AddPart) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(string(z.Load)) + 6 + z.Range.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *AlterTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -316,15 +385,22 @@ func (z Backlog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BeginLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
+	// string "Definition"
+	o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Definition.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Table")
+		err = msgp.WrapError(err, "Definition")
+		return
+	}
+	// string "TS"
+	o = append(o, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
 		return
 	}
 	// string "Create"
@@ -367,10 +443,16 @@ func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ID = LoadID(zb0002)
 			}
-		case "Table":
-			bts, err = z.Table.UnmarshalMsg(bts)
+		case "Definition":
+			bts, err = z.Definition.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Table")
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
 				return
 			}
 		case "Create":
@@ -405,7 +487,7 @@ func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BeginLoad) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + z.Table.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 11 + z.Definition.Msgsize() + 3 + z.TS.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize
 	return
 }
 
@@ -1511,8 +1593,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(62)
-	var zb0001Mask uint64 /* 62 bits */
+	zb0001Len := uint32(63)
+	var zb0001Mask uint64 /* 63 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -1642,73 +1724,77 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.RenewLoad == "" {
+	if z.AddPart == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.FinishLoad == "" {
+	if z.RenewLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.AbandonLoad == "" {
+	if z.FinishLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Hearing == nil {
+	if z.AbandonLoad == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Verdict == nil {
+	if z.Hearing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
+	if z.Verdict == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
+	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x400000000000
 	}
 	if z.Slowness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	if z.Cordon == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask |= 0x2000000000000
 	}
 	if z.SigningKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000
+		zb0001Mask |= 0x4000000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x8000000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000000
+		zb0001Mask |= 0x10000000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000000
+		zb0001Mask |= 0x20000000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000000
+		zb0001Mask |= 0x80000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000000
+		zb0001Mask |= 0x200000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000000000
+		zb0001Mask |= 0x1000000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000000
+		zb0001Mask |= 0x2000000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000000
+		zb0001Mask |= 0x4000000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2142,21 +2228,40 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "AddPart"
+			o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x50, 0x61, 0x72, 0x74)
+			if z.AddPart == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Load"
+				o = append(o, 0x82, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
+				o = msgp.AppendString(o, string(z.AddPart.Load))
+				// string "Range"
+				o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+				o, err = z.AddPart.Range.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AddPart", "Range")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Hearing"
 			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
 			if z.Hearing == nil {
@@ -2169,7 +2274,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -2189,7 +2294,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -2204,7 +2309,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Slowness"
 			o = append(o, 0xa8, 0x53, 0x6c, 0x6f, 0x77, 0x6e, 0x65, 0x73, 0x73)
 			if z.Slowness == nil {
@@ -2223,7 +2328,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Slowness.Slow)
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -2242,12 +2347,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "SigningKey"
 			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
 			o = msgp.AppendBytes(o, z.SigningKey)
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -2259,7 +2364,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2286,7 +2391,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2306,7 +2411,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2318,7 +2423,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2337,7 +2442,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x800000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2349,7 +2454,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2371,7 +2476,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000000) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -3053,35 +3158,85 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "AddPart":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AddPart = nil
+			} else {
+				if z.AddPart == nil {
+					z.AddPart = new(AddPart)
+				}
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AddPart")
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AddPart")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Load":
+						{
+							var zb0014 string
+							zb0014, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "AddPart", "Load")
+								return
+							}
+							z.AddPart.Load = LoadID(zb0014)
+						}
+					case "Range":
+						bts, err = z.AddPart.Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AddPart", "Range")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AddPart")
+							return
+						}
+					}
+				}
+			}
 		case "RenewLoad":
-			{
-				var zb0013 string
-				zb0013, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RenewLoad")
-					return
-				}
-				z.RenewLoad = LoadID(zb0013)
-			}
-		case "FinishLoad":
-			{
-				var zb0014 string
-				zb0014, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FinishLoad")
-					return
-				}
-				z.FinishLoad = LoadID(zb0014)
-			}
-		case "AbandonLoad":
 			{
 				var zb0015 string
 				zb0015, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "RenewLoad")
+					return
+				}
+				z.RenewLoad = LoadID(zb0015)
+			}
+		case "FinishLoad":
+			{
+				var zb0016 string
+				zb0016, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishLoad")
+					return
+				}
+				z.FinishLoad = LoadID(zb0016)
+			}
+		case "AbandonLoad":
+			{
+				var zb0017 string
+				zb0017, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0015)
+				z.AbandonLoad = LoadID(zb0017)
 			}
 		case "Hearing":
 			if msgp.IsNil(bts) {
@@ -3124,26 +3279,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Complete":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if cap(z.Complete) >= int(zb0016) {
-				z.Complete = (z.Complete)[:zb0016]
+			if cap(z.Complete) >= int(zb0018) {
+				z.Complete = (z.Complete)[:zb0018]
 			} else {
-				z.Complete = make([]CatalogVersion, zb0016)
+				z.Complete = make([]CatalogVersion, zb0018)
 			}
 			for za0005 := range z.Complete {
 				{
-					var zb0017 uint64
-					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0019 uint64
+					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Complete", za0005)
 						return
 					}
-					z.Complete[za0005] = CatalogVersion(zb0017)
+					z.Complete[za0005] = CatalogVersion(zb0019)
 				}
 			}
 		case "RaiseVersion":
@@ -3163,14 +3318,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Slowness == nil {
 					z.Slowness = new(Slowness)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Slowness")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Slowness")
@@ -3209,14 +3364,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cordon == nil {
 					z.Cordon = new(Cordon)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cordon")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cordon")
@@ -3251,16 +3406,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Recover":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0020) {
-				z.Recover = (z.Recover)[:zb0020]
+			if cap(z.Recover) >= int(zb0022) {
+				z.Recover = (z.Recover)[:zb0022]
 			} else {
-				z.Recover = make([]Recovery, zb0020)
+				z.Recover = make([]Recovery, zb0022)
 			}
 			for za0006 := range z.Recover {
 				bts, err = z.Recover[za0006].UnmarshalMsg(bts)
@@ -3280,14 +3435,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -3380,16 +3535,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0022) {
-				z.Ranges = (z.Ranges)[:zb0022]
+			if cap(z.Ranges) >= int(zb0024) {
+				z.Ranges = (z.Ranges)[:zb0024]
 			} else {
-				z.Ranges = make([]Range, zb0022)
+				z.Ranges = make([]Range, zb0024)
 			}
 			for za0007 := range z.Ranges {
 				bts, err = z.Ranges[za0007].UnmarshalMsg(bts)
@@ -3399,26 +3554,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Expel":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0023) {
-				z.Expel = (z.Expel)[:zb0023]
+			if cap(z.Expel) >= int(zb0025) {
+				z.Expel = (z.Expel)[:zb0025]
 			} else {
-				z.Expel = make([]Expel, zb0023)
+				z.Expel = make([]Expel, zb0025)
 			}
 			for za0008 := range z.Expel {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expel", za0008)
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expel", za0008)
@@ -3447,16 +3602,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0025) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0025]
+			if cap(z.ForgetExpulsions) >= int(zb0027) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0027]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0025)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0027)
 			}
 			for za0009 := range z.ForgetExpulsions {
 				bts, err = z.ForgetExpulsions[za0009].UnmarshalMsg(bts)
@@ -3608,6 +3763,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.BeginLoad.Msgsize()
+	}
+	s += 8
+	if z.AddPart == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.StringPrefixSize + len(string(z.AddPart.Load)) + 6 + z.AddPart.Range.Msgsize()
 	}
 	s += 10 + msgp.StringPrefixSize + len(string(z.RenewLoad)) + 11 + msgp.StringPrefixSize + len(string(z.FinishLoad)) + 12 + msgp.StringPrefixSize + len(string(z.AbandonLoad)) + 8
 	if z.Hearing == nil {
@@ -11287,8 +11448,8 @@ func (z Remainders) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -11334,13 +11495,17 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.Range == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	if z.Early == false {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.Answering == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -11480,6 +11645,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.Load))
 		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Range"
+			o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+			if z.Range == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Range.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Range")
+					return
+				}
+			}
+		}
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o, err = z.Version.MarshalMsg(o)
@@ -11487,12 +11665,12 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Version")
 			return
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -11729,6 +11907,23 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Load = LoadID(zb0006)
 			}
+		case "Range":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Range = nil
+			} else {
+				if z.Range == nil {
+					z.Range = new(Range)
+				}
+				bts, err = z.Range.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Range")
+					return
+				}
+			}
 		case "Version":
 			bts, err = z.Version.UnmarshalMsg(bts)
 			if err != nil {
@@ -11814,7 +12009,13 @@ func (z *Result) Msgsize() (s int) {
 	for za0003 := range z.Claims {
 		s += z.Claims[za0003].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 8 + z.Version.Msgsize() + 6 + msgp.BoolSize + 10
+	s += 5 + msgp.StringPrefixSize + len(string(z.Load)) + 6
+	if z.Range == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Range.Msgsize()
+	}
+	s += 8 + z.Version.Msgsize() + 6 + msgp.BoolSize + 10
 	if z.Answering == nil {
 		s += msgp.NilSize
 	} else {
@@ -13494,12 +13695,12 @@ func (z Subject) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Lineage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -13534,6 +13735,13 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Succeeded")
 			return
 		}
+		// string "Loaded"
+		o = append(o, 0xa6, 0x4c, 0x6f, 0x61, 0x64, 0x65, 0x64)
+		o, err = z.Loaded.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Loaded")
+			return
+		}
 		// string "Until"
 		o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
 		o, err = z.Until.MarshalMsg(o)
@@ -13541,7 +13749,7 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Until")
 			return
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Lineage"
 			o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 			if z.Lineage == nil {
@@ -13600,6 +13808,12 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Succeeded")
 				return
 			}
+		case "Loaded":
+			bts, err = z.Loaded.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loaded")
+				return
+			}
 		case "Until":
 			bts, err = z.Until.UnmarshalMsg(bts)
 			if err != nil {
@@ -13637,7 +13851,7 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Table) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 8 + z.Created.Msgsize() + 10 + z.Succeeded.Msgsize() + 6 + z.Until.Msgsize() + 8
+	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 8 + z.Created.Msgsize() + 10 + z.Succeeded.Msgsize() + 7 + z.Loaded.Msgsize() + 6 + z.Until.Msgsize() + 8
 	if z.Lineage == nil {
 		s += msgp.NilSize
 	} else {

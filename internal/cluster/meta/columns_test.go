@@ -64,6 +64,7 @@ func TestALoadTakesTheChangesThatItMissed(t *testing.T) {
 	r.expect("", beginning("t~1", "t", false, true))
 	r.expect("", r.from("1", addingX))
 	want := r.table("t").Definition
+	r.fill("t~1")
 	r.expect("", Command{FinishLoad: "t~1"})
 	must.Equal(t, "the table", r.table("t").ID, 2)
 	must.Equal(t, "its definition", r.table("t").Schema().Definition(), want)

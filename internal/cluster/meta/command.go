@@ -64,6 +64,7 @@ type Command struct {
 	Answering   *Answering   `msg:",omitempty"` // only in logs of disk format 3
 
 	BeginLoad   *BeginLoad `msg:",omitempty"`
+	AddPart     *AddPart   `msg:",omitempty"`
 	RenewLoad   LoadID     `msg:",omitempty"`
 	FinishLoad  LoadID     `msg:",omitempty"`
 	AbandonLoad LoadID     `msg:",omitempty"`
@@ -177,6 +178,7 @@ type Result struct {
 	Rulings  []Ruling       `msg:",omitempty"`
 	Claims   []Result       `msg:",omitempty"`
 	Load     LoadID         `msg:",omitempty"`
+	Range    *Range         `msg:",omitempty"` // of a part of a load
 	Version  base.Version   `msg:",omitempty"` // the cluster's
 	// Early, in formats before 4, says that a table was not created, because a node may still take its name to mean a deleted one.
 	Early bool `msg:",omitempty"`

@@ -21,7 +21,7 @@ func (id LoadID) table() string {
 	return name
 }
 
-// HiddenTable is a table that a load is filling. Nothing can pin it. It either takes its definition's name in one command, or is deleted.
+// HiddenTable is a table that a load is filling. Nothing can read, write or pin it. It either takes its definition's name in one command, or is deleted.
 type HiddenTable struct {
 	ID      LoadID
 	Table   Table
@@ -35,15 +35,12 @@ type HiddenTable struct {
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.
 type BeginLoad struct {
-	ID      LoadID
-	Table   CreateTable
-	Create  bool // the table need not exist
-	Replace bool // the table may exist
-	Lease   time.Duration
-}
-
-func (m *Machine) runningLoad(id LoadID) *HiddenTable {
-	return find(m.Catalog.Loads, func(l HiddenTable) bool { return l.ID == id })
+	ID         LoadID
+	Definition schema.Definition
+	TS         base.Timestamp // for all of its rows; the meta leader issues it
+	Create     bool           // the table need not exist
+	Replace    bool           // the table may exist
+	Lease      time.Duration
 }
 
 // hasFinished reports whether a load has ever been swapped in, which makes the commands on loads safe to repeat.
@@ -51,8 +48,11 @@ func (m *Machine) hasFinished(id LoadID) bool {
 	return m.store.Get(finishedLoadSpace+string(id)) != nil
 }
 
-func noLoad(id LoadID) Result {
-	return failure(base.NotFound, "there is no load %.200q: it was abandoned, its lease ran out, or its table was deleted", id)
+func noLoad(id LoadID) Result { return Result{Err: ErrNoLoad(id)} }
+
+// ErrNoLoad is the answer to a call for a load that is not under way.
+func ErrNoLoad(id LoadID) *base.Error {
+	return base.Errorf(base.NotFound, "there is no load %.200q: it was abandoned, its lease ran out, or its table was deleted", id)
 }
 
 func alreadyFinished(id LoadID) Result {
@@ -73,21 +73,22 @@ func (m *Machine) obstacleTo(l *HiddenTable) *Result {
 }
 
 func (m *Machine) beginLoad(c *BeginLoad) Result {
-	if _, refusal := m.tableIDs(c.Table.Definition.Name); refusal != nil && !c.Create {
+	if _, refusal := m.tableIDs(c.Definition.Name); refusal != nil && !c.Create {
 		return *refusal
 	}
-	l := HiddenTable{ID: c.ID, Table: Table{Definition: c.Table.Definition}, Replace: c.Replace, Lease: c.Lease, Deadline: m.Now.Add(c.Lease)}
+	l := HiddenTable{ID: c.ID, Table: Table{Definition: c.Definition}, Replace: c.Replace, Lease: c.Lease, Deadline: m.Now.Add(c.Lease)}
 	if refusal := m.obstacleTo(&l); refusal != nil {
 		return *refusal
 	}
-	l.Table = m.newTable(&c.Table)
+	l.Table = m.newTable(c.Definition)
+	l.Table.Loaded = c.TS
 	m.Catalog.Loads = append(m.Catalog.Loads, l)
 	m.changed()
 	return Result{Created: true, Load: l.ID}
 }
 
 func (m *Machine) renewLoad(id LoadID) Result {
-	switch l := m.runningLoad(id); {
+	switch l := m.Catalog.Load(id); {
 	case l != nil:
 		l.Deadline = m.Now.Add(l.Lease)
 		return Result{}
@@ -102,11 +103,14 @@ func (m *Machine) finishLoad(id LoadID) Result {
 	if m.hasFinished(id) {
 		return Result{}
 	}
-	l := m.runningLoad(id)
+	l := m.Catalog.Load(id)
 	if l == nil {
 		return noLoad(id)
 	}
 	if refusal := m.obstacleTo(l); refusal != nil {
+		return *refusal
+	}
+	if refusal := m.gapIn(l); refusal != nil {
 		return *refusal
 	}
 	name := l.Table.Definition.Name
@@ -132,25 +136,15 @@ func (m *Machine) abandonLoad(id LoadID) Result {
 	return Result{}
 }
 
-// endLoads deletes the hidden tables of the loads that match.
+// endLoads deletes the hidden tables of the loads that match. They have had no transactions, so their ranges need not be closed.
 func (m *Machine) endLoads(match func(HiddenTable) bool) {
 	if !slices.ContainsFunc(m.Catalog.Loads, match) {
 		return
 	}
-	for _, l := range m.Catalog.Loads {
-		if match(l) {
-			m.Catalog.Closing = append(m.Catalog.Closing, l.Table)
-		}
-	}
 	m.Catalog.Loads = slices.DeleteFunc(m.Catalog.Loads, match)
+	m.Ranges.Prune(&m.Catalog)
 	m.changed()
 }
 
-// Stored returns every table that has ranges: those with names, the hidden ones, and those that are closing.
-func (c *Catalog) Stored() []Table {
-	all := slices.Concat(c.Tables, c.Closing)
-	for _, l := range c.Loads {
-		all = append(all, l.Table)
-	}
-	return all
-}
+// Stored returns the tables that have names, and those that are closing.
+func (c *Catalog) Stored() []Table { return slices.Concat(c.Tables, c.Closing) }

@@ -12,12 +12,49 @@ func beginning(id LoadID, table string, create, replace bool) Command {
 	def := definition
 	def.Name = table
 	return Command{Format: CurrentFormat, BeginLoad: &BeginLoad{
-		ID: id, Table: CreateTable{Definition: def, Range: 9, Nodes: []base.NodeID{1}}, Create: create, Replace: replace, Lease: time.Minute,
+		ID: id, Definition: def, TS: 1, Create: create, Replace: replace, Lease: time.Minute,
 	}}
+}
+
+// part returns a part of a load, from one primary key to another. Either may be empty, for an end of the table.
+func (r *rig) part(load LoadID, id base.RangeID, from, to string) Command {
+	table := r.Catalog.Load(load).Table.ID
+	d := base.Descriptor{ID: id, Span: base.TableSpan(table), Generation: base.FirstGeneration, Replicas: FirstReplicas([]base.NodeID{1}, nil)}
+	if d.Span.Start = base.RowKey(table, []byte(from)); to != "" {
+		d.Span.End = base.RowKey(table, []byte(to))
+	}
+	return Command{AddPart: &AddPart{Load: load, Range: d}}
+}
+
+func (r *rig) storePart(part Command) {
+	r.expect("", Command{Ranges: []Range{{Descriptor: r.expect("", part).Range.Descriptor, Leader: 1, Term: 2}}})
+}
+
+func (r *rig) fill(id LoadID) { r.storePart(r.part(id, 9, "", "")) }
+
+func TestALoadFinishesOnlyOnceEveryKeyIsInARangeThatHasBegun(t *testing.T) {
+	r := newRig(t)
+	r.expect("", beginning("t~1", "t", false, true))
+	parts := []Command{r.part("t~1", 11, "b", "c"), r.part("t~1", 12, "c", ""), r.part("t~1", 10, "", "b")}
+	for _, part := range parts {
+		r.expect(base.ConditionFailed, Command{FinishLoad: "t~1"})
+		r.expect("", part)
+	}
+	r.expect(base.AlreadyExists, r.part("t~1", 13, "b", "c"))
+	r.expect(base.AlreadyExists, r.part("t~1", 13, "bb", "bc"))
+	for _, part := range parts {
+		r.expect(base.ConditionFailed, Command{FinishLoad: "t~1"})
+		r.storePart(part)
+	}
+	must.Equal(t, "a repeat finds its range begun", r.expect("", parts[0]).Range.HasBegun(), true)
+	r.expect("", Command{FinishLoad: "t~1"})
+	r.expect(base.NotFound, parts[0])
+	must.Equal(t, "the table's ranges", len(r.Ranges.Overlapping(base.TableSpan(2))), 3)
 }
 
 func (r *rig) replace(id LoadID) {
 	r.expect("", beginning(id, "t", false, true))
+	r.fill(id)
 	r.expect("", Command{FinishLoad: id})
 }
 
@@ -37,6 +74,7 @@ func TestAHiddenTableCannotBePinned(t *testing.T) {
 		r.expect(base.TableNotFound, Command{CreateSchedule: &Schedule{Name: "nightly", Tables: []string{name}}})
 	}
 	must.Equal(t, "the hidden table counts as deleted", r.Catalog.Deleted(2), false)
+	r.fill("new~1")
 	r.expect("", Command{FinishLoad: "new~1"})
 	must.Equal(t, "the table of that name", NewView(r.Catalog).Table("new").ID, 2)
 }
@@ -94,12 +132,12 @@ func TestALoadThatDoesNotFinishLeavesNothing(t *testing.T) {
 				r.elapse(59 * time.Second)
 				r.expect("", Command{RenewLoad: "t~1"})
 			}
+			r.fill("t~1")
 			stop(r)
 			r.expect(base.NotFound, Command{RenewLoad: "t~1"})
 			r.expect(base.NotFound, Command{FinishLoad: "t~1"})
 			r.expect("", Command{AbandonLoad: "t~1"})
-			must.Equal(t, "its ranges are needed", r.Needs(*find(r.Catalog.Closing, hasID(2))), false)
-			r.expect("", Command{PurgeTable: 2})
+			must.Equal(t, "its table is purged", r.Catalog.Purged(2), true)
 			must.Equal(t, "its ranges", len(r.Ranges.Overlapping(base.TableSpan(2))), 0)
 		})
 	}
@@ -120,7 +158,7 @@ func TestALoadReplacesOnlyIfAskedAndOnlyItsLike(t *testing.T) {
 	r.expect(base.TableNotFound, beginning("u~1", "u", false, true))
 
 	other := beginning("u~3", "u", true, true)
-	other.BeginLoad.Table.Definition.PrimaryKey = nil
+	other.BeginLoad.Definition.PrimaryKey = nil
 	r.expect("", beginning("u~2", "u", true, false))
 	r.expect("", other)
 	r.createTableNamed("u")

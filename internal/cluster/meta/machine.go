@@ -222,6 +222,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		m.purgeTable(c.PurgeTable)
 	case c.BeginLoad != nil:
 		return m.beginLoad(c.BeginLoad)
+	case c.AddPart != nil:
+		return m.addPart(c.AddPart)
 	case c.RenewLoad != "":
 		return m.renewLoad(c.RenewLoad)
 	case c.FinishLoad != "":

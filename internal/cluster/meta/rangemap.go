@@ -26,7 +26,7 @@ type Range struct {
 }
 
 // RangeMap is a list of ranges in key order. Each range holds the true record of its own keys and members, and the map
-// only collects their reports. So the map may lag, but it never goes back and has no gaps.
+// only collects their reports. So the map may lag, but it never goes back, and has gaps only in hidden tables.
 type RangeMap []Range
 
 func (m RangeMap) firstEndingAfter(key base.Key) int {

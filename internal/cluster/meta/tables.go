@@ -45,22 +45,26 @@ func (m *Machine) createTable(c *CreateTable) Result {
 		}
 		return Result{}
 	}
-	m.nameTable(m.newTable(c))
+	t := m.newTable(c.Definition)
+	m.nameTable(t)
+	m.updateRanges(Range{Descriptor: base.Descriptor{ID: c.Range, Span: base.TableSpan(t.ID), Generation: base.FirstGeneration, Replicas: FirstReplicas(c.Nodes, c.Demoted)}})
 	m.changed()
 	return Result{Created: true}
 }
 
-// newTable gives a table its id and its first range.
-func (m *Machine) newTable(c *CreateTable) Table {
-	m.Catalog.LastTable++
-	first := base.Descriptor{ID: c.Range, Span: base.TableSpan(m.Catalog.LastTable), Generation: base.FirstGeneration}
-	for _, node := range c.Nodes {
-		demoted := slices.Contains(c.Demoted, node)
-		first.Replicas = append(first.Replicas, base.Replica{ID: base.NewReplicaID(first.Generation, node), Learner: demoted, Demoted: demoted})
+// FirstReplicas returns the members of a range that splits off no other. Some of its nodes may begin without a vote.
+func FirstReplicas(nodes, demoted []base.NodeID) (replicas []base.Replica) {
+	for _, node := range nodes {
+		silent := slices.Contains(demoted, node)
+		replicas = append(replicas, base.Replica{ID: base.NewReplicaID(base.FirstGeneration, node), Learner: silent, Demoted: silent})
 	}
-	m.MapVersion++
-	m.Ranges.Update(Range{Descriptor: first, Version: m.MapVersion})
-	t := Table{ID: m.Catalog.LastTable, Definition: c.Definition}
+	return replicas
+}
+
+// newTable gives a table its id.
+func (m *Machine) newTable(def schema.Definition) Table {
+	m.Catalog.LastTable++
+	t := Table{ID: m.Catalog.LastTable, Definition: def}
 	if m.Format >= 4 {
 		t.Created = m.Now
 	}

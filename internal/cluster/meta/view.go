@@ -32,11 +32,10 @@ type OpenTable struct {
 	Succeeded base.Time // see [Table]
 	ETag      ETag
 
-	Hidden   bool // it is a load's
 	Withheld bool // see [Catalog.Withholds]
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
 	Predecessors []Predecessor
-	closing      bool
+	named        bool
 	lineage      *Lineage
 }
 
@@ -61,14 +60,13 @@ func NewView(c Catalog) *View {
 	}
 	for _, t := range c.Tables {
 		named := open(t)
-		named.Withheld, v.tables[t.Definition.Name] = c.Withholds(t), named
+		named.named, named.Withheld, v.tables[t.Definition.Name] = true, c.Withholds(t), named
 	}
 	for _, l := range c.Loads {
-		hidden := open(l.Table)
-		hidden.Hidden, v.tables[string(l.ID)] = true, hidden
+		open(l.Table)
 	}
 	for _, t := range c.Closing {
-		if open(t).closing = true; t.Until != 0 {
+		if open(t); t.Until != 0 {
 			successor := v.tables[t.Definition.Name]
 			successor.Predecessors = append(successor.Predecessors, Predecessor{t.ID, t.Until})
 		}
@@ -90,11 +88,11 @@ func (v *View) Node(id base.NodeID) *Node { return v.nodes[id] }
 // StorageNodes returns how many of the members are storage nodes.
 func (v *View) StorageNodes() int { return v.storageNodes }
 
-// Table returns the table with the given name, or the hidden one of the load with that id, or nil.
+// Table returns the table with the given name, or nil.
 func (v *View) Table(name string) *OpenTable { return v.tables[name] }
 
 // Serves reports whether a table's rows may be read and written.
-func (v *View) Serves(id base.TableID) bool { return v.byID[id] != nil && !v.byID[id].closing }
+func (v *View) Serves(id base.TableID) bool { return v.byID[id] != nil && v.byID[id].named }
 
 // TableByID returns a table that has ranges, or nil. An export may be of one that has been replaced.
 func (v *View) TableByID(id base.TableID) *OpenTable { return v.byID[id] }

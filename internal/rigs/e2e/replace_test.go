@@ -75,14 +75,6 @@ func TestAnUnfinishedLoadShowsNothingAndLeavesNothing(t *testing.T) {
 	pipe := must.Get(load.StdinPipe())
 	noError(t, load.Start())
 	must.Get(io.WriteString(pipe, countersAt(500_000, 2)))
-	await(t, "rows in the hidden table", func() bool {
-		loads := must.Get(c.Loads(ctx))
-		if len(loads) == 0 {
-			return false
-		}
-		_, err := c.Get(ctx, loads[0].ID, []byte(`{"id":0}`))
-		return err == nil
-	})
 	must.Equal(t, "the table", must.Get(exportText(ctx, c, client.ExportRequest{Table: "t"})), old)
 	noError(t, load.Process.Signal(os.Interrupt))
 	must.Equal(t, "the load succeeded", load.Wait() == nil, false)
@@ -90,15 +82,22 @@ func TestAnUnfinishedLoadShowsNothingAndLeavesNothing(t *testing.T) {
 
 	hidden := must.Get(c.BeginLoad(ctx, client.LoadRequest{Table: "new", Definition: new(counters("new"))}))
 	row := []byte(`{"id":1,"n":1}`)
+	fill := func() {
+		noError(t, c.SendParts(ctx, hidden, []client.LoadPart{{Write: func(w io.Writer) error { _, err := w.Write(row); return err }}}, nil))
+	}
+	fill()
+	awaitRanges(t, c, 2)
 	for _, name := range []string{"new", hidden.ID} {
 		_, err := c.CreateExport(ctx, client.ExportRequest{Table: name})
 		must.Equal(t, "an export of "+name, client.CodeOf(err), client.TableNotFound)
 	}
-	_, err := c.Commit(ctx, client.Put(hidden.ID, row), client.Put("t", row))
-	must.Equal(t, "a write to a hidden table and another", client.CodeOf(err), client.BadRequest)
+	_, err := c.Commit(ctx, client.Put(hidden.ID, row))
+	must.Equal(t, "a write to a hidden table", client.CodeOf(err), client.TableNotFound)
 	noError(t, c.AbandonLoad(ctx, hidden.ID))
 
-	hidden = must.Get(c.BeginLoad(ctx, client.LoadRequest{Table: "t", Replace: true, LeaseSeconds: new(1.0)}))
+	hidden = must.Get(c.BeginLoad(ctx, client.LoadRequest{Table: "t", Replace: true, LeaseSeconds: new(5.0)}))
+	fill()
+	must.Equal(t, "the table", must.Get(exportText(ctx, c, client.ExportRequest{Table: "t"})), old)
 	await(t, "the lease to run out", func() bool { return len(must.Get(c.Loads(ctx))) == 0 })
 	awaitRanges(t, c, 1)
 	must.Equal(t, "a finish after the lease", client.CodeOf(c.FinishLoad(ctx, hidden)), client.NotFound)

@@ -101,7 +101,7 @@ func TestAReplacedTableIsWithheldUntilItsOldRowsCannotBeRead(t *testing.T) {
 		frozen[1].Suspend()
 		time.Sleep(5 * time.Second)
 		load := must.Get(admin.BeginLoad(ctx, client.LoadRequest{Table: "counter", Replace: true}))
-		must.Get(commitOnce(others, "fill", putCount(load.ID, 1, 7)))
+		must.Do(fillLoad(others, load, countRow(1, 7)))
 
 		c.mustBePending(admin.FinishLoad(ctx, load), ids)
 		const why = "waits until no node can serve its old rows"

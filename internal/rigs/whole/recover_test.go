@@ -168,6 +168,7 @@ func TestTheLostRangeOfAReplacedTableLeavesTheClusterWholeAndHoldsUpNoDrain(t *t
 		c.Must(func(m *Machine) error {
 			return m.Change(http.MethodPost, "/v1/loads", `{"table":"memos","replace":true}`, &load)
 		})
+		c.Must(func(*Machine) error { return fillLoad(c.Storage, load, "") })
 		c.Must(func(m *Machine) error { return m.Change(http.MethodPost, "/v1/loads/"+load.ID+"/finish", "", nil) })
 		time.Sleep(5 * time.Second)
 		c.loseForGood(pair)

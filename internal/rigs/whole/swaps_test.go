@@ -57,6 +57,27 @@ func countIn(machines []*Machine, table string, id int) (int, error) {
 	return read.Row.N, err
 }
 
+func countRow(id, n int) string { return fmt.Sprintf(`{"id":%d,"n":%d}`+"\n", id, n) }
+
+// fillLoad stores the only part of a load.
+func fillLoad(machines []*Machine, load client.Load, rows string) error {
+	return persist(machines, func(m *Machine) error {
+		var part struct {
+			ID     string
+			Stored bool
+		}
+		path := "/v1/loads/" + load.ID + "/parts"
+		err := m.Call(http.MethodPost, path, "{}", &part)
+		if path += "/" + part.ID; err == nil && !part.Stored {
+			err = m.Call(http.MethodPost, path+"/rows?batch=0", rows, nil)
+		}
+		for err == nil && !part.Stored {
+			err = m.Call(http.MethodPost, path+"/finish", "", &part)
+		}
+		return err
+	})
+}
+
 // swapCounter replaces the counter's table with one whose row 0 has a number.
 func swapCounter(machines []*Machine, number int) error {
 	var load client.Load
@@ -64,7 +85,7 @@ func swapCounter(machines []*Machine, number int) error {
 		return m.Call(http.MethodPost, "/v1/loads", `{"table":"counter","replace":true,"lease_s":600}`, &load)
 	})
 	if err == nil {
-		_, err = commitOnce(machines, load.ID, putCount(load.ID, 0, number), putCount(load.ID, 1, 0))
+		err = fillLoad(machines, load, countRow(0, number)+countRow(1, 0))
 	}
 	if err != nil {
 		return err

@@ -150,7 +150,7 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 	if !c.key.MayUse(name) {
 		return nil, base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", c.key.Name, name)
 	}
-	if t := c.view.Table(name); t != nil && (!t.Hidden || c.key.Role == meta.Admin) {
+	if t := c.view.Table(name); t != nil {
 		return t, nil
 	}
 	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)

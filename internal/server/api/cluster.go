@@ -19,6 +19,7 @@ type Cluster interface {
 	Rows
 	Exports
 	Loads
+	LoadParts
 	Recoveries
 	Administration
 	Maintenance

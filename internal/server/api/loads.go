@@ -40,7 +40,7 @@ func (s *server) beginLoad(c *call) error {
 		return err
 	}
 	load := meta.BeginLoad{
-		ID: meta.NewLoadID(req.Table, strings.ToLower(rand.Text())), Table: meta.CreateTable{Definition: table.Definition()},
+		ID: meta.NewLoadID(req.Table, strings.ToLower(rand.Text())), Definition: table.Definition(),
 		Create: req.Definition != nil, Replace: req.Replace, Lease: lease,
 	}
 	end := s.beginChange(c, "load begun", "table", req.Table, "replace", req.Replace)
@@ -48,7 +48,7 @@ func (s *server) beginLoad(c *call) error {
 	if end(true, err, "load", id) != nil {
 		return err
 	}
-	return c.reply(http.StatusCreated, client.Load{ID: string(id), Table: req.Table, Replace: req.Replace, LeaseSeconds: lease.Seconds()})
+	return c.reply(http.StatusCreated, client.Load{ID: string(id), Table: req.Table, Replace: req.Replace, LeaseSeconds: lease.Seconds(), Nodes: len(c.view.Nodes)})
 }
 
 // tableToLoad returns the schema that a load's hidden table is to have.
@@ -70,16 +70,13 @@ func (s *server) tableToLoad(c *call, req client.LoadRequest) (*schema.Table, er
 	if err != nil {
 		return nil, err
 	}
-	if t.Hidden {
-		return nil, base.Errorf(base.BadRequest, "%q is a load, not a table", req.Table)
-	}
 	return t.Schema, nil
 }
 
 func (s *server) listLoads(c *call) error {
 	var list []client.Load
 	for _, l := range c.view.Loads {
-		list = append(list, client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds()})
+		list = append(list, client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(c.view.Nodes)})
 	}
 	return replyList(s, c, "loads", list)
 }

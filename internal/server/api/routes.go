@@ -76,6 +76,9 @@ func (s *server) routes() []route {
 
 		{pattern: "POST /v1/loads", roles: admins, handle: s.beginLoad},
 		{pattern: "GET /v1/loads", roles: admins, handle: s.refreshed(s.listLoads)},
+		{pattern: "POST /v1/loads/{id}/parts", roles: admins, handle: s.refreshed(s.beginLoadPart)},
+		{pattern: "POST /v1/loads/{id}/parts/{part}/rows", roles: admins, handle: s.addLoadRows},
+		{pattern: "POST /v1/loads/{id}/parts/{part}/finish", roles: admins, handle: s.refreshed(s.finishLoadPart)},
 		{pattern: "POST /v1/loads/{id}/renew", roles: admins, handle: s.renewLoad},
 		{pattern: "POST /v1/loads/{id}/finish", roles: admins, handle: s.finishLoad},
 		{pattern: "DELETE /v1/loads/{id}", roles: admins, handle: s.abandonLoad},

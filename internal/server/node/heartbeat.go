@@ -183,7 +183,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 }
 
 // sameTables reports whether two views have the same tables. Counting is
-// enough, because a table only ever goes from hidden to named to closing to purged.
+// enough, because a table only ever goes on from hidden, named or closing to a later one of those, or to purged.
 func sameTables(a, b *meta.View) bool {
 	return len(a.Recoveries) == len(b.Recoveries) && a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/server/ingest"
 )
 
 // BeginLoad implements [api.Cluster].
@@ -32,19 +32,33 @@ func (n *Node) AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) 
 	return n.command(ctx, meta.Command{Origin: o, AbandonLoad: id})
 }
 
-// checkHidden refuses a transaction that writes to a hidden table and to another. It could give a row of a table the same
-// version as the row that is to replace it, and a client's condition on the one would then hold for the other.
-func (n *Node) checkHidden(ops []txn.Op) error {
-	view, first := n.briefing.view.Load(), ops[0].Key.Table()
-	if len(view.Loads) == 0 || !slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Key.Table() != first }) {
-		return nil
+func (n *Node) startIngest(m *member) *ingest.Service {
+	return ingest.Start(n.life, ingest.Config{
+		Host: m.host, Ranges: &n.ranges, Book: n.book, Cluster: m, Governor: n.governor, Logger: n.Logger,
+		View: n.View, Refresh: n.Refresh, HasRoom: m.keeper.HasRoom,
+		Propose: func(ctx context.Context, c *meta.Command) (meta.Result, error) {
+			resp, err := n.askMeta(ctx, &control.Request{Command: c})
+			return resp.Result, err
+		},
+	})
+}
+
+// BeginPart implements [api.Cluster].
+func (n *Node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error) {
+	if err := n.checkRangeCount(n.newStarts([]base.Key{p.Span.Start})); err != nil {
+		return "", err
 	}
-	for _, op := range ops {
-		if t := view.TableByID(op.Key.Table()); t != nil && t.Hidden {
-			return base.Errorf(base.BadRequest, "a transaction that writes to a load's hidden table cannot write to any other")
-		}
-	}
-	return nil
+	return n.member.Load().ingest.BeginPart(ctx, load, p)
+}
+
+// AddRows implements [api.Cluster].
+func (n *Node) AddRows(ctx context.Context, load meta.LoadID, id ingest.UploadID, batch int64, rows []byte) error {
+	return n.member.Load().ingest.AddRows(ctx, load, id, batch, rows)
+}
+
+// EndPart implements [api.Cluster].
+func (n *Node) EndPart(ctx context.Context, load meta.LoadID, id ingest.UploadID) (bool, error) {
+	return n.member.Load().ingest.EndPart(ctx, load, id)
 }
 
 // formerKeys returns a row's keys in the tables that its own has replaced so lately that a repeat's outcome may be there.

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
@@ -30,6 +31,7 @@ type member struct {
 	coordinator *txn.Coordinator
 	writes      *admission.Writes
 	keeper      *upkeep.Keeper
+	ingest      *ingest.Service
 	scrubber    *scrub.Scrubber
 	steps       stepTimes
 	inquirers   inquirers
@@ -79,6 +81,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.briefing.mapSeen.Load()) },
 	})
 	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
+	m.ingest = n.startIngest(m)
 	if err := n.bootstrapMeta(m); err != nil {
 		return nil, err
 	}

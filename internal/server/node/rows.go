@@ -113,7 +113,7 @@ func (n *Node) Commit(client context.Context, req txn.Request) (base.Timestamp, 
 		}
 	}
 	req.FormerKeys = n.formerKeys
-	if err := cmp.Or(n.checkHidden(req.Ops), n.checkRoom(req)); err != nil {
+	if err := n.checkRoom(req); err != nil {
 		return 0, err
 	}
 	m, arrived := n.member.Load(), time.Now()

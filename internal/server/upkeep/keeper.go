@@ -178,7 +178,7 @@ func (k *Keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []s
 func (k *Keeper) bootstrapTables(view *meta.View) {
 	for _, t := range view.Stored() {
 		d, ok := firstRange(k.Ranges, t.ID)
-		if _, mine := d.On(k.Host.Node); ok && mine && k.Host.Replica(d.ID) == nil {
+		if _, mine := d.On(k.Host.Node); ok && mine && t.Loaded == 0 && k.Host.Replica(d.ID) == nil {
 			k.startTask(d.ID, func(context.Context) { k.Host.Bootstrap(d, ranges.EmptyState(d, t.First(), view.SegmentBytes)) })
 		}
 	}
@@ -218,7 +218,7 @@ func isPurged(view *meta.View, d base.Descriptor) bool {
 	return d.ID != base.MetaRange && view.Purged(d.Span.Start.Table())
 }
 
-// unpinOrSplit has a range that this node leads drop the pins that have ended, or split.
+// unpinOrSplit has a range that this node leads drop the pins that have ended, or split. The parts of a load stay whole until their table has its name.
 func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descriptor, w *replicaStats) {
 	command := ranges.Command{Key: d.Span.Start}
 	for _, pin := range w.report.Pins {
@@ -227,7 +227,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		}
 	}
 	if command.Unpin == nil {
-		if !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.load) {
+		if !view.Serves(d.Span.Start.Table()) || !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.load) {
 			return
 		}
 		command = ranges.NewSplit(w.report.Middle, control.NewRangeID())

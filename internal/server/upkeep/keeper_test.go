@@ -79,13 +79,16 @@ func TestASmallRangeSplitsWhenItIsHot(t *testing.T) {
 	must.Do(<-applied)
 
 	k := New(Config{Host: host, Ranges: new(route.Map), SplitBytes: 256 << 20, Nudged: make(chan struct{}, 1), Now: func() base.Time { return 1 }})
-	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}}), newReplicaStats(r, 0)
+	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}, Loads: []meta.HiddenTable{{Table: meta.Table{ID: 1, Definition: table.Definition()}}}}), newReplicaStats(r, 0)
 	after := func(requests int64) {
 		r.Requests.Add(requests)
 		w.update(r, w.loadAt+loadEvery)
 		k.unpinOrSplit(view, r, d, w)
 		poll(t, "the task", func() bool { _, busy := k.busy.Load(r); return !busy })
 	}
+	after(1000 * hotLoad)
+	must.Equal(t, "ranges while the table is hidden", len(host.Replicas()), 1)
+	view, w.load = meta.NewView(meta.Catalog{Nodes: view.Nodes, Tables: []meta.Table{view.Loads[0].Table}}), 0
 	after(hotLoad)
 	must.Equal(t, "ranges under a light load", len(host.Replicas()), 1)
 	after(1000 * hotLoad)

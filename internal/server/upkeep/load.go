@@ -51,6 +51,13 @@ func (k *Keeper) diskLoad() meta.Load {
 	return load
 }
 
+// HasRoom reports whether the disk could take so many more bytes, and be under no pressure.
+func (k *Keeper) HasRoom(bytes int64) bool {
+	load := k.diskLoad()
+	load.DiskFree -= bytes
+	return control.PressureOf(load) == control.Roomy
+}
+
 // NoteFull takes the nodes whose disks have no room for writes. A node that has history goes on following its ranges
 // even so, because the entries that release it come behind the others.
 func (k *Keeper) NoteFull(nodes []base.NodeID) {

@@ -51,6 +51,7 @@ type fake struct {
 
 	turn     chan struct{} // the lock
 	tables   map[string]*fakeTable
+	loads    []client.Load // each has its table's name for an id
 	now      base.Timestamp
 	seen     map[string]base.Timestamp // by idempotency key
 	lastAdd  string                    // the key last added to
@@ -67,18 +68,23 @@ func startFake(t *testing.T, b bugs) client.Config {
 		return func(*http.Request) (any, error) { return v, nil }
 	}
 	for pattern, h := range map[string]func(*http.Request) (any, error){
-		"GET /healthz":                  answer(map[string]string{"status": "ok"}),
-		"GET /v1/tables/{table}/ranges": answer(map[string][]client.Range{"ranges": {}}),
-		"GET /v1/exports":               answer(map[string][]client.Export{"exports": {}}),
-		"GET /v1/status":                answer(client.Status{Nodes: []client.Node{{}}}),
-		"GET /v1/keys":                  answer(map[string][]client.Key{"keys": {}}),
-		"POST /v1/keys":                 f.createKey,
-		"POST /v1/tables":               f.createTable,
-		"GET /v1/tables/{table}":        f.getTable,
-		"GET /v1/tables/{table}/row":    f.get,
-		"POST /v1/txn":                  f.commit,
-		"POST /v1/exports":              f.export,
-		"GET /v1/exports/{id}/pieces":   f.pieces,
+		"GET /healthz":                          answer(map[string]string{"status": "ok"}),
+		"GET /v1/tables/{table}/ranges":         answer(map[string][]client.Range{"ranges": {}}),
+		"GET /v1/exports":                       answer(map[string][]client.Export{"exports": {}}),
+		"GET /v1/status":                        answer(client.Status{Nodes: []client.Node{{}}}),
+		"GET /v1/keys":                          answer(map[string][]client.Key{"keys": {}}),
+		"POST /v1/keys":                         f.createKey,
+		"POST /v1/tables":                       f.createTable,
+		"GET /v1/tables/{table}":                f.getTable,
+		"GET /v1/tables/{table}/row":            f.get,
+		"POST /v1/loads":                        f.beginLoad,
+		"GET /v1/loads":                         func(*http.Request) (any, error) { return map[string][]client.Load{"loads": f.loads}, nil },
+		"POST /v1/loads/{table}/parts":          answer(map[string]any{"stored": false, "id": "p"}),
+		"POST /v1/loads/{table}/parts/p/rows":   f.addRows,
+		"POST /v1/loads/{table}/parts/p/finish": answer(map[string]bool{"stored": true}),
+		"POST /v1/txn":                          f.commit,
+		"POST /v1/exports":                      f.export,
+		"GET /v1/exports/{id}/pieces":           f.pieces,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			f.lock(r)
@@ -94,6 +100,8 @@ func startFake(t *testing.T, b bugs) client.Config {
 				w.Header().Set("Tidemark-Error", string(base.CodeOf(err)))
 				w.WriteHeader(http.StatusNotFound)
 				v = map[string]any{"error": base.AsError(err)}
+			case v == nil:
+				w.WriteHeader(http.StatusNoContent)
 			}
 			_ = json.NewEncoder(w).Encode(v)
 		})
@@ -130,12 +138,22 @@ func body[T any](r *http.Request) (v T) {
 	return must.Get(v, err)
 }
 
-func (f *fake) createTable(r *http.Request) (any, error) {
-	def := body[client.Table](r)
-	if f.tables[def.Name] == nil {
-		f.tables[def.Name] = &fakeTable{must.Get(schema.Compile(def)), map[string]*fakeRow{}}
+func (f *fake) createTable(r *http.Request) (any, error) { return body[client.Table](r), nil }
+
+func (f *fake) beginLoad(r *http.Request) (any, error) {
+	req := body[client.LoadRequest](r)
+	f.tables[req.Table] = &fakeTable{must.Get(schema.Compile(*req.Definition)), map[string]*fakeRow{}}
+	f.loads, f.now = append(f.loads, client.Load{ID: req.Table, Table: req.Table}), f.now+1
+	return f.loads[len(f.loads)-1], nil
+}
+
+func (f *fake) addRows(r *http.Request) (any, error) {
+	table := f.tables[r.PathValue("table")]
+	for line := range bytes.Lines(must.Get(io.ReadAll(r.Body))) {
+		row := must.Get(table.ParseRow(nil, line))
+		table.rows[string(table.AppendKey(nil, row))] = &fakeRow{row: row, version: f.now}
 	}
-	return def, nil
+	return nil, nil
 }
 
 func (f *fake) createKey(r *http.Request) (any, error) {

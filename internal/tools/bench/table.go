@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,16 +11,14 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
 const (
-	batchRows, batchBytes = 2000, 512 << 10
-	batchesPerNode        = 8 // in flight while loading
+	// Each range is a part of the load, unless that would make many tiny parts. Those ranges are split off afterwards.
+	leastPartBytes, leastPartsPerNode = 1 << 20, 8
 
 	// A new table's ranges start at half of the size that splits them, or smaller to reach every node.
 	rangeBytes    = 128 << 20
@@ -85,6 +84,14 @@ func (w *worker) setUpTable(ctx context.Context, t *table, nodes int64) (loaded 
 	if err := w.loadTable(ctx, t, ranges, nodes); err != nil {
 		return false, err
 	}
+	if _, err := w.team.barrier(0); err != nil {
+		return false, err
+	}
+	if w.index == 0 {
+		if err := w.publishTable(ctx, t, ranges, nodes); err != nil {
+			return false, err
+		}
+	}
 	_, err = w.team.barrier(0)
 	return true, err
 }
@@ -93,7 +100,7 @@ func (w *worker) setUpTable(ctx context.Context, t *table, nodes int64) (loaded 
 func (c Config) rangesFor(t *table, nodes int64) int64 {
 	switch {
 	case c.Ranges > 0:
-		return int64(c.Ranges)
+		return min(int64(c.Ranges), t.Rows)
 	case c.Replicas > 0:
 		return min(max(1, int64(c.Replicas)*nodes/min(nodes, replicas)/int64(c.Tables)), t.Rows)
 	}
@@ -114,47 +121,82 @@ func (w *worker) prepareTable(ctx context.Context, t *table, nodes int64) (range
 	if !exists && client.CodeOf(err) != client.TableNotFound {
 		return 0, err
 	}
-	if err := w.client.CreateTable(ctx, l.Table(name)); err != nil { // or see that it is the same
-		return 0, err
-	}
-	if exists && !w.cfg.Reload {
+	if exists {
+		if err := w.client.CreateTable(ctx, l.Table(name)); err != nil { // to see that it is the same
+			return 0, err
+		}
 		w.env.Logf("Reading table %s as an earlier run left it", name)
 		return 0, w.adoptTable(ctx, t)
 	}
-
 	ranges = w.cfg.rangesFor(t, nodes)
 	w.env.Logf("Loading %s rows into %d ranges", grouped(l.Rows), ranges)
+	_, err = w.client.BeginLoad(ctx, client.LoadRequest{Table: name, Definition: new(l.Table(name))})
+	return ranges, err
+}
+
+// loadOf returns the load that worker 0 has begun. An earlier run may have left one too.
+func (w *worker) loadOf(ctx context.Context, t *table) (client.Load, error) {
+	loads, err := w.client.Loads(ctx)
+	for _, load := range slices.Backward(loads) {
+		if load.Table == t.name {
+			return load, nil
+		}
+	}
+	return client.Load{}, cmp.Or(err, errors.New("its load has ended"))
+}
+
+func (t *table) partsFor(ranges, nodes int64) int64 {
+	return min(ranges, max(t.Rows*int64(t.Width)/leastPartBytes, nodes*leastPartsPerNode))
+}
+
+// boundAt returns the key of the nth row, or nil at either end of the table.
+func (t *table) boundAt(n int64) json.RawMessage {
+	if n == 0 || n == t.Rows {
+		return nil
+	}
+	return keyOf(t.Ledger, t.ID(n))
+}
+
+// loadTable sends this worker's share of the parts.
+func (w *worker) loadTable(ctx context.Context, t *table, ranges, nodes int64) error {
+	load, err := w.loadOf(ctx, t)
+	if err != nil {
+		return err
+	}
+	var own []client.LoadPart
+	parts := t.partsFor(ranges, nodes)
+	firstRow := func(part int64) int64 { return part * ranges / parts * t.Rows / ranges }
+	for p := int64(w.index); p < parts; p += int64(w.cfg.Workers) {
+		from, end := firstRow(p), firstRow(p+1)
+		own = append(own, client.LoadPart{From: t.boundAt(from), To: t.boundAt(end), Write: func(to io.Writer) error { return t.writeRows(to, from, end) }})
+	}
+	return w.client.SendParts(ctx, load, own, nil)
+}
+
+func (t *table) writeRows(to io.Writer, from, end int64) (err error) {
+	var line []byte
+	for n := from; n < end && err == nil; n++ {
+		line = append(t.AppendJSON(line[:0], t.Row(t.ID(n), 0)), '\n')
+		_, err = to.Write(line)
+	}
+	return err
+}
+
+// publishTable is worker 0's last step.
+func (w *worker) publishTable(ctx context.Context, t *table, ranges, nodes int64) error {
+	load, err := w.loadOf(ctx, t)
+	if err == nil {
+		err = w.client.FinishLoad(ctx, load)
+	}
+	if err != nil || t.partsFor(ranges, nodes) == ranges {
+		return err
+	}
 	var keys []json.RawMessage
 	for r := int64(1); r < ranges; r++ {
-		keys = append(keys, keyOf(l, l.ID(r*l.Rows/ranges)))
+		keys = append(keys, t.boundAt(r*t.Rows/ranges))
 	}
 	for some := range slices.Chunk(keys, splitKeys) {
-		if err := w.client.SplitTable(ctx, name, some); err != nil {
-			return 0, err
-		}
-	}
-	return ranges, nil
-}
-
-// loadTable loads this worker's share of the ranges, each with one batch at a time.
-// With no such bound, all of a large cluster's batches end up waiting at its slowest node.
-func (w *worker) loadTable(ctx context.Context, t *table, ranges, nodes int64) error {
-	rows, workers := t.Rows, int64(w.cfg.Workers)
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(int((nodes*batchesPerNode + workers - 1) / workers))
-	for r := int64(w.index); r < ranges; r += workers {
-		g.Go(func() error { return w.loadRows(ctx, t, r*rows/ranges, (r+1)*rows/ranges) })
-	}
-	return g.Wait()
-}
-
-func (w *worker) loadRows(ctx context.Context, t *table, from, end int64) error {
-	for size := int64(max(1, min(batchRows, batchBytes/t.Width))); from < end; from += size {
-		writes := make([]write, min(size, end-from))
-		for i := range writes {
-			writes[i] = write{ID: t.ID(from + int64(i)), Table: t.index, Change: put}
-		}
-		if _, err := w.client.Commit(ctx, operations(w.tables, writes)...); err != nil {
+		if err := w.client.SplitTable(ctx, t.name, some); err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,7 @@ import (
 
 // fakeCluster holds one table in memory.
 type fakeCluster struct {
-	// beforeCommit, if set, may delay or fail a transaction.
+	// beforeCommit, if set, may delay or fail a transaction, or a part of a load, which has no ops.
 	beforeCommit func(ops []client.Op) error
 	// writer says that the key is a writer's, and listed holds the exports that an admin's would see.
 	writer bool
@@ -31,6 +31,7 @@ type fakeCluster struct {
 	table   *schema.Table
 	rows    map[string]schema.Row
 	load    *fakeLoad
+	parts   int      // of loads, so far
 	starts  []string // of all ranges but the first
 	commits [][]int  // the ranges that each touched
 }

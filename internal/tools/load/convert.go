@@ -36,6 +36,8 @@ type block struct {
 	extent
 	text chunk
 	rows []row
+	// asItIs says that text is just the JSON of those rows, each with a line feed.
+	asItIs bool
 	// For the rows of a reading that looks for totals, records has their text, and amounts their values in its summed columns.
 	records [][]byte
 	amounts []float64
@@ -73,6 +75,7 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 	c := r.newConverter()
 	b := block{extent: text.extent(), text: text, census: count, rows: make([]row, 0, r.layout.countLines(text.text)+1)}
 	var arena []byte
+	kept := 0 // the bytes of the lines that need no conversion
 	err := r.layout.eachRecord(text, func(record []byte) error {
 		asItIs, err := c.parse(record)
 		if err != nil {
@@ -90,7 +93,9 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 		}
 		arena = r.table.AppendKey(arena[len(arena):], c.row)
 		next := row{key: arena, json: record, yearZero: c.yearZero}
-		if !asItIs {
+		if asItIs {
+			kept += len(record) + 1
+		} else {
 			arena = r.table.AppendObject(arena[len(arena):], c.row)
 			next.json = arena
 		}
@@ -103,7 +108,7 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 		}
 		return nil
 	})
-	b.orders = c.orders
+	b.orders, b.asItIs = c.orders, kept == len(text.text) && bytes.IndexByte(text.text, '\r') < 0 && bytes.HasSuffix(text.text, []byte{'\n'})
 	return b, err
 }
 

@@ -14,12 +14,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-const (
-	// renewalsPerLease leaves time for a renewal to be tried again.
-	renewalsPerLease = 6
-	// settleTime is how long a load that has failed waits to hear that its hidden table is gone.
-	settleTime = 10 * time.Second
-)
+// settleTime is how long a load that has failed waits to hear that its hidden table is gone.
+const settleTime = 10 * time.Second
 
 var (
 	errUnsettled = errors.New("it is not known whether the loaded rows have become the table")
@@ -49,6 +45,17 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 }
 
 func (j *job) writeHidden(ctx context.Context, table string) error {
+	if j.piped() {
+		if err := j.check(ctx); err != nil {
+			return err
+		} else if j.report.Checked == 0 {
+			return errEmptyPipe
+		}
+	}
+	parts, err := j.ordered.parts(j.parts[0].reading.table)
+	if err != nil {
+		return err
+	}
 	req := client.LoadRequest{Table: table, Replace: j.opts.Replace}
 	if j.missing {
 		req.Definition = &j.report.Table
@@ -59,7 +66,7 @@ func (j *job) writeHidden(ctx context.Context, table string) error {
 	if err != nil {
 		return fmt.Errorf("creating a hidden table: %w", err)
 	}
-	if err := j.fill(ctx, load); err != nil {
+	if err := j.fill(ctx, load, parts); err != nil {
 		_ = j.abandon(ctx, load) // otherwise its lease runs out
 		return err
 	}
@@ -76,21 +83,17 @@ func (j *job) writeHidden(ctx context.Context, table string) error {
 	return err
 }
 
-// fill writes the rows into a hidden table, and keeps its lease meanwhile.
-func (j *job) fill(ctx context.Context, load client.Load) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for wait.For(ctx, time.Duration(load.LeaseSeconds*float64(time.Second))/renewalsPerLease) == nil {
-			_ = j.cluster.RenewLoad(ctx, load.ID) // if the load has ended, its writes fail
-		}
-	}()
-	err := j.write(ctx, load.ID)
-	switch {
-	case client.CodeOf(err) == client.TableNotFound:
+// fill sends all the parts of a hidden table.
+func (j *job) fill(ctx context.Context, load client.Load, parts []client.LoadPart) error {
+	all, stored := j.report.Checked, int64(0)
+	j.opts.OnProgress(Progress{Total: all})
+	err := j.cluster.SendParts(ctx, load, parts, func(int) {
+		stored++
+		j.report.Rows = all * stored / int64(len(parts))
+		j.opts.OnProgress(Progress{Rows: j.report.Rows, Total: all})
+	})
+	if client.CodeOf(err) == client.NotFound {
 		return errLoadEnded
-	case err == nil && j.piped() && j.report.Rows == 0:
-		return errEmptyPipe
 	}
 	return err
 }

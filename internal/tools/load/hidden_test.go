@@ -1,8 +1,10 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -31,11 +33,36 @@ func (c *fakeCluster) BeginLoad(_ context.Context, req client.LoadRequest) (_ cl
 	return client.Load{ID: "t~1", Table: req.Table, LeaseSeconds: fakeLease.Seconds()}, err
 }
 
-func (c *fakeCluster) RenewLoad(context.Context, string) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.load != nil && time.Now().Before(c.load.deadline) {
-		c.load.deadline = time.Now().Add(fakeLease)
+// SendParts holds the parts to the rules that a cluster does.
+func (c *fakeCluster) SendParts(_ context.Context, _ client.Load, parts []client.LoadPart, onStored func(int)) error {
+	var last string
+	var bound []byte
+	keyOf := func(object []byte) string { return string(must.Get(c.table.RoutingKey(object))) }
+	for i, part := range parts {
+		if c.beforeCommit != nil {
+			if err := c.beforeCommit(nil); err != nil {
+				return err
+			}
+		}
+		var text bytes.Buffer
+		if err := part.Write(&text); err != nil {
+			return err
+		}
+		if !bytes.Equal(part.From, bound) || part.To == nil != (i == len(parts)-1) || part.From != nil && part.To != nil && keyOf(part.From) >= keyOf(part.To) {
+			return fmt.Errorf("part %d is from %s to %s", i, part.From, part.To)
+		}
+		for line := range bytes.Lines(text.Bytes()) {
+			row, key := must.Get(c.table.ParseRow(nil, line)), keyOf(line)
+			if key <= last || part.From != nil && key < keyOf(part.From) || part.To != nil && key >= keyOf(part.To) {
+				return fmt.Errorf("part %d has %s out of place", i, line)
+			}
+			if !part.AllowYearZero {
+				must.Do(c.table.CheckWritable(row))
+			}
+			c.rows[key], last = row, key
+		}
+		c.parts, bound = c.parts+1, part.To
+		onStored(i)
 	}
 	return nil
 }
@@ -73,12 +100,8 @@ var replacing = Options{Replace: true}
 func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 	for name, source := range sources {
 		c := laterBalances(t)
-		c.beforeCommit = func(ops []client.Op) error {
-			must.Equal(t, "the table that is written", ops[0].Table, "t~1")
-			return nil
-		}
 		report := must.Get(loadOne(t.Context(), c, source(t, backup), replacing))
-		must.Equal(t, "the table, from a "+name, []any{c.export(base.CSV), report.Replaced, c.load == nil}, []any{backup, true, true})
+		must.Equal(t, "the table, from a "+name, []any{c.export(base.CSV), report.Replaced, c.load == nil, c.parts}, []any{backup, true, true, 1})
 	}
 	wantTable(t, laterBalances(t), backupOf("t", backup), Options{}, backup+"3,40\n")
 }
@@ -108,7 +131,7 @@ func TestADefinitionCreatesItsTableOrMustMatchIt(t *testing.T) {
 	wantError(t, err, "another definition", "Nothing was loaded.")
 }
 
-func TestALoadKeepsItsLeaseWhileItsPipeIsSilent(t *testing.T) {
+func TestALoadOutlastsAPipeThatIsSilentForManyLeases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, w := io.Pipe()
 		go func() {

@@ -1,14 +1,14 @@
 // Package load puts the rows of some files into a table.
 //
-// The text is cut into chunks of whole records, chunks are converted in parallel, and a [writer]
-// gathers the rows into one-range transactions. The invariants:
+// The text is cut into chunks of whole records, and chunks are converted in parallel. To add to a table, a [writer] gathers
+// the rows into one-range transactions. To create or replace one, [ordered] divides them into sorted parts. The invariants:
 //
 //   - The table ends as if the rows had been put one by one: a key's last row wins. So loading
 //     a file again is harmless. But a key that the user has just chosen must not repeat.
 //   - A value is read in one way or refused. Where two readings are left, the error says which
 //     option decides. Strings are never altered.
 //   - Every record between a file's header and its footer is a row. A line that looks like none may stop the load, and is never left out.
-//   - Files are checked whole before anything is written. From a lone pipe, exactly the rows before
+//   - Files are checked whole before anything is written. From a lone pipe that adds to a table, exactly the rows before
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
 //   - A table that is created or replaced gets all of the rows at once, or none.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
@@ -39,7 +39,7 @@ type Cluster interface {
 	Commit(ctx context.Context, ops ...client.Op) (client.Timestamp, error)
 	Exports(ctx context.Context) ([]client.Export, error)
 	BeginLoad(ctx context.Context, req client.LoadRequest) (client.Load, error)
-	RenewLoad(ctx context.Context, id string) error
+	SendParts(ctx context.Context, load client.Load, parts []client.LoadPart, onStored func(int)) error
 	FinishLoad(ctx context.Context, load client.Load) error
 	AbandonLoad(ctx context.Context, id string) error
 }
@@ -128,6 +128,7 @@ func Load(ctx context.Context, cluster Cluster, table string, opts Options, file
 	}
 	opts.Zone = cmp.Or(opts.Zone, time.UTC)
 	j := &job{cluster: cluster, opts: opts}
+	defer func() { cancel(); j.ordered.close() }()
 	err := j.run(ctx, table, files)
 	if err == nil {
 		return j.report, nil
@@ -161,8 +162,9 @@ type job struct {
 	cluster Cluster
 	opts    Options
 	parts   []*part
-	missing bool   // the table is to be created
-	sample  sample // of the keys that were checked
+	missing bool     // the table is to be created
+	sample  sample   // of the keys that were checked
+	ordered *ordered // the rows that were checked, if they are to be all of the table
 	report  Report
 }
 
@@ -195,7 +197,7 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	switch {
 	case err != nil || j.opts.DryRun:
 		return err
-	case j.missing || j.opts.Replace:
+	case j.makesWhole():
 		return j.writeWhole(ctx, table)
 	}
 	return j.write(ctx, table)
@@ -239,6 +241,9 @@ func (j *job) whyCopy(files int) string {
 	return ""
 }
 
+// makesWhole reports whether the rows are to be all that the table has.
+func (j *job) makesWhole() bool { return j.missing || j.opts.Replace }
+
 // piped reports whether the input can be read only once. It is then the only one.
 func (j *job) piped() bool { return j.parts[0].input.file == nil }
 
@@ -279,10 +284,18 @@ func (j *job) firstPass(ctx context.Context) blocks {
 }
 
 func (j *job) check(ctx context.Context) error {
+	if j.ordered.close(); j.makesWhole() && !j.opts.DryRun {
+		j.ordered = new(ordered)
+	}
 	var checked int64
 	for b, err := range j.firstPass(ctx) {
 		if err != nil {
 			return err
+		}
+		if j.ordered != nil {
+			if err := j.ordered.add(ctx, b); err != nil {
+				return err
+			}
 		}
 		b.from.checked.add(b)
 		for _, r := range b.rows {

@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+const (
+	// copyStall is how long a node waits for more of a copy.
+	copyStall = 15 * time.Second
+	// electionTime is how long a new range gets to commit its first command.
+	electionTime = 5 * time.Second
+)
+
+// store makes a range of a part that has been built. It may be repeated, on any node, until it succeeds.
+func (s *Service) store(ctx context.Context, load meta.LoadID, part *builder) error {
+	entered, err := s.Propose(ctx, &meta.Command{AddPart: &meta.AddPart{Load: load, Range: base.Descriptor{ID: part.rangeID(), Span: part.Span}}})
+	if err != nil || entered.Range.HasBegun() {
+		return err
+	}
+	s.Ranges.Update(*entered.Range)
+	// A node that misses its copy is sent a snapshot later, like any other that lacks a replica.
+	missed := s.sendCopies(ctx, entered.Range.Descriptor, part)
+	first, cancel := context.WithTimeout(ctx, electionTime)
+	defer cancel()
+	if err := s.Cluster.Send(first, electionTime, ranges.Command{Key: part.Span.Start})[0].Err; err != nil {
+		return base.Errorf(base.Unavailable, "too few of the part's nodes have taken it: %v", cmp.Or(missed, err))
+	}
+	led, _ := s.Ranges.Find(part.Span.Start)
+	return s.report(ctx, led)
+}
+
+// report makes sure that the meta group knows that a range has begun.
+func (s *Service) report(ctx context.Context, r meta.Range) error {
+	if !r.HasBegun() {
+		return base.Errorf(base.Unavailable, "the part's range has no leader")
+	}
+	_, err := s.Propose(ctx, &meta.Command{Ranges: []meta.Range{r}})
+	return err
+}
+
+// sendCopies returns once each of a range's nodes has the part, has refused it, or is down.
+func (s *Service) sendCopies(ctx context.Context, d base.Descriptor, part *builder) error {
+	head := statemachine.Encode(nil, &copyHead{Range: d, State: part.state.StateAs(d), Sizes: part.sizes})
+	head = append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...)
+	var senders sync.WaitGroup
+	if d.Observer != 0 {
+		senders.Go(func() { _ = s.sendCopy(ctx, d.Observer, head, part.files) }) // or it is seeded later
+	}
+	failures := make([]error, len(d.Replicas))
+	for i, member := range d.Replicas {
+		senders.Go(func() { failures[i] = s.sendCopy(ctx, member.ID.Node(), head, part.files) })
+	}
+	senders.Wait()
+	return cmp.Or(failures...)
+}
+
+func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, files *store.Draft) (err error) {
+	body, sink := io.Pipe()
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		_, err := sink.Write(head)
+		sink.CloseWithError(errors.Join(err, files.Copy(base.WriterFunc(func(p []byte) (int, error) {
+			return len(p), s.Governor.Send(ctx, party, int64(len(p)), func(from, to int64) error {
+				_, err := sink.Write(p[from:to])
+				return err
+			})
+		}))))
+	})
+	defer writer.Wait()
+	defer body.Close()
+	var a answer
+	if to == s.Host.Node {
+		err = s.takeCopy(ctx, body)
+	} else if a, err = s.post(ctx, to, copyPath, body); a.Err != nil {
+		err = a.Err
+	}
+	if err != nil {
+		s.Logger.Debug("could not copy a part of a load", "node", to, "error", err)
+	}
+	return err
+}
+
+func (s *Service) serveCopy(w http.ResponseWriter, req *http.Request) {
+	control := http.NewResponseController(w)
+	reply(w, false, s.takeCopy(req.Context(), base.ReaderFunc(func(p []byte) (int, error) {
+		if err := control.SetReadDeadline(time.Now().Add(copyStall)); err != nil {
+			return 0, err
+		}
+		return req.Body.Read(p)
+	})))
+}
+
+func (s *Service) takeCopy(ctx context.Context, body io.Reader) error {
+	head, err := readHead(body)
+	if err != nil {
+		return err
+	}
+	var bytes int64
+	for _, size := range head.Sizes {
+		bytes += size
+	}
+	s.arriving.Add(bytes)
+	defer s.arriving.Add(-bytes)
+	if err := s.checkRoom(0); err != nil {
+		return err
+	}
+	// Whole steps take fewer turns from the governor, and fewer writes, than the packets do.
+	paced := base.ReaderFunc(func(p []byte) (int, error) {
+		n, err := io.ReadFull(body, p)
+		return n, cmp.Or(err, s.Governor.Wait(ctx, party, time.Duration(n)*governor.SendCost))
+	})
+	return s.Host.Adopt(head.Range, head.State, func(files *store.Import) error {
+		for _, size := range head.Sizes {
+			if err := files.AddRows(paced, size, ranges.RowsOf(head.Range.Span)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func readHead(body io.Reader) (head copyHead, _ error) {
+	var size uint32
+	if err := binary.Read(body, binary.BigEndian, &size); err != nil {
+		return head, err
+	}
+	encoded := make([]byte, size)
+	_, err := io.ReadFull(body, encoded)
+	if err == nil {
+		_, err = head.UnmarshalMsg(encoded)
+	}
+	return head, err
+}
