@@ -72,8 +72,11 @@ type Partners struct {
 	Spread     time.Duration `json:"spread_ns"`               // over which staggered partners start; 0 means the time in which a fifth as many writes as rows arrive
 	Format     string        `json:"format"`                  // ndjson, csv or mixed
 	Plain      int           `json:"plain"`                   // how many download as curl does
-	Slow       time.Duration `json:"slow_ns"`                 // if not 0, one more partner takes this long, and is not scored
-	Drops      int           `json:"drops"`                   // of each link, for each copy
+	Parquet    int           `json:"parquet,omitempty"`       // how many take Parquet parts, whatever the format
+	S3         int           `json:"s3,omitempty"`            // how many of those run S3Command
+	S3Command  string        `json:"s3_command,omitempty"`
+	Slow       time.Duration `json:"slow_ns"` // if not 0, one more partner takes this long, and is not scored
+	Drops      int           `json:"drops"`   // of each link, for each copy
 	LinkMBps   float64       `json:"link_mb_per_s"`
 	Hold       time.Duration `json:"hold_ns"` // between creating an export and downloading it
 	NoDownload bool          `json:"no_download"`
@@ -151,6 +154,9 @@ func (c Config) Validate() error {
 		"the mix needs a positive weight, and no negative one")
 	between("the number of partners", float64(p.Count), 0, 10_000)
 	between("the number of plain partners", float64(p.Plain), 0, float64(p.Count))
+	between("the number of partners that take Parquet", float64(p.Parquet), 0, float64(p.Count-p.Plain))
+	between("the number of those that use S3", float64(p.S3), 0, float64(p.Parquet))
+	require((p.S3 == 0) == (p.S3Command == ""), "give both the number of partners that use S3 and their command, or neither")
 	between("the number of partners with slices", float64(p.Slices), 0, float64(p.Count))
 	require(!p.WAN || p.LinkMBps == 0 && p.Hold == 0 && !p.NoDownload, "the classes of link have their own speeds, and their partners download at once")
 	between("the number of drops", float64(p.Drops), 0, 1e6)

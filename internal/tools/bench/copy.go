@@ -52,6 +52,7 @@ type Copy struct {
 	Link    string `json:"link,omitempty"`
 	Format  string `json:"format"`
 	Plain   bool   `json:"plain,omitempty"`
+	S3      bool   `json:"s3,omitempty"`
 	Slow    bool   `json:"slow,omitempty"`
 
 	Asked     Number `json:"asked_s"`
@@ -62,17 +63,21 @@ type Copy struct {
 	Floor      base.Timestamp `json:"-"` // the newest that its worker had seen acknowledged when it asked
 	SnapshotTS base.Timestamp `json:"snapshot_ts,string"`
 	Rows       int64          `json:"rows"`  // as announced
-	Bytes      int64          `json:"bytes"` // likewise
+	Bytes      int64          `json:"bytes"` // likewise; but for Parquet, of the NDJSON that its rows make
+	PartBytes  int64          `json:"part_bytes,omitempty"`
 	Received   *Digest        `json:"received,omitempty"`
 	Unbroken   *Digest        `json:"unbroken,omitempty"`
 	WireBytes  int64          `json:"wire_bytes"`
 	Drops      int            `json:"drops"`
+	Runs       int            `json:"runs,omitempty"` // of an outside command
+
+	parts []string // their hashes, by which the worker's shelf has them
 
 	Problem string `json:"problem,omitempty"` // empty if the copy is right
 }
 
 func (c *Copy) instant() instant {
-	format, _ := base.ParseFormat(c.Format) // it was validated
+	format, _ := base.ParseFormat(c.Format) // Parquet is checked as NDJSON
 	return instant{c.SnapshotTS, format, c.Slice}
 }
 

@@ -61,6 +61,7 @@ type worker struct {
 	plain    *balanced
 	seen     observed
 	robbed   map[string][]*localcluster.Node // by a [Theft]'s name for them
+	shelf    shelf
 	team     *team
 	rec      *recorder
 	strays   sync.WaitGroup // requests that belong to no stream
@@ -167,6 +168,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	resume() // the replay needs more memory than the load
+	w.shelf.digest(ctx, w.rec.Copies)
 	if err := w.team.collect(&w.rec.record); err != nil || w.index != 0 {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ const (
 	rushSpread = time.Second
 	// ledgerRatio is about how many times as long a ledger's NDJSON is as its columns. It is used only to decide where a link drops.
 	ledgerRatio = 6.6
+	// The largest tenant has one row in largestTenant. That too is used only to guess at a size that is not known yet.
+	largestTenant = 4
 	// partnerPatience is how long a partner keeps trying without receiving anything.
 	partnerPatience = 5 * time.Minute
 	confirmEvery    = time.Second
@@ -51,11 +53,23 @@ func planPartner(cfg Partners, i int) (c Copy, start time.Duration) {
 	c.Slice = max(whole, sliceOf(i-(cfg.Count-cfg.Slices)))
 	c.Link = cfg.linkFor(c.Slice).name
 	c.Plain = i >= cfg.Count-cfg.Plain
+	if rank, picked := spreadOut(i, cfg.Parquet, cfg.Count-cfg.Plain); picked {
+		c.Format = parquet
+		_, c.S3 = spreadOut(rank, cfg.S3, cfg.Parquet)
+	}
 	spread := rushSpread
 	if cfg.Start == staggered || cfg.Start == mixed && i%2 == 1 {
 		spread = cfg.Spread
 	}
 	return c, spread * time.Duration(i) / time.Duration(cfg.Count)
+}
+
+// spreadOut picks some of n numbers at even steps. It reports whether i is one of those, and how many come before it.
+func spreadOut(i, some, n int) (rank int, picked bool) {
+	if i >= n {
+		return 0, false
+	}
+	return i * some / n, i*some/n < (i+1)*some/n
 }
 
 func (w *worker) newPartner(ctx context.Context, i int) (*partner, error) {
@@ -131,7 +145,11 @@ func (p *partner) pull(ctx context.Context, c *Copy, req client.ExportRequest) (
 		ctx, cancel = context.WithTimeoutCause(ctx, cfg.nightStart()+p.start+limit-rec.now(), fmt.Errorf("it gave up after %v", limit))
 		defer cancel()
 	}
-	if export, err = p.client.CreateExport(ctx, req); err != nil {
+	export, err = p.client.StartExport(ctx, client.NewIdempotencyKey(), req)
+	if err == nil && (c.Format != parquet || c.S3 || cfg.Partners.NoDownload) { // pull fetches parts while later ones are being made
+		export, err = p.client.AwaitExport(ctx, export, nil)
+	}
+	if err != nil {
 		return fmt.Errorf("creating the export: %w", err)
 	}
 	c.Created, c.SnapshotTS, c.Rows, c.Bytes = seconds(rec.now()), export.SnapshotTS, export.Rows, export.Bytes
@@ -146,7 +164,7 @@ func (p *partner) pull(ctx context.Context, c *Copy, req client.ExportRequest) (
 	}
 	c.Done = seconds(rec.now())
 	c.WireBytes, c.Drops = p.link.takeTotals()
-	if err != nil || !cfg.Partners.Compare {
+	if err != nil || !cfg.Partners.Compare || c.Format == parquet {
 		return err
 	}
 	p.link.dropAfter(nil)
@@ -159,7 +177,11 @@ func (p *partner) pull(ctx context.Context, c *Copy, req client.ExportRequest) (
 func (p *partner) download(ctx context.Context, c *Copy, export client.Export) error {
 	cfg, rec := p.worker.cfg.Partners, p.worker.rec
 	wireBytes := float64(export.Bytes)
-	if !c.Plain {
+	if t := p.worker.tables[c.Table]; export.Preparing() {
+		export.Rows = t.Rows / max(largestTenant*int64(c.Slice), 1)
+		export.Bytes = int64(float64(export.Rows*int64(t.Width))/ledgerRatio) + 1
+	}
+	if !c.Plain && !c.S3 {
 		wireBytes = float64(export.Rows) * float64(p.worker.tables[c.Table].Width) / ledgerRatio
 		if cfg.BaseChanged > 0 {
 			wireBytes *= cfg.BaseChanged
@@ -174,11 +196,8 @@ func (p *partner) download(ctx context.Context, c *Copy, export client.Export) e
 	var d digester
 	var stored atomic.Int64
 	began := rec.now()
-	sink := base.WriterFunc(func(b []byte) (int, error) {
-		if _, err := d.Write(b); err != nil {
-			return 0, err
-		}
-		n, now := int64(len(b)), rec.now()
+	count := func(n int64) error {
+		now := rec.now()
 		rec.received(delivery{ExportBytes: n})
 		done := stored.Add(n)
 		if done == n {
@@ -188,25 +207,48 @@ func (p *partner) download(ctx context.Context, c *Copy, export client.Export) e
 			midway(p.link.busiest(), done)
 		}
 		if c.Slow {
-			return len(b), wait.For(ctx, began+time.Duration(float64(cfg.Slow)*float64(done)/float64(export.Bytes))-now)
+			return wait.For(ctx, began+time.Duration(float64(cfg.Slow)*float64(done)/float64(export.Bytes))-now)
 		}
-		return len(b), nil
+		return nil
+	}
+	sink := base.WriterFunc(func(b []byte) (int, error) {
+		if _, err := d.Write(b); err != nil {
+			return 0, err
+		}
+		return len(b), count(int64(len(b)))
 	})
+	takePart := func(sha256 string, data []byte) error {
+		p.worker.shelf.put(sha256, data)
+		c.parts = append(c.parts, sha256)
+		return count(int64(len(data)))
+	}
 
 	var err error
-	if c.Plain {
+	if !c.Plain && !c.S3 && !cfg.Compare { // what is confirmed may not be read again
+		defer background(ctx, func(ctx context.Context) { p.confirm(ctx, export.ID, &stored) })()
+	}
+	switch {
+	case c.Plain:
 		err = p.plain.download(ctx, export, sink)
-	} else {
-		if !cfg.Compare { // what is confirmed may not be read again
-			defer background(ctx, func(ctx context.Context) { p.confirm(ctx, export.ID, &stored) })()
-		}
+	case c.S3:
+		err = p.runCommand(ctx, c, export.S3, takePart)
+	case c.Format == parquet:
+		take := func(part client.Part, data []byte) error { return takePart(part.SHA256, data) }
+		err = p.client.DownloadParts(ctx, export, client.PartsOptions{Idle: partnerPatience}, take)
+	default:
 		options := client.DownloadOptions{Idle: partnerPatience}
 		if cfg.BaseChanged > 0 {
 			options.Base = earlierCopy(p.worker.tables[c.Table], c.instant(), cfg.BaseChanged)
 		}
 		err = p.client.Download(ctx, export, sink, options)
 	}
-	c.Received = new(d.digest())
+	if c.Received = new(d.digest()); err != nil || c.Format != parquet {
+		return err
+	}
+	active, err := p.client.AwaitExport(ctx, export, nil)
+	if c.Rows, c.Bytes = active.Rows, active.Bytes; err == nil && c.Bytes != stored.Load() {
+		return fmt.Errorf("its parts have %d bytes, but %d were announced", stored.Load(), c.Bytes)
+	}
 	return err
 }
 

@@ -26,6 +26,9 @@ func (r *Report) Print(out io.Writer) error {
 	if p.Slices > 0 {
 		partners += fmt.Sprintf(", of which %d take slices", p.Slices)
 	}
+	if p.Parquet > 0 {
+		partners += fmt.Sprintf("; %d take Parquet, %d of them over S3", p.Parquet, p.S3)
+	}
 	if cfg.isControl() {
 		partners = fmt.Sprintf("a control night of %v", cfg.Duration)
 	}
