@@ -63,7 +63,7 @@ func newExportsCommand() *cobra.Command {
 		}),
 	}
 	create.Flags().BoolVar(&noWait, "no-wait", false, "print a slice's export while it is still preparing, and has no size or URL")
-	wanted.addExportFlags(create, "ndjson", "csv")
+	wanted.addExportFlags(create, "ndjson", "csv", "parquet")
 
 	cmd.AddCommand(create, &cobra.Command{
 		Use:     "show ID",
