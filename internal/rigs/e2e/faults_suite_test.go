@@ -128,7 +128,7 @@ func runSuite(t *testing.T, cfg faults.Config, local faults.Local) history.Verdi
 		t.Errorf("to try again: go run ./cmd/faults --seed %d --rate %d --export-nodes %d --zones %d --duration 0 --faults=%s --node-flags=%q",
 			cfg.Seed, cfg.Rate, local.ExportNodes, local.Zones, strings.Join(local.Kinds, ","), strings.Join(local.NodeFlags, " "))
 	}
-	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
+	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Views, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
 		min(verdict.StreamWrites, verdict.BaseRequests) == 0 || verdict.Changes == 0 {
 		t.Error("some kind of operation never happened, so its promises were not checked")
 	}

@@ -20,6 +20,7 @@ func Report(out io.Writer, v history.Verdict) {
 	fmt.Fprintf(out, "\ntransactions  %d committed, %d failed a condition, %d refused and abandoned; %d attempts in doubt, %d repeats\n",
 		v.Committed, v.Failed, v.Abandoned, v.InDoubt, v.Repeats)
 	fmt.Fprintf(out, "point reads   %d\n", v.Reads)
+	fmt.Fprintf(out, "several rows  %d pages and reads\n", v.Views)
 	fmt.Fprintf(out, "admin changes %d\n", v.Changes)
 	fmt.Fprintf(out, "exports       %d, in %d parts of %d MB together; %d answers of 410\n", v.Exports, v.Fetches, v.FetchedBytes/1e6, v.Refusals)
 	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n", v.StreamWrites, v.BaseRequests)
@@ -48,7 +49,7 @@ func Report(out io.Writer, v history.Verdict) {
 	}
 	if len(v.Broken) == 0 {
 		fmt.Fprintf(out, "\nEvery promise held: %d faults injected, %d operations checked.\n",
-			len(v.Faults), v.Committed+v.Failed+v.Abandoned+v.Repeats+v.Reads+v.Changes+v.Exports+v.Fetches+v.Refusals)
+			len(v.Faults), v.Committed+v.Failed+v.Abandoned+v.Repeats+v.Reads+v.Views+v.Changes+v.Exports+v.Fetches+v.Refusals)
 	}
 }
 

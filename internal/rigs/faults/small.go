@@ -66,6 +66,9 @@ func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network,
 	for _, client := range append(w.admins(), w.replacer, w.namedPartner, w.scheduledPartner, w.doomedPartner, w.probeEndedExports) {
 		occasional = append(occasional, s.every(spellEvery, spell(client)))
 	}
+	for _, client := range w.viewers() {
+		occasional = append(occasional, s.every(time.Second, client))
+	}
 	s.running.Go(w.start(busy, occasional).Wait)
 	return s, nil
 }

@@ -122,7 +122,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 		clients = append(clients, w.commandPartner)
 	}
 	clients = append(clients, w.appender, w.ledgerPartner)
-	clients = append(clients, w.admins()...)
+	clients = slices.Concat(clients, w.admins(), w.keepViewing())
 	running := w.start(busy, clients)
 	during()
 	stop()

@@ -19,6 +19,7 @@ const (
 	RealTimeOrder  Promise = "timestamps follow real time"
 	Conditions     Promise = "conditions are judged rightly"
 	Linearizable   Promise = "point reads are linearizable"
+	OneInstant     Promise = "scans and reads of several keys equal the replay"
 	ExactInstant   Promise = "an export equals the replay at its timestamp"
 	FreshInstant   Promise = "an export has all that was acknowledged before it"
 	IdenticalBytes Promise = "resumed bytes are identical"
@@ -35,7 +36,7 @@ type Verdict struct {
 
 	Committed, Failed, Abandoned  int // transactions
 	InDoubt, Repeats              int // attempts: without an outcome; after one
-	Reads                         int
+	Reads, Views                  int
 	Unjudged                      int // answers that differ from the replay, but may show a transaction that was never settled
 	Changes                       int // by admins
 	Exports, Fetches, Refusals    int // Refusals are 410s
@@ -59,6 +60,7 @@ type checker struct {
 	commits []*txn // in timestamp order
 	rows    map[Key]*timeline
 	exports map[string]*export
+	views   []*View
 	pins    [][]Call
 	expired []Call // runs of the pull command
 }
@@ -85,6 +87,7 @@ func Check(events []Event) Verdict {
 	slices.SortFunc(c.commits, func(a, b *txn) int { return cmp.Compare(a.outcome.TS, b.outcome.TS) })
 	c.checkOrder()
 	c.replay()
+	c.checkViews()
 	for key, line := range c.rows {
 		c.checkReads(key, line)
 	}
@@ -108,6 +111,10 @@ func (c *checker) file(e Event) {
 		line.reads = append(line.reads, e.Read)
 	case e.Read != nil && e.Read.Final():
 		c.broke(KnownAnswers, "read of %v: %v", e.Read.Key, e.Read.Call)
+	case e.View != nil && e.View.OK():
+		c.views = append(c.views, e.View)
+	case e.View != nil && e.View.Final():
+		c.broke(KnownAnswers, "read of several rows: %v", e.View.Call)
 	case e.Pin != nil:
 		c.pins = append(c.pins, e.Pin)
 	case e.Export != nil:

@@ -119,6 +119,7 @@ type Op struct {
 	Key
 	Row       *Row    `json:",omitempty"`
 	Delta     int64   `json:",omitempty"`
+	Min       *int64  `json:",omitempty"`
 	IfVersion *uint64 `json:",omitempty"`
 }
 
@@ -132,6 +133,9 @@ func (op Op) AppendJSON(dst []byte, table string) []byte {
 		dst = fmt.Appendf(dst, `"op":"add","key":{"id":%d},"column":"balance","delta":%d`, op.ID, op.Delta)
 	default:
 		dst = fmt.Appendf(dst, `"op":"delete","key":{"id":%d}`, op.ID)
+	}
+	if op.Min != nil {
+		dst = fmt.Appendf(dst, `,"min":%d`, *op.Min)
 	}
 	if op.IfVersion != nil {
 		dst = fmt.Appendf(dst, `,"if_version":"%d"`, *op.IfVersion)
@@ -149,6 +153,8 @@ func (op Op) apply(row *Row, version uint64) (after *Row, code string) {
 		return op.Row, ""
 	case op.Delta > 0 && row.Balance > math.MaxInt64-op.Delta, op.Delta < 0 && row.Balance < math.MinInt64-op.Delta:
 		return nil, "overflow"
+	case op.Min != nil && row.Balance+op.Delta < *op.Min:
+		return nil, "condition_failed"
 	}
 	sum := *row
 	sum.Balance += op.Delta

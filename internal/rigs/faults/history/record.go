@@ -171,6 +171,7 @@ type Event struct {
 	Txn       *Txn       `json:",omitempty"`
 	Attempt   *Attempt   `json:",omitempty"`
 	Read      *Read      `json:",omitempty"`
+	View      *View      `json:",omitempty"`
 	Pin       []Call     `json:",omitempty"` // every try of one request for a new instant
 	Export    *Export    `json:",omitempty"`
 	Fetch     *Fetch     `json:",omitempty"`
