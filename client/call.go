@@ -66,6 +66,7 @@ type call struct {
 	settled        bool          // an answer has given that commit's outcome
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one
+	async          bool          // it creates exports, and can wait while they are preparing
 	ofDownload     bool          // it is quick, and may take one of the many connections that a download has left idle
 	rescue         bool          // a node that cannot serve may still answer it
 	sent           string        // the date of the present attempt, if it has one
@@ -271,6 +272,9 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	}
 	if call.ifMatch != "" {
 		req.Header["If-Match"] = []string{call.ifMatch}
+	}
+	if call.async {
+		req.Header["Prefer"] = []string{"respond-async"}
 	}
 	if call.sent != "" {
 		req.Header[base.SentHeader] = []string{call.sent}

@@ -56,7 +56,7 @@ func start[T any](ctx context.Context, c *Client, path, idempotencyKey string, r
 		return answer, err
 	}
 	err = c.whenDue(ctx, wait, func() error {
-		answer, err = exchange[T](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent, idempotencyKey: idempotencyKey}, req)
+		answer, err = exchange[T](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent, idempotencyKey: idempotencyKey, async: true}, req)
 		return err
 	})
 	return answer, err

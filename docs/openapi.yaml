@@ -80,6 +80,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: alterTable
+      summary: Drop columns, and then add columns at the end (admin)
+      description: >-
+        A name that is taken gets 409 already_exists, and a column that a grant's where uses gets 409 in_use.
+        A repeat of the last change to its columns succeeds, and changes nothing, unless it both drops and adds the same names.
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                add_columns: {type: array, description: "Each is nullable, and may not say otherwise.", items: {$ref: "#/components/schemas/Column"}}
+                drop_columns: {type: array, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        "202": {$ref: "#/components/responses/Pending"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteTable
       summary: Delete a table and its rows (admin)
@@ -409,7 +431,7 @@ paths:
     post:
       operationId: createExport
       summary: Export a table, or a slice of it, at one instant (admin, partner)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Prefer"}]
       requestBody:
         required: true
         content:
@@ -433,7 +455,7 @@ paths:
       operationId: createExports
       summary: Export several tables at one instant (admin, partner)
       description: Either all of the exports are created or none is. The answer has them in the order of the requests, and is 202 if any is preparing.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Prefer"}]
       requestBody:
         required: true
         content:
@@ -962,7 +984,12 @@ components:
     IfMatch:
       name: If-Match
       in: header
-      description: The etag of what is to be deleted. A deletion needs either this or both Idempotency-Key and Tidemark-Sent, and otherwise gets 428.
+      description: The etag of what is to be deleted or changed. A deletion needs either this or both Idempotency-Key and Tidemark-Sent, and otherwise gets 428.
+      schema: {type: string}
+    Prefer:
+      name: Prefer
+      in: header
+      description: With respond-async, a whole export whose size is not known after a change of columns gets 202, and not 429.
       schema: {type: string}
     Sent:
       name: Tidemark-Sent
@@ -1131,20 +1158,19 @@ components:
         name: {type: string}
         etag: {$ref: "#/components/schemas/ETag"}
         primary_key: {type: array, minItems: 1, items: {type: string}}
-        columns:
-          type: array
-          items:
-            type: object
-            additionalProperties: false
-            required: [name, type]
-            properties:
-              name: {type: string}
-              type:
-                type: string
-                enum: [int64, decimal, float64, bool, string, timestamp, date, uuid, json, bytes]
-                description: In a row, a date is a string such as 2027-01-08, a uuid its usual text, json any JSON value, and bytes a string of base64. A key may have int64, string, timestamp, date and uuid.
-              nullable: {type: boolean}
-              scale: {type: integer, description: A decimal's places; 2 if left out.}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+    Column:
+      type: object
+      additionalProperties: false
+      required: [name, type]
+      properties:
+        name: {type: string}
+        type:
+          type: string
+          enum: [int64, decimal, float64, bool, string, timestamp, date, uuid, json, bytes]
+          description: In a row, a date is a string such as 2027-01-08, a uuid its usual text, json any JSON value, and bytes a string of base64. A key may have int64, string, timestamp, date and uuid.
+        nullable: {type: boolean}
+        scale: {type: integer, description: A decimal's places; 2 if left out.}
     Row:
       type: object
       additionalProperties: false

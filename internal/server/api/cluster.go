@@ -91,6 +91,8 @@ type Administration interface {
 	// Init creates the cluster with its first admin key, or fails with AlreadyExists.
 	Init(ctx context.Context, admin meta.Key) error
 	CreateTable(ctx context.Context, o *meta.Origin, def schema.Definition) (created bool, err error)
+	// AlterTable fails with a [base.PendingError] while some node could still serve a column that it has dropped.
+	AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) error
 	DeleteTable(ctx context.Context, o *meta.Origin, name string) error
 	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
 	SplitTable(ctx context.Context, keys []base.Key) error

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"net/http"
+	"strings"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -13,4 +16,59 @@ func shown(t *meta.OpenTable, stored schema.Row) (schema.Row, error) {
 		return nil, base.ErrColumnsChanged
 	}
 	return row, nil
+}
+
+func (s *server) decodeChange(c *call) (change schema.Change, _ error) {
+	var req struct {
+		Add []struct {
+			Name     string      `json:"name"`
+			Type     schema.Type `json:"type"`
+			Scale    *int        `json:"scale"`
+			Nullable *bool       `json:"nullable"`
+		} `json:"add_columns"`
+		Drop []string `json:"drop_columns"`
+	}
+	if err := s.decode(c, &req); err != nil {
+		return change, err
+	}
+	for _, column := range req.Add {
+		if column.Nullable != nil && !*column.Nullable {
+			return change, base.Errorf(base.BadRequest, "added column %s must be nullable, since the rows that exist have no value for it", schema.Excerpt(column.Name))
+		}
+		change.Add = append(change.Add, schema.Column{Name: column.Name, Type: column.Type, Scale: column.Scale})
+	}
+	change.Drop = req.Drop
+	return change.Check()
+}
+
+func (s *server) alterTable(c *call) error {
+	change, err := s.decodeChange(c)
+	if err != nil {
+		return err
+	}
+	name := c.r.PathValue("table")
+	end := s.beginChange(c, "table altered", "table", name, "columns", jsonText(change))
+	err = end(true, s.Cluster.AlterTable(c.ctx(), c.alteration(name, change), meta.AlterTable{Name: name, Change: change}))
+	if err != nil {
+		return c.replyDone(err)
+	}
+	if err := s.refresh(c); err != nil {
+		return base.Errorf(base.OutcomeUnknown, "the table was altered, but cannot be described: %v", err)
+	}
+	return s.replyTable(c)
+}
+
+// prefersAsync reports whether a request has the preference respond-async of RFC 7240.
+func prefersAsync(h http.Header) bool {
+	for preference := range strings.SplitSeq(strings.Join(h.Values("Prefer"), ","), ",") {
+		if name, _, _ := strings.Cut(preference, ";"); strings.EqualFold(strings.TrimSpace(name), "respond-async") {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveLostColumns reports whether a request that a table refuses now may have been a good one earlier.
+func mayHaveLostColumns(t *meta.OpenTable) bool {
+	return t.Schema.LastDrop(t.Schema.Revision()) > 0 || len(t.Predecessors) > 0
 }

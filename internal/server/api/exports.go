@@ -63,7 +63,7 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 	}
 	repeat := c.change.repeat(c.key, content)
 	for i := range specs {
-		specs[i].Repeat, specs[i].Owner = repeat, c.key.ID
+		specs[i].Repeat, specs[i].Owner, specs[i].Async = repeat, c.key.ID, prefersAsync(c.r.Header)
 	}
 	exports, err := s.Cluster.CreateExports(c.ctx(), specs)
 	if err != nil {
@@ -71,6 +71,9 @@ func (s *server) startExports(c *call, specs ...meta.ExportSpec) ([]meta.Export,
 			err = s.auditChange(c, false, err, "export created", "table", spec.Table, "format", spec.Encoder.FormatName(spec.Format), "snapshot", spec.Snapshot)
 		}
 		return nil, err
+	}
+	if view, err := s.Cluster.View(); err == nil { // which has the columns of the new instant
+		c.view = view
 	}
 	for _, e := range exports {
 		details := []any{"export", e.ID, "table", e.TableName, "format", e.FormatName(), "snapshot_ts", e.TS.String(), "snapshot", e.Snapshot}

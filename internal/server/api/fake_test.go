@@ -200,6 +200,10 @@ func (f *fakeCluster) CreateTable(_ context.Context, o *meta.Origin, def schema.
 	return created, nil
 }
 
+func (f *fakeCluster) AlterTable(context.Context, *meta.Origin, meta.AlterTable) error {
+	return f.failed()
+}
+
 func (f *fakeCluster) DeleteTable(_ context.Context, _ *meta.Origin, name string) error {
 	f.data.Change(func(c *meta.Catalog) {
 		c.Tables = slices.DeleteFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == name })

@@ -62,6 +62,7 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/tables", roles: admins, handle: s.createTable},
 		{pattern: "GET /v1/tables", roles: tableUsers, handle: s.listTables},
 		{pattern: "GET /v1/tables/{table}", roles: tableUsers, handle: s.getTable},
+		{pattern: "PATCH /v1/tables/{table}", roles: admins, handle: s.alterTable},
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: readers, handle: s.refreshed(s.listRanges)},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -72,32 +73,47 @@ func (s *server) commit(c *call) error {
 			return err
 		}
 		defer room.leave()
-		return s.onCurrentTables(c, func() error {
-			ops, err := input.ParseOps(body, func(name string) (*meta.OpenTable, error) { return s.tableToWrite(c, name) })
-			if err == nil {
-				err = room.stepAsideIfStranded(ops)
-			}
+		open := func(name string) (*meta.OpenTable, error) { return s.tableToWrite(c, name) }
+		err := s.onCurrentTables(c, func() error {
+			ops, err := input.ParseOps(body, open)
 			if err != nil {
 				return err
 			}
-			key := c.key
-			ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
-				Ops: ops, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
-				Wanted:   func() bool { return !s.revoked(key) },
-				Check:    func(table base.TableID) error { return s.stillHas(c, table) },
-				MakeRoom: func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },
-			})
-			if _, settled := errors.AsType[*txn.SettledError](err); settled {
-				c.w.Header().Set(base.SettledHeader, "true")
-			}
-			if err != nil {
-				return err
-			}
-			s.referIfSlow(c, ops[0].Key)
-			c.replyWithTimestamp(append(body[:0], `{"ts":`...), ts)
-			return nil
+			return s.commitOps(c, &room, body, ops, nil)
 		})
+		if base.CodeOf(err) != base.BadRequest || c.change.idempotencyKey == "" {
+			return err
+		}
+		// An earlier copy may have committed before a column was dropped.
+		keys, unreadable := input.ParseOpKeys(body, open)
+		if unreadable != nil || !slices.ContainsFunc(keys, func(op txn.Op) bool { return mayHaveLostColumns(c.view.TableByID(op.Key.Table())) }) {
+			return err
+		}
+		return s.commitOps(c, &room, body, keys, base.AsError(err))
 	})
+}
+
+// commitOps runs a transaction, and answers if it commits. refusal is as in [txn.Request].
+func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, refusal *base.Error) error {
+	if err := room.stepAsideIfStranded(ops); err != nil {
+		return err
+	}
+	key := c.key
+	ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
+		Ops: ops, Refusal: refusal, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
+		Wanted:   func() bool { return !s.revoked(key) },
+		Check:    func(table base.TableID) error { return s.stillHas(c, table) },
+		MakeRoom: func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },
+	})
+	if _, settled := errors.AsType[*txn.SettledError](err); settled {
+		c.w.Header().Set(base.SettledHeader, "true")
+	}
+	if err != nil {
+		return err
+	}
+	s.referIfSlow(c, ops[0].Key)
+	c.replyWithTimestamp(append(body[:0], `{"ts":`...), ts)
+	return nil
 }
 
 // referIfSlow has a slow node name a key's leader, so that a client which only writes turns to that one too.

@@ -27,14 +27,14 @@ func appendSlice(dst []byte, s schema.Slice) []byte {
 
 // schemaOf returns the table that an export's rows make, or nil if the view lacks it.
 func schemaOf(v *meta.View, e *meta.Export) *schema.Definition {
-	t := v.TableByID(e.Table)
-	if t == nil {
+	t := v.SchemaAt(e.TS, e.Table)
+	if t == nil || v.Ceiling <= e.TS && v.Export(e.ID) == nil {
 		return nil
 	}
 	if e.Recipe == nil {
-		return new(t.Schema.Definition())
+		return new(t.Definition())
 	}
-	selection, err := e.Recipe.Select(t.Schema)
+	selection, err := e.Recipe.Select(t)
 	if err != nil {
 		return nil
 	}

@@ -48,6 +48,10 @@ func (s *server) getTable(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
+	return s.replyTable(c)
+}
+
+func (s *server) replyTable(c *call) error {
 	t, err := s.table(c, c.r.PathValue("table"))
 	if err != nil {
 		return err

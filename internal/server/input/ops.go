@@ -59,6 +59,15 @@ var opScanners = sync.Pool{New: func() any { return new(opScanner) }}
 // ParseOps reads {"ops": [...]}, and calls open to find each table.
 // The operations share no memory with body.
 func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
+	return parseOps(body, open, false)
+}
+
+// ParseOpKeys is [ParseOps] that gives each operation as the deletion of its row, whatever else it names.
+func ParseOpKeys(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
+	return parseOps(body, open, true)
+}
+
+func parseOps(body []byte, open func(table string) (*meta.OpenTable, error), onlyKeys bool) ([]txn.Op, error) {
 	if err := CheckDepth(body); err != nil {
 		return nil, err
 	}
@@ -84,7 +93,12 @@ func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]
 		if err != nil {
 			return err
 		}
-		op, err := raw.parse(table)
+		var op txn.Op
+		if onlyKeys {
+			op, err = raw.parseKey(table)
+		} else {
+			op, err = raw.parse(table)
+		}
 		ops = append(ops, op)
 		return err
 	})
@@ -219,6 +233,11 @@ func (raw *rawOp) text(field int) ([]byte, error) {
 		return nil, base.Errorf(base.BadRequest, "%q must be given, as a string", opFieldNames[field])
 	}
 	return unquote(raw[field])
+}
+
+func (raw *rawOp) parseKey(t *meta.OpenTable) (txn.Op, error) {
+	primaryKey, err := t.Schema.RoutingKey(slices.Concat(raw[rowField], raw[keyField]))
+	return txn.Op{Kind: txn.Delete, Table: t.Schema, Key: base.RowKey(t.ID, primaryKey)}, err
 }
 
 func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {

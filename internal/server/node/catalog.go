@@ -133,6 +133,11 @@ func (n *Node) CreateTable(ctx context.Context, o *meta.Origin, def schema.Defin
 	return result.Created, err
 }
 
+// AlterTable implements [api.Cluster].
+func (n *Node) AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) error {
+	return n.command(ctx, meta.Command{Origin: o, AlterTable: &change})
+}
+
 // DeleteTable implements [api.Cluster].
 func (n *Node) DeleteTable(ctx context.Context, o *meta.Origin, name string) error {
 	return n.command(ctx, meta.Command{Origin: o, DeleteTable: name, CloseFirst: true})

@@ -18,7 +18,7 @@ import (
 func newTablesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tables",
-		Short: "List, create or delete tables",
+		Short: "List, create, alter or delete tables",
 		Example: `  tidemark tables
   tidemark tables create ledger.json
   tidemark tables show ledger`,
@@ -37,7 +37,7 @@ func newTablesCommand() *cobra.Command {
 		Use:   "create FILE",
 		Short: "Create a table from its JSON definition (- is stdin)",
 		Long: `Create makes the table that FILE defines, in the form that 'tables show --json' prints.
-The types are int64, decimal, float64, bool, string and timestamp.`,
+The types are int64, decimal, float64, bool, string, timestamp, date, uuid, json and bytes.`,
 		Example: `  tidemark tables create - <<'END'
   {"name": "ledger", "primary_key": ["id"], "columns": [
     {"name": "id", "type": "int64"},
@@ -70,7 +70,7 @@ The types are int64, decimal, float64, bool, string and timestamp.`,
 			}
 			return printColumns(cmd.OutOrStdout(), describeColumns(table))
 		}),
-	}, deletingTagged(&cobra.Command{
+	}, newAlterCommand(flags), deletingTagged(&cobra.Command{
 		Short:   "Delete a table and all its rows",
 		Example: `  tidemark tables delete scratch`,
 	}, flags, (*client.Client).DeleteTable, (*client.Client).DeleteTableIfMatch))
