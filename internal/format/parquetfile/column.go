@@ -97,7 +97,14 @@ func (c *column) statistics(plain []byte) format.Statistics {
 	if len(plain) == 0 {
 		return s
 	}
-	var least, most []byte
+	if least, most := c.bounds(plain); max(len(least), len(most)) <= maxBoundBytes {
+		s.MinValue, s.MaxValue = bytes.Clone(least), bytes.Clone(most)
+	}
+	return s
+}
+
+// bounds returns the least and the greatest of some plain values, of which there is at least one.
+func (c *column) bounds(plain []byte) (least, most []byte) {
 	switch order := binary.LittleEndian; c.physical {
 	case format.ByteArray:
 		least, most = stringBounds(plain)
@@ -124,10 +131,7 @@ func (c *column) statistics(plain []byte) format.Statistics {
 	default:
 		least, most = integerBounds(plain)
 	}
-	if max(len(least), len(most)) <= maxBoundBytes {
-		s.MinValue, s.MaxValue = bytes.Clone(least), bytes.Clone(most)
-	}
-	return s
+	return least, most
 }
 
 func bounds(plain []byte, width int, compare func(a, b []byte) int) (least, most []byte) {

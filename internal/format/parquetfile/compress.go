@@ -15,8 +15,12 @@ import (
 type compressor struct {
 	encoder *zstd.Encoder
 	huffman huff0.Scratch
-	pages   int // of this chunk, so far
-	search  bool
+}
+
+// choice is how a run of like pages is compressed. The zero value lets the next page decide.
+type choice struct {
+	pages  int // so far
+	search bool
 }
 
 const searchGain = 5
@@ -28,18 +32,15 @@ func newCompressor() (*compressor, error) {
 	return &compressor{encoder: encoder}, err
 }
 
-// startChunk makes the next page decide whether the search is used for the pages after it.
-func (c *compressor) startChunk() { c.pages = 0 }
-
 // compress returns a page as a zstd frame, in the memory of dst.
-func (c *compressor) compress(dst, page []byte) []byte {
-	if c.pages++; c.pages > 1 && !c.search && len(page) > 0 {
+func (c *compressor) compress(dst, page []byte, run *choice) []byte {
+	if run.pages++; run.pages > 1 && !run.search && len(page) > 0 {
 		return c.appendLiterals(dst[:0], page)
 	}
 	dst = c.encoder.EncodeAll(page, dst[:0])
-	if c.pages == 1 {
+	if run.pages == 1 {
 		without := len(c.appendLiterals(dst, page)) - len(dst)
-		c.search = len(dst) < without-without/searchGain || len(page) < leastSampleBytes
+		run.search = len(dst) < without-without/searchGain || len(page) < leastSampleBytes
 	}
 	return dst
 }

@@ -31,8 +31,9 @@ func TestAFrameOfLiteralsHoldsItsPage(t *testing.T) {
 
 func TestPagesThatRepeatThemselvesAreSearched(t *testing.T) {
 	page, c := bytes.Repeat([]byte("the same words, over and over. "), 1000), must.Get(newCompressor())
+	var run choice
 	for range 3 {
-		if frame := c.compress(nil, page); len(frame) > len(page)/50 {
+		if frame := c.compress(nil, page, &run); len(frame) > len(page)/50 {
 			t.Errorf("%d bytes took %d", len(page), len(frame))
 		}
 	}

@@ -33,8 +33,11 @@ func newRowGroup(table *schema.Table, textBytes int) (_ *rowGroup, err error) {
 }
 
 // convert makes out and entry of the text.
-func (g *rowGroup) convert() (err error) {
+func (g *rowGroup) convert() error {
 	g.entry = format.RowGroup{}
+	for i := range g.columns {
+		g.columns[i].reset()
+	}
 	for lines := g.table.NewScanner(g.text); lines.Offset() < len(g.text); {
 		for end := min(lines.Offset()+pageTextBytes, len(g.text)); lines.Offset() < end; g.entry.NumRows++ {
 			values, err := lines.Next()
@@ -49,24 +52,18 @@ func (g *rowGroup) convert() (err error) {
 			g.columns[i].endPage(float64(cap(g.text)) / float64(lines.Offset()))
 		}
 	}
-	g.out, err = g.appendChunks(g.out[:0])
-	return err
-}
-
-// appendChunks appends the columns, and describes them in the entry. Its offsets count from the start of dst.
-func (g *rowGroup) appendChunks(dst []byte) (_ []byte, err error) {
-	g.entry.FileOffset = int64(len(dst))
+	g.out = g.out[:0]
 	for i := range g.columns {
 		var chunk format.ColumnMetaData
-		if dst, chunk, err = g.pages.appendChunk(dst, &g.columns[i]); err != nil {
-			return nil, err
+		var err error
+		if g.out, chunk, err = g.pages.appendChunk(g.out, &g.columns[i]); err != nil {
+			return err
 		}
 		g.entry.Columns = append(g.entry.Columns, format.ColumnChunk{MetaData: chunk})
 		g.entry.TotalByteSize += chunk.TotalUncompressedSize
-		g.columns[i].reset()
 	}
-	g.entry.TotalCompressedSize = int64(len(dst)) - g.entry.FileOffset
-	return dst, nil
+	g.entry.TotalCompressedSize = int64(len(g.out))
+	return nil
 }
 
 // entryAt returns the footer's entry, once it is known where in the file the group begins. It is called once.

@@ -14,6 +14,7 @@ import (
 type pageWriter struct {
 	compressor *compressor
 	dictionary dictionary
+	indexes    []int32               // into the dictionary, of the column's values
 	pace       func(bytes int) error // may be nil
 
 	body, runs, packed []byte // kept for their room
@@ -21,35 +22,42 @@ type pageWriter struct {
 
 // appendChunk appends a column's pages. The offsets in their description count from the start of dst.
 func (w *pageWriter) appendChunk(dst []byte, c *column) (_ []byte, chunk format.ColumnMetaData, err error) {
-	chunk = format.ColumnMetaData{
-		Type: c.physical, Encoding: []format.Encoding{format.Plain, format.RLE}, PathInSchema: []string{c.Name},
-		Codec: format.Zstd, NumValues: int64(c.end.rows),
-	}
-	w.compressor.startChunk()
+	chunk = newChunk(c)
 	encoding, distinct := format.Plain, c.plain
 	if c.physical == format.ByteArray && w.dictionary.build(c.plain) {
-		encoding, distinct = format.RLEDictionary, w.dictionary.plain
-		chunk.Encoding, chunk.DictionaryPageOffset = append(chunk.Encoding, encoding), int64(len(dst))
-		dst, err = w.appendPage(dst, &chunk, dictionaryHeader(int32(w.dictionary.len())), distinct)
-		if err != nil {
+		encoding, distinct, w.indexes = format.RLEDictionary, w.dictionary.plain, w.dictionary.indexes
+		if dst, err = w.appendDictionary(dst, &chunk, w.dictionary.len(), distinct); err != nil {
 			return nil, chunk, err
 		}
-		w.compressor.startChunk() // indexes are nothing like strings
 	}
 	chunk.Statistics, chunk.DataPageOffset = c.statistics(distinct), int64(len(dst))
 	var from place
+	var run choice
 	for _, to := range c.pages {
 		body, err := w.dataPage(c, encoding, from, to)
 		if err != nil {
 			return nil, chunk, err
 		}
 		header := dataHeader(encoding, int32(to.rows-from.rows), int64(to.rows-from.rows-(to.values-from.values)))
-		if dst, err = w.appendPage(dst, &chunk, header, body); err != nil {
+		if dst, err = w.appendPage(dst, &chunk, &run, header, body); err != nil {
 			return nil, chunk, err
 		}
 		from = to
 	}
 	return dst, chunk, nil
+}
+
+func newChunk(c *column) format.ColumnMetaData {
+	return format.ColumnMetaData{
+		Type: c.physical, Encoding: []format.Encoding{format.Plain, format.RLE}, PathInSchema: []string{c.Name},
+		Codec: format.Zstd, NumValues: int64(c.end.rows),
+	}
+}
+
+// appendDictionary begins a chunk with a page of so many distinct values.
+func (w *pageWriter) appendDictionary(dst []byte, chunk *format.ColumnMetaData, values int, plain []byte) ([]byte, error) {
+	chunk.Encoding, chunk.DictionaryPageOffset = append(chunk.Encoding, format.RLEDictionary), int64(len(dst))
+	return w.appendPage(dst, chunk, new(choice), dictionaryHeader(int32(values)), plain)
 }
 
 func dictionaryHeader(values int32) format.PageHeader {
@@ -72,7 +80,7 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 	values := c.plain[from.bytes:to.bytes]
 	switch {
 	case encoding == format.RLEDictionary:
-		if w.runs, err = new(rle.DictionaryEncoding).EncodeInt32(w.runs, w.dictionary.indexes[from.values:to.values]); err != nil {
+		if w.runs, err = new(rle.DictionaryEncoding).EncodeInt32(w.runs, w.indexes[from.values:to.values]); err != nil {
 			return nil, err
 		}
 		values = w.runs
@@ -94,13 +102,13 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 }
 
 // appendPage compresses a page, completes its header, and counts it in its chunk.
-func (w *pageWriter) appendPage(dst []byte, chunk *format.ColumnMetaData, header format.PageHeader, body []byte) (_ []byte, err error) {
+func (w *pageWriter) appendPage(dst []byte, chunk *format.ColumnMetaData, run *choice, header format.PageHeader, body []byte) (_ []byte, err error) {
 	if w.pace != nil {
 		if err := w.pace(len(body)); err != nil {
 			return nil, err
 		}
 	}
-	w.packed = w.compressor.compress(w.packed, body)
+	w.packed = w.compressor.compress(w.packed, body, run)
 	header.UncompressedPageSize, header.CompressedPageSize, header.CRC = int32(len(body)), int32(len(w.packed)), int32(crc32.ChecksumIEEE(w.packed))
 	start := len(dst)
 	dst, err = appendThrift(dst, &header)

@@ -12,6 +12,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
+// createdBy has the form that the format asks for. Readers in Java distrust the bounds of strings otherwise.
+const createdBy = "tidemark version 1.0.0 (build " + string(base.Parquet) + ")"
+
 // Part describes what a part is made from.
 type Part struct {
 	Table  *schema.Table
@@ -28,16 +31,17 @@ type PartWriter struct {
 	footer    format.FileMetaData
 	groups    []format.RowGroup
 	groupRows int64
+	rows      int64 // of the open row group
 	out       []byte
 
-	group   rowGroup
 	vectors []schema.Vector
 	waiting int // bytes of the rows in vectors
-	inPage  int // bytes of the rows in the open pages
+	columns []partColumn
+	pages   pageWriter
 }
 
-// Rows are taken apart into vectors for batchBytes, and pageRowBytes of them make one page of every column.
-const batchBytes, pageRowBytes = 64 << 10, 1 << 20
+// batchBytes of rows are taken apart into vectors at a time.
+const batchBytes = 16 << 10
 
 // Begin starts a part, and abandons any other.
 func (w *PartWriter) Begin(part Part) (err error) {
@@ -46,20 +50,18 @@ func (w *PartWriter) Begin(part Part) (err error) {
 	if w.footer, err = emptyFooter(def, part.Labels); err != nil {
 		return err
 	}
-	w.footer.CreatedBy = "tidemark (build " + string(base.Parquet) + ")"
+	w.footer.CreatedBy = createdBy
 	groups := max(1, (part.Totals.In[base.NDJSON].Bytes+groupBytes/2)/groupBytes)
 	w.part, w.groups, w.groupRows, w.out = part, nil, (part.Totals.Rows+groups-1)/groups, append(w.out[:0], magic...)
-	w.group.entry, w.group.pages.pace, w.waiting, w.inPage = format.RowGroup{}, part.Pace, 0, 0
-	w.group.columns = slices.Grow(w.group.columns[:0], len(def.Columns))[:len(def.Columns)]
+	w.rows, w.pages.pace, w.waiting = 0, part.Pace, 0
+	w.columns = slices.Grow(w.columns[:0], len(def.Columns))[:len(def.Columns)]
 	w.vectors = slices.Grow(w.vectors[:0], len(def.Columns))[:len(def.Columns)]
-	for i, def := range def.Columns {
-		c := &w.group.columns[i]
-		c.Column, c.physical = def, physicalTypes[def.Type]
-		c.reset()
+	for i, c := range def.Columns {
+		w.columns[i].begin(c)
 		w.vectors[i].Reset()
 	}
-	if w.group.pages.compressor == nil {
-		w.group.pages.compressor, err = newCompressor()
+	if w.pages.compressor == nil {
+		w.pages.compressor, err = newCompressor()
 	}
 	return err
 }
@@ -68,40 +70,40 @@ func (w *PartWriter) Begin(part Part) (err error) {
 func (w *PartWriter) Add(row schema.Row) error {
 	w.part.Table.Scatter(w.vectors, row)
 	w.waiting += len(row)
-	if w.group.entry.NumRows++; w.group.entry.NumRows == w.groupRows {
+	if w.rows++; w.rows == w.groupRows {
 		return w.endGroup()
-	}
-	if w.waiting >= batchBytes {
-		w.flush(w.inPage >= pageRowBytes)
+	} else if w.waiting >= batchBytes {
+		return w.endBatch()
 	}
 	return nil
 }
 
-func (w *PartWriter) flush(endPages bool) {
-	w.inPage, w.waiting = w.inPage+w.waiting, 0
-	for i := range w.vectors {
-		w.group.columns[i].addVector(&w.vectors[i])
-		if w.vectors[i].Reset(); endPages && w.inPage > 0 {
-			w.group.columns[i].endPage(1)
+func (w *PartWriter) endBatch() (err error) {
+	w.waiting = 0
+	for i := 0; i < len(w.columns) && err == nil; i++ {
+		if c := &w.columns[i]; c.take(&w.vectors[i]) {
+			err = c.closePage(&w.pages)
 		}
 	}
-	if endPages {
-		w.inPage = 0
-	}
+	return err
 }
 
-func (w *PartWriter) endGroup() (err error) {
-	w.flush(true)
-	if w.out, err = w.group.appendChunks(w.out); err != nil {
-		return err
+func (w *PartWriter) endGroup() error {
+	entry, err := format.RowGroup{NumRows: w.rows, FileOffset: int64(len(w.out))}, w.endBatch()
+	for i := 0; i < len(w.columns) && err == nil; i++ {
+		var chunk format.ColumnMetaData
+		w.out, chunk, err = w.columns[i].appendChunk(w.out, &w.pages)
+		w.columns[i].begin(w.columns[i].Column)
+		entry.Columns = append(entry.Columns, format.ColumnChunk{MetaData: chunk})
+		entry.TotalByteSize, entry.TotalCompressedSize = entry.TotalByteSize+chunk.TotalUncompressedSize, entry.TotalCompressedSize+chunk.TotalCompressedSize
 	}
-	w.groups, w.group.entry = append(w.groups, w.group.entry), format.RowGroup{}
-	return nil
+	w.groups, w.rows = append(w.groups, entry), 0
+	return err
 }
 
 // Finish returns the part, which is valid until the next is begun.
 func (w *PartWriter) Finish() (_ []byte, err error) {
-	if w.group.entry.NumRows > 0 {
+	if w.rows > 0 {
 		if err := w.endGroup(); err != nil {
 			return nil, err
 		}
@@ -109,23 +111,6 @@ func (w *PartWriter) Finish() (_ []byte, err error) {
 	describe(&w.footer, w.groups)
 	w.out, err = appendFooter(w.out, &w.footer)
 	return w.out, err
-}
-
-func (c *column) addVector(v *schema.Vector) {
-	var value schema.Value
-	next, start := 0, int64(0)
-	for i := range max(len(v.Nulls), len(v.Low)) {
-		if value.Null = c.Nullable && v.Nulls[i] == 1; !value.Null {
-			low := v.Low[next]
-			if value.Number.Lo = uint64(low); c.physical == format.ByteArray {
-				value.Text, start = v.Text[start:low], low
-			} else if c.physical == format.FixedLenByteArray {
-				value.Number.Hi = v.High[next] + low>>63
-			}
-			next++
-		}
-		c.add(&value)
-	}
 }
 
 // AppendPartText appends the NDJSON that a part stands for, as the library reads it. The part must have matched its hash.

@@ -125,28 +125,35 @@ func TestStatisticsDescribeTheValues(t *testing.T) {
 		text := string(bytes.Join(lines, nil))
 		file := parquetOf(table, text)
 		must.Equal(t, "whether the file holds the text", must.Get(unpacked(t, file)) == text, true)
-		opened := must.Get(parquet.OpenFile(bytes.NewReader(file), int64(len(file))))
-		all := make([]parquet.Row, rows)
-		for reader, read := parquet.NewReader(opened), 0; read < rows; read++ {
+		checkStatistics(t, must.Get(parquet.OpenFile(bytes.NewReader(file), int64(len(file)))))
+	}
+}
+
+func checkStatistics(t *testing.T, file *parquet.File) {
+	t.Helper()
+	reader := parquet.NewReader(file)
+	for _, group := range file.RowGroups() {
+		all := make([]parquet.Row, group.NumRows())
+		for read := range all {
 			n, _ := reader.ReadRows(all[read : read+1])
 			must.Equal(t, "rows read", n, 1)
 			all[read] = all[read].Clone()
 		}
-		for i, chunk := range opened.RowGroups()[0].ColumnChunks() {
+		for i, chunk := range group.ColumnChunks() {
 			var values []parquet.Value
 			for _, row := range all {
 				if !row[i].IsNull() {
 					values = append(values, row[i])
 				}
 			}
-			stated, compare := chunk.(*parquet.FileColumnChunk), chunk.Type().Compare
-			must.Equal(t, "nulls", int(stated.NullCount()), rows-len(values))
+			stated, compare, name := chunk.(*parquet.FileColumnChunk), chunk.Type().Compare, file.Schema().Fields()[i].Name()
+			must.Equal(t, "nulls", int(stated.NullCount()), len(all)-len(values))
 			if least, most, ok := stated.Bounds(); ok {
 				if compare(least, slices.MinFunc(values, compare)) != 0 || compare(most, slices.MaxFunc(values, compare)) != 0 {
-					t.Errorf("seed %d: column %d has the wrong bounds %v and %v", seed, i, least, most)
+					t.Errorf("column %s has the wrong bounds %v and %v", name, least, most)
 				}
-			} else if len(values) > 0 && table.Columns[i].Type != schema.String {
-				t.Errorf("seed %d: column %d has no bounds", seed, i)
+			} else if len(values) > 0 && name != string(schema.String) {
+				t.Errorf("column %s has no bounds", name)
 			}
 		}
 	}
