@@ -24,6 +24,7 @@ type jsonParser struct {
 	Builder
 	input    bytes.Buffer // the one reader that the decoder neither copies nor changes
 	decoder  jsontext.Decoder
+	quick    QuickObject
 	unquoted []byte
 	texts    url.Values // unless it is nil, it gets each value as it was written
 }
@@ -35,10 +36,14 @@ var decoderOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true)}
 
 func (t *Table) newJSONParser(input []byte) *jsonParser {
 	p := jsonParsers.Get().(*jsonParser)
+	p.start(t, input)
+	return p
+}
+
+func (p *jsonParser) start(t *Table, input []byte) {
 	p.bind(t)
 	p.input, p.texts = *bytes.NewBuffer(input), nil
 	p.decoder.Reset(&p.input, decoderOptions...)
-	return p
 }
 
 func (p *jsonParser) release() { jsonParsers.Put(p) }
@@ -46,10 +51,13 @@ func (p *jsonParser) release() { jsonParsers.Put(p) }
 // ParseRow appends the row that a JSON object describes to dst, and returns the longer slice.
 // It enforces the limits on rows and keys.
 func (t *Table) ParseRow(dst, jsonObject []byte) (Row, error) {
-	p := t.newJSONParser(jsonObject)
+	p := jsonParsers.Get().(*jsonParser)
 	defer p.release()
-	if err := p.readObject(wholeRow); err != nil {
-		return nil, err
+	if p.bind(t); !p.readQuickly(jsonObject) {
+		p.start(t, jsonObject)
+		if err := p.readObject(wholeRow); err != nil {
+			return nil, err
+		}
 	}
 	return p.AppendRow(dst)
 }

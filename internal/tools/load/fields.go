@@ -63,6 +63,8 @@ type splitter struct {
 
 	fields    []field
 	csvFields []schema.Field
+	quick     schema.QuickObject
+	names     [][]byte // of the last object that the decoder has read, which all differ
 	json      bytes.Buffer
 	decoder   jsontext.Decoder
 }
@@ -131,7 +133,41 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 	return nil
 }
 
+// splitQuickly takes an object whose names are some of the last ones that the decoder has read, in their order. So none comes twice.
+func (s *splitter) splitQuickly(record []byte) bool {
+	o, names := &s.quick, s.names
+	for more := o.Open(record); more; more = o.More() {
+		name, named := o.Name()
+		text, first := o.Value()
+		for len(names) > 0 && !bytes.Equal(names[0], name) {
+			names = names[1:]
+		}
+		if !named || first == 0 || len(names) == 0 {
+			return false
+		}
+		s.fields, names = append(s.fields, field{name: names[0], text: text, form: formOf(first)}), names[1:]
+	}
+	return len(s.fields) > 0 && o.Close()
+}
+
+// formOf takes the first byte of a JSON value.
+func formOf(first byte) form {
+	switch first {
+	case '"':
+		return jsonString
+	case 'n':
+		return null
+	case '{', '[':
+		return jsonNested
+	}
+	return jsonLiteral
+}
+
 func (s *splitter) splitJSON(record []byte) error {
+	if s.splitQuickly(record) {
+		return nil
+	}
+	s.fields, s.names = s.fields[:0], s.names[:0]
 	// Values read from a bytes.Buffer point into it, so they outlive the next read.
 	s.json = *bytes.NewBuffer(record)
 	s.decoder.Reset(&s.json)
@@ -147,16 +183,11 @@ func (s *splitter) splitJSON(record []byte) error {
 		if err != nil {
 			return err
 		}
-		f := field{name: unquote(name), text: value, form: jsonLiteral}
-		switch value.Kind() {
-		case '"':
-			f.text, f.form = unquote(value), jsonString
-		case 'n':
-			f.form = null
-		case '{', '[':
-			f.form = jsonNested
+		f := field{name: unquote(name), text: value, form: formOf(value[0])}
+		if f.form == jsonString {
+			f.text = unquote(value)
 		}
-		s.fields = append(s.fields, f)
+		s.fields, s.names = append(s.fields, f), append(s.names, f.name)
 	}
 	if _, err := s.decoder.ReadToken(); err != nil {
 		return err

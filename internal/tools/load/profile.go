@@ -171,11 +171,12 @@ type profile struct {
 	point, comma numbers
 	bools, times notations
 	valueKinds
+	familiar familiar
 }
 
 func newProfile(name string) *profile {
 	const unseen = maxRecordBytes
-	return &profile{name: name, point: numbers{leastScale: unseen}, comma: numbers{leastScale: unseen}}
+	return &profile{name: name, point: numbers{leastScale: unseen}, comma: numbers{leastScale: unseen}, familiar: familiar{numbers: map[numberOutline]struct{}{}}}
 }
 
 // add takes in a value. The conventions passed to it hold only what the options say, and nothing learned from the file.
@@ -189,7 +190,7 @@ func (p *profile) add(f field, h conventions, verbatim bool) {
 	}
 	p.values++
 	p.showsComma = p.showsComma || f.form == csvText && needsDecimalComma(f.text)
-	if p.point.ruledOut && p.comma.ruledOut && p.bools.ruledOut && p.times.ruledOut {
+	if p.point.ruledOut && p.comma.ruledOut && p.bools.ruledOut && p.times.ruledOut || p.familiar.has(f, h.zone == time.UTC) {
 		return
 	}
 	text := string(f.text)
@@ -268,6 +269,14 @@ type profiles struct {
 }
 
 func newProfiles() *profiles { return &profiles{byName: map[string]*profile{}} }
+
+// columnAt is [profiles.column] for a record's ith field, which is mostly of the ith column.
+func (ps *profiles) columnAt(i int, name []byte) *profile {
+	if i < len(ps.columns) && ps.columns[i].name == string(name) {
+		return ps.columns[i]
+	}
+	return ps.column(name)
+}
 
 func (ps *profiles) column(name []byte) *profile {
 	if name = bytes.TrimSpace(name); bytes.ContainsAny(name, "\r\n") { // a heading may be wrapped, and a name cannot

@@ -99,8 +99,8 @@ func study(c chunk, l *layout, opts Options) (*profiles, error) {
 		}
 		line := func() int64 { return l.lineOf(c, record) }
 		some.records++
-		for _, f := range fields {
-			p := some.column(f.name)
+		for i, f := range fields {
+			p := some.columnAt(i, f.name)
 			p.add(f, h, opts.Verbatim)
 			p.valueKinds.add(f, line)
 		}

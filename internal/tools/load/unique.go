@@ -46,10 +46,11 @@ func (j *job) unique(ctx context.Context, rows blocks) blocks {
 
 // repeats finds keys that occur twice: by their order while they ascend, and otherwise by their 64-bit hashes, while those fit in memory.
 type repeats struct {
-	seed  maphash.Seed
-	seen  map[uint64]struct{} // nil once there are too many
-	count int64
-	order keyOrder
+	seed   maphash.Seed
+	seen   map[uint64]struct{} // nil once there are too many
+	rising []uint64            // the hashes until the order breaks, since a list is far cheaper to add to
+	count  int64
+	order  keyOrder
 }
 
 // add reports whether key is known to have come before.
@@ -57,15 +58,23 @@ func (r *repeats) add(key []byte) (repeated bool) {
 	if r.count++; r.order.add(key) {
 		return true
 	}
-	if len(r.seen) == maxRememberedKeys {
-		r.seen = nil
+	if len(r.seen)+len(r.rising) == maxRememberedKeys {
+		r.seen, r.rising = nil, nil
 	}
 	if r.seen == nil {
 		return false
 	}
+	hash := maphash.Bytes(r.seed, key)
+	if !r.order.broken {
+		r.rising = append(r.rising, hash)
+		return false
+	}
+	for _, earlier := range r.rising {
+		r.seen[earlier] = struct{}{}
+	}
 	before := len(r.seen)
-	r.seen[maphash.Bytes(r.seed, key)] = struct{}{}
-	return len(r.seen) == before && r.order.broken
+	r.seen[hash], r.rising = struct{}{}, nil
+	return len(r.seen) == before
 }
 
 // inDoubt reports whether a repeat could have gone unseen.
