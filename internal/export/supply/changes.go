@@ -33,57 +33,81 @@ func (s *Supplier) changedBatches(ctx context.Context, req piece.Request, recipe
 	return slices.DeleteFunc(batchesOfStretches(recipe, stretches), func(b batch) bool { return !b.Span.Overlaps(req.Rest()) }), nil
 }
 
+// checkedColumns returns the columns, at one instant, by whose totals a stretch is checked. It reports whether
+// those are the ones that the write path has counted. After a change of columns they are the ones that both instants have.
+func (r *Recipe) checkedColumns(st *stretch, instant int) (_ *schema.Selection, counted bool, _ error) {
+	var both schema.Slice
+	if counted = st.isCountedAt(r.Source().Revision()); !counted {
+		was, now := r.tables[earlier], r.tables[later]
+		for i, c := range now.Definition().Columns {
+			if j, ok := was.Column(c.Name); ok && was.Place(j) == now.Place(i) {
+				both.Columns = append(both.Columns, c.Name)
+			}
+		}
+	}
+	columns, err := r.tables[instant].Select(both)
+	return columns, counted, err
+}
+
 // total finds the totals of a batch's stretches, if it has any. It may have to sort a piece, so the caller must hold no lane.
-func (s *Supplier) total(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch) error {
+func (s *Supplier) total(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch) (err error) {
 	for i := range from.stretches {
 		st := &from.stretches[i]
-		for instant, ts := range [...]base.Timestamp{recipe.since, ts} {
-			st.totals[instant] = base.Totals{}
-			for _, p := range st.pieces[instant] {
-				part, err := s.totalsWithin(ctx, ts, recipe.tables[instant], p, overlap(p.Span, st.span))
-				if err != nil {
-					return err
-				}
-				st.totals[instant].Add(part)
+		for instant, ts := range [...]base.Timestamp{earlier: recipe.since, later: ts} {
+			if st.totals[instant], err = s.totalsAt(ctx, ts, recipe, st, instant); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// totalsWithin returns the totals of a part of a piece. The write path has only those of the whole, so it may read them
-// from a sorted copy. That is made once, however many parts the piece has been cut into since.
-func (s *Supplier) totalsWithin(ctx context.Context, ts base.Timestamp, table *schema.Table, p batch, part base.Span) (sum base.Totals, _ error) {
-	if part == p.Span {
-		return p.Totals, nil
-	}
-	whole, err := table.Select()
+// totalsAt returns a stretch's totals at one instant. Those that the write path lacks, as for a part of a piece, come from
+// a sorted copy of the piece. That is made and checked once, however many parts the piece has been cut into since.
+func (s *Supplier) totalsAt(ctx context.Context, ts base.Timestamp, recipe *Recipe, st *stretch, instant int) (sum base.Totals, _ error) {
+	columns, counted, err := recipe.checkedColumns(st, instant)
 	if err != nil {
 		return sum, err
 	}
-	req := piece.Request{TS: ts, Span: part, From: part.Start}
+	add := func(row schema.Row) error {
+		sum.Add(columns.Table().Measure(row))
+		return nil
+	}
 	var core place
 	defer core.leave()
-	err = s.sift(ctx, req, newRecipe("", part.Start.Table(), whole, 0), p, &core, func(int) {}, func(row schema.Row) error {
-		sum.Add(table.Measure(row))
-		return nil
-	})
-	return sum, err
+	for _, p := range st.pieces[instant] {
+		part := overlap(p.Span, st.span)
+		if counted && part == p.Span {
+			sum.Add(p.Totals)
+			continue
+		}
+		req := piece.Request{TS: ts, Span: part, From: part.Start}
+		if err := s.sift(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &core, func(int) {}, add); err != nil {
+			return sum, err
+		}
+	}
+	return sum, nil
 }
 
 // scanVersions yields a stretch's versions from the ranges that now hold its keys. It returns what those make of the totals at the earlier instant.
 func (s *Supplier) scanVersions(ctx context.Context, ts base.Timestamp, recipe *Recipe, st stretch, round int, yield func(schema.Row) error) (base.Totals, error) {
+	columns, counted, err := recipe.checkedColumns(&st, later)
+	if err != nil {
+		return base.Totals{}, err
+	}
 	sum, want := st.totals[earlier], st.totals[later]
 	req := piece.Request{
 		TS: ts, Since: recipe.since, Gain: want.Rows - sum.Rows, Span: st.span, From: st.span.Start, Stored: true, Format: base.CSV, Round: round,
-		Unconverted: !st.isCountedAt(recipe.Source().Revision()),
+		Unconverted: !counted,
 		Want:        piece.Tally{Rows: want.Rows, Size: base.Size{Bytes: sum.In[base.CSV].Bytes + want.In[base.CSV].Bytes}},
 	}
+	sieve := columns.NewSieve()
 	count := func(row schema.Row) error {
-		if v := render.Version(row); v.IsLater() {
-			sum.Add(recipe.Source().Measure(v.Row()))
+		v := render.Version(row)
+		if totals := columns.Table().Measure(sieve.Project(v.Row())); v.IsLater() {
+			sum.Add(totals)
 		} else {
-			sum.Sub(recipe.Source().Measure(v.Row()))
+			sum.Sub(totals)
 		}
 		return yield(row)
 	}
@@ -94,9 +118,6 @@ func (s *Supplier) scanVersions(ctx context.Context, ts base.Timestamp, recipe *
 		}
 		req.From = part.End
 		req.Done.Add(part.Tally)
-	}
-	if req.Unconverted { // only the counts of rows can be compared
-		sum.In = want.In
 	}
 	return sum, nil
 }

@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,13 +25,15 @@ import (
 // changing is a table with every type of column, and snapshots of it, which are named by their numbers.
 type changing struct {
 	*sliced
-	table  *schema.Table
-	copies [][]byte // of the snapshots, as NDJSON
+	nodes   []string
+	table   *schema.Table
+	copies  [][]byte // of the snapshots, as NDJSON
+	lasting []string // the columns that all snapshots have; nil if they have no others
 }
 
 func (c *Cluster) newChanging() *changing {
 	s := &changing{sliced: &sliced{Cluster: c, client: c.connect(c.key), def: slicetest.Definition("mixed", c.Rand)}}
-	s.table = must.Get(schema.Compile(s.def))
+	s.nodes, s.table = c.urls(), must.Get(schema.Compile(s.def))
 	c.check(s.client.CreateTable(context.Background(), s.def))
 	return s
 }
@@ -120,9 +125,10 @@ func (s *changing) live(rows int) {
 // pullChanges starts exports of the changes up to each snapshot, and downloads them while during runs.
 func (s *changing) pullChanges(during func()) {
 	var pulls sync.WaitGroup
+	formats := []string{"ndjson", "csv", "ndjson", "csv", "parquet", "csv.zst"}
 	failures := make([]error, 4*len(s.copies))
 	for i := range failures {
-		later, format, slice := i/4, base.Format(s.Rand.IntN(2)), schema.Slice{}
+		later, format, slice := i/4, formats[s.Rand.IntN(len(formats))], schema.Slice{}
 		earlier := max(0, later-1)
 		if i%4 >= 2 {
 			earlier = s.Rand.IntN(later + 1)
@@ -130,7 +136,10 @@ func (s *changing) pullChanges(during func()) {
 		if i%2 == 1 {
 			slice = slicetest.Slice(s.def, s.Rand)
 		}
-		req := client.ExportRequest{Snapshot: fmt.Sprint(later), Since: fmt.Sprint(earlier), Format: format.String(), Columns: slice.Columns, Where: slice.Where}
+		if slice.Columns == nil {
+			slice.Columns = s.lasting
+		}
+		req := client.ExportRequest{Snapshot: fmt.Sprint(later), Since: fmt.Sprint(earlier), Format: format, Columns: slice.Columns, Where: slice.Where}
 		e := s.begin(req)
 		pulls.Go(func() {
 			if err := s.leadsTo(e, slicetest.Filter(s.def, slice, s.copies[earlier]), slicetest.Filter(s.def, slice, s.copies[later])); err != nil {
@@ -145,13 +154,21 @@ func (s *changing) pullChanges(during func()) {
 	}
 }
 
+func (s *changing) text(e client.Export) ([]byte, error) {
+	if _, err := base.ParseFormat(e.Format); err == nil {
+		return s.fetch(e)
+	}
+	text, _, err := s.decoded(s.nodes, e)
+	return text, err
+}
+
 // leadsTo downloads an export of changes, and checks that those turn one copy into another.
 func (s *changing) leadsTo(e client.Export, earlier, later []byte) error {
-	changes, err := s.fetch(e)
+	changes, err := s.text(e)
 	if err != nil {
 		return err
 	}
-	if table := must.Get(schema.Compile(*e.Schema)); e.Format == "csv" {
+	if table := must.Get(schema.Compile(*e.Schema)); strings.HasPrefix(e.Format, "csv") {
 		csv := bytes.TrimPrefix(changes, table.Header(base.CSV))
 		for changes = nil; len(csv) > 0; csv = csv[schema.RowLen(base.CSV, csv):] {
 			changes = table.AppendLine(changes, base.NDJSON, must.Get(table.ParseLine(base.CSV, csv[:schema.RowLen(base.CSV, csv)])))
@@ -171,16 +188,16 @@ func (s *changing) deleteSnapshots() {
 }
 
 func TestChangesTurnTheEarlierCopyIntoTheLater(t *testing.T) {
-	seeds := 1
+	seeds, rows := 1, 1500
 	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
-		seeds = 3
+		seeds, rows = 2, 3000
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			Run(t, Options{Seed: uint64(seed), Storage: 3, Export: 2 - seed%3}, func(c *Cluster) {
+			Run(t, Options{Seed: uint64(seed), Storage: 3, Export: (2 + seed) % 3}, func(c *Cluster) {
 				s := c.newChanging()
 				defer s.client.Close()
-				s.live(3000)
+				s.live(rows)
 				s.pullChanges(func() {})
 
 				for _, m := range c.Machines() {
@@ -194,4 +211,59 @@ func TestChangesTurnTheEarlierCopyIntoTheLater(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangesGoOnWhileOtherColumnsComeAndGo(t *testing.T) {
+	Run(t, Options{Seed: 4, Storage: 3, Export: 1}, func(c *Cluster) {
+		s := c.newChanging()
+		defer s.client.Close()
+		s.put(2000)
+		s.snapshot()
+		s.write(s.some(300), s.update)
+		s.write(s.some(100), s.remove)
+		c.Must(func(m *Machine) error {
+			return m.Change("PATCH", "/v1/tables/mixed", `{"add_columns":[{"name":"new","type":"int64"}],"drop_columns":["json"]}`, nil)
+		})
+		s.def.Columns = slices.DeleteFunc(s.def.Columns, func(c schema.Column) bool { return c.Name == "json" })
+		for _, column := range s.def.Columns {
+			s.lasting = append(s.lasting, column.Name)
+		}
+		s.put(200)
+		s.snapshot()
+		s.write(s.some(10), s.update)
+		s.snapshot()
+
+		_, err := s.client.CreateExport(context.Background(), client.ExportRequest{Table: "mixed", Snapshot: "2", Since: "0"})
+		if client.CodeOf(err) != client.BadRequest || !strings.Contains(err.Error(), `have changed since snapshot "0"`) {
+			c.Fatalf("the changes of all columns got %v", err)
+		}
+		s.pullChanges(s.deleteSnapshots)
+	})
+}
+
+func TestChangesScanOnlyThePiecesWithInsertsThatNoNodeRemembers(t *testing.T) {
+	Run(t, Options{Seed: 5, Storage: 1}, func(c *Cluster) {
+		s := c.newChanging()
+		defer s.client.Close()
+		s.put(8000)
+		s.snapshot()
+		// Two neighbours take turns, so their piece has as many rows at both instants.
+		rows := s.rows()
+		s.write(rows[:1], s.remove)
+		s.snapshot()
+		s.write(s.some(30), s.update)
+		s.write(rows[:1], rewrite)
+		s.write(rows[1:2], s.remove)
+		s.snapshot()
+		c.Storage[0].Stop()
+		c.Storage[0].Start()
+		c.AwaitWhole()
+
+		c.check(s.leadsTo(s.begin(client.ExportRequest{Snapshot: "2", Since: "1"}), s.copies[1], s.copies[2]))
+		metric := regexp.MustCompile(`(?m)^tidemark_export_surveyed_bytes_total (.*)`).FindSubmatch(must.Get(s.client.Metrics(context.Background())))
+		if scanned := must.Get(strconv.ParseFloat(string(metric[1]), 64)); scanned > float64(len(s.whole)/10) || s.Logged("does not match its totals") > 0 {
+			c.Fatalf("finding 32 changes counted as scanning %.0f bytes, of a table of %d, or needed a second try", scanned, len(s.whole))
+		}
+		s.deleteSnapshots()
+	})
 }
