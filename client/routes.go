@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
@@ -28,7 +29,7 @@ type routes struct {
 	schema     *schema.Table
 	ranges     atomic.Pointer[rangeList]
 	refreshing atomic.Bool
-	wide       atomic.Bool // one of its rows has lately been too large for a stream
+	wide       [stream.ReadKeys + 1]atomic.Bool // for each kind of call, whether an answer has lately been too large for a stream
 }
 
 type rangeList struct {
@@ -140,12 +141,17 @@ func (c *Client) rangesOf(ops []Op) (names []rangeName) {
 	return names
 }
 
-// noteWideRow has the table read by plain requests for a while.
-func (r *routes) noteWideRow() {
-	if r != nil && !r.wide.Swap(true) {
-		time.AfterFunc(plainFor, func() { r.wide.Store(false) })
+// streamedListBytes is the longest answer with several rows that suits a stream.
+const streamedListBytes = 64 << 10
+
+// noteAnswer has calls of a kind made as plain requests for a while, if an answer was long enough to hold up others.
+func (r *routes) noteAnswer(kind stream.Kind, bytes int) {
+	if r != nil && (bytes > streamedListBytes || kind == stream.Read && bytes > stream.MaxCallBytes) && !r.wide[kind].Swap(true) {
+		time.AfterFunc(plainFor, func() { r.wide[kind].Store(false) })
 	}
 }
+
+func (r *routes) isWide(kind stream.Kind) bool { return r != nil && r.wide[kind].Load() }
 
 // refreshSoon fetches the ranges in the background, unless that has just been done.
 func (r *routes) refreshSoon() {

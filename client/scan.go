@@ -7,10 +7,12 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/stream"
 )
+
+// streamedRows is the most rows that a call on a stream asks for.
+const streamedRows = 100
 
 // ScanRequest asks for one page of a table's rows, in key order.
 type ScanRequest struct {
@@ -63,6 +65,9 @@ func (c *Client) scan(ctx context.Context, req ScanRequest) (page Page, _ error)
 		query.Set("_after", req.After)
 	}
 	scan.query = query.Encode()
+	if req.Limit <= streamedRows {
+		scan.frame = stream.Frame{Kind: stream.Scan, Head: []byte(req.Table), Body: []byte(scan.query)}
+	}
 	return exchange[Page](ctx, c, scan, nil)
 }
 
@@ -80,18 +85,17 @@ type Rows struct {
 
 // Read reads up to 10,000 rows of any tables at one instant, as [Client.Scan] reads a page.
 func (c *Client) Read(ctx context.Context, keys ...RowKey) (Rows, error) {
-	read := call{method: http.MethodPost, path: "/v1/read"}
-	for i, key := range keys {
-		if !gjson.ValidBytes(key.Key) {
-			return Rows{}, base.Errorf(BadRequest, "key %d is not valid JSON", i+1)
-		}
+	body, err := json.Marshal(map[string][]RowKey{"reads": keys})
+	if err != nil || len(keys) == 0 {
+		return Rows{}, base.Errorf(BadRequest, "a read needs one or more keys, each of which is valid JSON")
 	}
-	if len(keys) > 0 {
-		var err error
-		if read.table, err = c.routesOf(ctx, keys[0].Table); err != nil {
-			return Rows{}, err
-		}
-		read.key, _ = read.table.schema.RoutingKey(keys[0].Key) // any node can say what is wrong with it
+	read := call{method: http.MethodPost, path: "/v1/read", body: body}
+	if len(keys) <= streamedRows {
+		read.frame = stream.Frame{Kind: stream.ReadKeys, Body: body}
 	}
-	return exchange[Rows](ctx, c, read, map[string][]RowKey{"reads": keys})
+	if read.table, err = c.routesOf(ctx, keys[0].Table); err != nil {
+		return Rows{}, err
+	}
+	read.key, _ = read.table.schema.RoutingKey(keys[0].Key) // any node can say what is wrong with it
+	return exchange[Rows](ctx, c, read, nil)
 }

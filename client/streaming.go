@@ -82,7 +82,7 @@ var streamWaiters = sync.Pool{New: func() any {
 }}
 
 func (c *call) suitsStream() bool {
-	return c.frame.Kind != 0 && len(c.frame.Head)+len(c.frame.Body) <= stream.MaxCallBytes && (c.effect != pointRead || !c.table.wide.Load())
+	return c.frame.Kind != 0 && len(c.frame.Head)+len(c.frame.Body) <= stream.MaxCallBytes && !c.table.isWide(c.frame.Kind)
 }
 
 // expectsStream reports whether a stream should soon be able to take a call. Until its table's ranges are known, any address may be a node's own.
@@ -147,9 +147,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 		case answer := <-w.done:
 			w.timer.Stop()
 			streamWaiters.Put(w)
-			if len(answer.Body) > stream.MaxCallBytes {
-				call.table.noteWideRow()
-			}
+			call.table.noteAnswer(call.frame.Kind, len(answer.Body))
 			return answer.response()
 		case <-w.timer.C:
 			if call.effect == pointRead {
@@ -160,7 +158,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 			defer cancel(nil) // the timer fires only once
 			go c.watch(ctx, cancel, n, call, patience)
 		case <-ctx.Done():
-			if call.effect != pointRead {
+			if call.frame.Kind == stream.Commit {
 				go s.send(stream.Frame{Kind: stream.Cancel, ID: id})
 			}
 			return nil, context.Cause(ctx)

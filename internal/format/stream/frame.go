@@ -1,4 +1,4 @@
-// Package stream is the wire format of a connection that carries many point reads and transactions at once,
+// Package stream is the wire format of a connection that carries many reads and transactions at once,
 // between the Go client and a node. It begins as an HTTP upgrade. docs/http.md describes the frames.
 package stream
 
@@ -34,11 +34,13 @@ type Kind uint8
 
 // The kinds of frame.
 const (
-	Read   Kind = iota + 1 // the head is a table's name, and the body is the query of a point read
-	Commit                 // the head is an idempotency key, perhaps with [SentMark] and a time, and the body is a transaction
-	Cancel                 // the client no longer waits for a transaction, which is answered all the same
-	Ping                   // a node sends it back at once
-	Answer                 // the head is what [AppendHead] writes, and the body is that of the HTTP answer
+	Read     Kind = iota + 1 // the head is a table's name, and the body is the query of a point read
+	Commit                   // the head is an idempotency key, perhaps with [SentMark] and a time, and the body is a transaction
+	Cancel                   // the client no longer waits for a transaction, which is answered all the same
+	Ping                     // a node sends it back at once
+	Answer                   // the head is what [AppendHead] writes, and the body is that of the HTTP answer
+	Scan                     // like Read, for a page
+	ReadKeys                 // the body is that of a read of several keys
 )
 
 // Frame is one message. An answer has the ID of its call.

@@ -18,6 +18,8 @@ const (
 	partsPattern    = "GET /v1/exports/{id}/parts"
 	downloadPattern = signing.DownloadPrefix + "{id}/{signature}/{name}"
 	readPattern     = "GET /v1/tables/{table}/row"
+	scanPattern     = "GET /v1/tables/{table}/rows"
+	readKeysPattern = "POST /v1/read"
 	profilesPath    = "/debug/pprof/"
 )
 
@@ -70,8 +72,8 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables/{table}/recovery", roles: admins, handle: s.refreshed(s.planRecovery)},
 		{pattern: "POST /v1/tables/{table}/recovery", roles: admins, handle: s.beginRecovery},
 		{pattern: readPattern, roles: readers, handle: s.readRow, hot: true, observe: s.ObserveRead},
-		{pattern: "GET /v1/tables/{table}/rows", roles: readers, handle: s.scanRows, hot: true},
-		{pattern: "POST /v1/read", roles: readers, handle: s.readRows, hot: true},
+		{pattern: scanPattern, roles: readers, handle: s.scanRows, hot: true},
+		{pattern: readKeysPattern, roles: readers, handle: s.readRows, hot: true},
 		{pattern: TxnPattern, roles: writers, handle: commit, hot: true},
 		{pattern: "GET " + stream.Path, roles: readers, handle: s.openStream},
 

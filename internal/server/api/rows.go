@@ -118,10 +118,15 @@ func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, re
 
 // referIfSlow has a slow node name a key's leader, so that a client which only writes turns to that one too.
 func (s *server) referIfSlow(c *call, key base.Key) {
-	if self := s.Cluster.Self(); c.view.IsSlow(self) {
-		if r, _ := s.Cluster.Locate(key); r.Leader != self && nodeURL(c.view, r.Leader) != "" {
-			c.w.Header()["Tidemark-Leader"] = []string{nodeURL(c.view, r.Leader)}
-		}
+	if c.view.IsSlow(s.Cluster.Self()) {
+		s.refer(c, key)
+	}
+}
+
+// refer names a key's leader, if that is another node.
+func (s *server) refer(c *call, key base.Key) {
+	if r, _ := s.Cluster.Locate(key); r.Leader != s.Cluster.Self() && nodeURL(c.view, r.Leader) != "" {
+		c.w.Header()["Tidemark-Leader"] = []string{nodeURL(c.view, r.Leader)}
 	}
 }
 

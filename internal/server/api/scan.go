@@ -66,6 +66,9 @@ func (s *server) scanRows(c *call) error {
 			widest = max(widest, len(row.Row))
 		}
 		s.widths.Note(t.ID, int64(widest))
+		if len(page.Rows) > 0 && !query.Has("_after") { // a client cannot route by a cursor
+			s.refer(c, page.Rows[0].Key)
+		}
 		next := ""
 		if !page.Rest.Empty() {
 			next = scan.Cursor(page.Rest)
@@ -107,6 +110,7 @@ func (s *server) readRows(c *call) error {
 				err = answer.add(tables[i], rows[keys[i]])
 			}
 		}
+		s.refer(c, keys[0])
 		if answer.end(ts, ""); errors.Is(err, txn.ErrTooManyBytes) || len(answer.body) > maxReadBytes {
 			return errLongRead
 		}

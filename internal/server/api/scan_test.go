@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
@@ -44,4 +45,13 @@ func TestReadOfSeveralKeys(t *testing.T) {
 	read(`,{"table":"ledger","kee":{}}`).wantError(400, base.BadRequest, "kee")
 	read(strings.Repeat(","+first, input.MaxRows)).wantError(413, base.TooLarge, "at most 10000 keys")
 	n.do("POST", "/v1/read", `{"reads":[]}`).wantError(400, base.BadRequest, "at least one")
+}
+
+func TestAStreamReadsSeveralRowsAsAPlainRequestDoes(t *testing.T) {
+	t.Parallel()
+	const read = `{"reads":[{"table":"ledger","key":{"id":30}}]}`
+	n := startNode(t, smallTable)
+	s := n.dialStream()
+	s.call(stream.Scan, 1, "ledger", "_limit=1").answerTo(1).want(200).wantSameAs(n.do("GET", "/v1/tables/ledger/rows?_limit=1", ""))
+	s.call(stream.ReadKeys, 2, "", read).answerTo(2).want(200).wantHeader("Tidemark-Leader", "http://node2.test").wantSameAs(n.do("POST", "/v1/read", read))
 }

@@ -131,7 +131,10 @@ func New(cfg Config) Handler {
 		handlers[r.pattern] = s.handler(r)
 		s.mux.Handle(r.pattern, handlers[r.pattern])
 	}
-	s.streams = streams{read: handlers[readPattern], commit: handlers[TxnPattern], open: admission.Quota{Limit: cfg.Memory.Bytes(maxStreams)}}
+	s.streams = streams{
+		read: handlers[readPattern], scan: handlers[scanPattern], readKeys: handlers[readKeysPattern], commit: handlers[TxnPattern],
+		open: admission.Quota{Limit: cfg.Memory.Bytes(maxStreams)},
+	}
 	s.streams.alive, s.streams.closeAll = context.WithCancel(context.Background())
 	s.mux.Handle("/", s.handler(route{pattern: "other", handle: s.noRoute}))
 	s.bucket = s.s3Handler()

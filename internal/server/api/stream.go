@@ -34,8 +34,8 @@ var errStopping = base.Errorf(base.Unavailable, "this node is stopping")
 
 // streams is what a server's streams share. net/http knows nothing of them once they are open.
 type streams struct {
-	read, commit http.HandlerFunc
-	open         admission.Quota
+	read, scan, readKeys, commit http.HandlerFunc
+	open                         admission.Quota
 
 	alive    context.Context // when it ends, all streams are closed
 	closeAll context.CancelFunc
@@ -152,7 +152,7 @@ func (sc *streamConn) takeFrame(f *stream.Frame) bool {
 		return false
 	}
 	switch f.Kind {
-	case stream.Read, stream.Commit:
+	case stream.Read, stream.Scan, stream.ReadKeys, stream.Commit:
 		if !sc.takeSlot() {
 			return false
 		}

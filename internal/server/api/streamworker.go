@@ -86,16 +86,13 @@ func (w *streamWorker) serve(ctx context.Context) {
 	case !admitted:
 		s.fail(&call{w: w, r: w.read}, errStopping)
 	case w.call.Kind == stream.Read:
-		w.read.SetPathValue("table", string(w.call.Head))
-		w.read.URL.RawQuery = string(w.call.Body)
-		s.streams.read(w, w.read)
+		s.streams.read(w, w.asGet())
+	case w.call.Kind == stream.Scan:
+		s.streams.scan(w, w.asGet())
+	case w.call.Kind == stream.ReadKeys:
+		s.streams.readKeys(w, w.asPost())
 	default:
-		key, sent, _ := strings.Cut(string(w.call.Head), stream.SentMark)
-		setIfGiven(w.commit.Header, idempotencyHeader, key)
-		setIfGiven(w.commit.Header, base.SentHeader, sent)
-		w.requestBody.Reset(w.call.Body)
-		w.commit.ContentLength = int64(len(w.call.Body))
-		s.streams.commit(w, w.commit.WithContext(ctx))
+		s.streams.commit(w, w.asPost().WithContext(ctx))
 	}
 	if w.call.Kind == stream.Commit {
 		w.conn.cancel(w.call.ID)
@@ -103,6 +100,21 @@ func (w *streamWorker) serve(ctx context.Context) {
 	if !w.answered && w.status != 0 { // or else the handler would have had to wait
 		w.answer(w.body)
 	}
+}
+
+func (w *streamWorker) asGet() *http.Request {
+	w.read.SetPathValue("table", string(w.call.Head))
+	w.read.URL.RawQuery = string(w.call.Body)
+	return w.read
+}
+
+func (w *streamWorker) asPost() *http.Request {
+	key, sent, _ := strings.Cut(string(w.call.Head), stream.SentMark)
+	setIfGiven(w.commit.Header, idempotencyHeader, key)
+	setIfGiven(w.commit.Header, base.SentHeader, sent)
+	w.requestBody.Reset(w.call.Body)
+	w.commit.ContentLength = int64(len(w.call.Body))
+	return w.commit
 }
 
 // setIfGiven trims a header's value as HTTP does, because a repeat of a transaction may come as a plain request.
