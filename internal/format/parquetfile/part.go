@@ -47,7 +47,7 @@ const batchBytes = 16 << 10
 func (w *PartWriter) Begin(part Part) (err error) {
 	def := part.Table.Definition()
 	def.Name = "schema"
-	if w.footer, err = emptyFooter(def, part.Labels); err != nil {
+	if w.footer, err = emptyFooter(def, withPandasLabel(part.Labels, def.Columns)); err != nil {
 		return err
 	}
 	w.footer.CreatedBy = createdBy
