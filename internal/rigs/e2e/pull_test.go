@@ -234,6 +234,7 @@ func TestPullGoesOnAfterTheSecretIsChanged(t *testing.T) {
 	cmd, state := f.startSlowPull(t, killed, 0)
 	killPull(t, cmd, killed)
 	cmd, _ = f.startSlowPull(t, running, 0)
+	publicKey := tidemark(t, f.cluster, "public-key")
 
 	for _, node := range f.cluster.AllNodes() {
 		node.Kill()
@@ -252,6 +253,10 @@ func TestPullGoesOnAfterTheSecretIsChanged(t *testing.T) {
 	noError(t, cmd.Wait())
 	wantFile(t, killed, want)
 	wantFile(t, running, want)
+
+	parts := t.TempDir() + "/"
+	f.run(t, 0, "pull", "ledger", "-o", parts, "--format", "parquet")
+	f.run(t, 0, "verify", parts, "--public-key", publicKey)
 }
 
 func TestPullOutlastsAProxysOwnPages(t *testing.T) {
