@@ -129,7 +129,7 @@ func runSuite(t *testing.T, cfg faults.Config, local faults.Local) history.Verdi
 			cfg.Seed, cfg.Rate, local.ExportNodes, local.Zones, strings.Join(local.Kinds, ","), strings.Join(local.NodeFlags, " "))
 	}
 	if min(verdict.Committed, verdict.Failed, verdict.Repeats, verdict.Reads, verdict.Views, verdict.Fetches, verdict.Refusals, len(verdict.Faults)) == 0 ||
-		min(verdict.StreamWrites, verdict.BaseRequests) == 0 || verdict.Changes == 0 {
+		min(verdict.StreamWrites, verdict.BaseRequests) == 0 || min(verdict.Changes, verdict.ColumnChanges) == 0 {
 		t.Error("some kind of operation never happened, so its promises were not checked")
 	}
 	return verdict

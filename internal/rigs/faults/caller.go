@@ -84,7 +84,7 @@ func (c *caller) open(ctx context.Context, node string, r request) (call history
 		return call, nil
 	}
 	c.dates.Note(resp)
-	if resp.StatusCode == http.StatusAccepted && r.method == http.MethodDelete {
+	if resp.StatusCode == http.StatusAccepted && (r.method == http.MethodDelete || r.method == http.MethodPatch) {
 		call.Code = history.Pending
 	}
 	if call.Status = resp.StatusCode; call.OK() {

@@ -30,6 +30,7 @@ type Small struct {
 	w                 *workload
 	path              string
 	resting, bursting atomic.Bool
+	busy              context.Context
 	stop              context.CancelFunc
 	giveUp            context.CancelFunc
 	running           *sync.WaitGroup
@@ -56,6 +57,7 @@ func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network,
 	}
 	var busy context.Context
 	busy, s.stop = context.WithCancel(w.finish)
+	s.busy = busy
 	s.running = w.start(busy, append(
 		slices.Repeat([]func(context.Context, *rand.Rand){s.every(time.Second, func(ctx context.Context, rng *rand.Rand) { w.write(ctx, rng, w.send) })}, smallWriters),
 		s.every(time.Second, s.readEverywhere), s.every(time.Second, s.readEverywhere), s.every(time.Second, s.readEverywhere),
@@ -71,6 +73,13 @@ func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network,
 	}
 	s.running.Go(w.start(busy, occasional).Wait)
 	return s, nil
+}
+
+// ChangeColumns adds a table whose columns keep changing, with its clients.
+func (s *Small) ChangeColumns() error {
+	clients, err := s.w.changingClients()
+	s.running.Go(s.w.start(s.busy, clients).Wait)
+	return err
 }
 
 // every returns a client that does something after rests of a mean length.

@@ -94,6 +94,10 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	if err := w.loadLedger(); err != nil {
 		return err
 	}
+	changing, err := w.changingClients()
+	if err != nil {
+		return err
+	}
 	deadline.Stop()
 	w.shared = w.newClient(clientRetryFor)
 	defer w.shared.Close()
@@ -122,7 +126,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 		clients = append(clients, w.commandPartner)
 	}
 	clients = append(clients, w.appender, w.ledgerPartner)
-	clients = slices.Concat(clients, w.admins(), w.keepViewing())
+	clients = slices.Concat(clients, w.admins(), w.keepViewing(), changing)
 	running := w.start(busy, clients)
 	during()
 	stop()

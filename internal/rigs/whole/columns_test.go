@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -194,7 +195,50 @@ func TestADropIsPendingWhileAMajorityOfARangeCouldStillServe(t *testing.T) {
 		if again, err := commitOnce(others, "once", put); again != first {
 			c.Fatalf("a transaction committed at %v, and its repeat after the drop gives %v, %v", first, again, err)
 		}
-		_, err := commitOnce(others, "twice", put)
+		_, err := admin.Commit(ctx, client.Put("counter", []byte(`{"id":1,"n":5,"memo":"secret"}`)))
 		c.mustFail("a new write to the column", err, "unknown column")
+	})
+}
+
+func TestColumnsChangeThroughStorms(t *testing.T) {
+	seeds := uint64(1)
+	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
+		seeds = 3
+	}
+	for seed := range seeds {
+		outcome := Run(t, Options{Seed: seed, Storage: 4, Export: 1}, func(c *Cluster) {
+			c.check(c.Clients.ChangeColumns())
+			for range 3 {
+				c.Storm(6, c.Machines())
+				c.Mend()
+				c.AwaitWhole()
+				time.Sleep(12 * time.Second)
+			}
+		})
+		if outcome.ColumnChanges < 4 {
+			t.Errorf("the columns changed only %d times", outcome.ColumnChanges)
+		}
+	}
+}
+
+func TestChangesSpanAChangeOfColumnsThatTheyDoNotShow(t *testing.T) {
+	Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+		n, ctx := c.newNotes(), context.Background()
+		defer n.client.Close()
+		defer n.snapshot("before")()
+		n.alter(dropMemo)
+		must.Get(n.client.Commit(ctx, client.Put("notes", fmt.Appendf(nil, bareNote, 1, padding)), client.Put("notes", []byte(`{"id":2,"pad":"new"}`)), client.Delete("notes", []byte(`{"id":9000}`))))
+		defer n.unconverted("after", addMemo)()
+
+		req := client.ExportRequest{Table: "notes", Snapshot: "after", Since: "before"}
+		for _, req.Columns = range [][]string{nil, {"id", "memo"}} {
+			_, err := n.client.CreateExport(ctx, req)
+			c.mustFail("the changes of a column that is not the same", err, "take a whole copy")
+		}
+		req.Columns = []string{"id", "pad"}
+		got, err := n.fetch(must.Get(n.client.CreateExport(ctx, req)))
+		if c.check(err); string(got) != `{"_op":"upsert","id":2,"pad":"new"}`+"\n"+`{"_op":"delete","id":9000,"pad":null}`+"\n" {
+			c.Fatalf("the changes are %.300s", got)
+		}
 	})
 }

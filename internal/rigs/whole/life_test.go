@@ -33,7 +33,12 @@ func TestRandomLives(t *testing.T) {
 			if *verbose {
 				options.LogLevel = slog.LevelDebug
 			}
-			outcome := Run(t, options, func(c *Cluster) { c.Live(*length, episodes) })
+			outcome := Run(t, options, func(c *Cluster) {
+				if seed%2 == 0 { // in the other lives, all ranges can go to sleep
+					c.check(c.Clients.ChangeColumns())
+				}
+				c.Live(*length, episodes)
+			})
 			if len(outcome.Stuck) > 0 && outcome.Logged.Of("cannot go on") == 0 {
 				t.Logf("these goroutines have outlived their nodes:\n\n%s", strings.Join(outcome.Stuck, "\n\n"))
 			}

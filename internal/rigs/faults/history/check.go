@@ -23,6 +23,7 @@ const (
 	ExactInstant   Promise = "an export equals the replay at its timestamp"
 	FreshInstant   Promise = "an export has all that was acknowledged before it"
 	IdenticalBytes Promise = "resumed bytes are identical"
+	RightColumns   Promise = "rows have the columns of their instant"
 	FullTerm       Promise = "an export does not end early"
 	Expiry         Promise = "an export ends in time, and for ever"
 	Unharmed       Promise = "no write or pin waits for an export node"
@@ -39,6 +40,7 @@ type Verdict struct {
 	Reads, Views                  int
 	Unjudged                      int // answers that differ from the replay, but may show a transaction that was never settled
 	Changes                       int // by admins
+	ColumnChanges                 int
 	Exports, Fetches, Refusals    int // Refusals are 410s
 	FetchedBytes                  int64
 	CommandCopies, CommandResumes int // files from the pull command; those of them that it resumed
@@ -61,6 +63,7 @@ type checker struct {
 	rows    map[Key]*timeline
 	exports map[string]*export
 	views   []*View
+	columns []*ColumnEvent
 	pins    [][]Call
 	expired []Call // runs of the pull command
 }
@@ -95,6 +98,7 @@ func Check(events []Event) Verdict {
 		c.checkFailure(t)
 	}
 	c.checkExports()
+	c.checkColumns(c.columns)
 	return c.Verdict
 }
 
@@ -127,6 +131,8 @@ func (c *checker) file(e Event) {
 		x.releases = append(x.releases, e.Release)
 	case e.Change != nil:
 		c.checkChange(e.Change)
+	case e.Columns != nil:
+		c.columns = append(c.columns, e.Columns)
 	case e.Stall != nil:
 		c.StalledPull = append(c.StalledPull, *e.Stall)
 	case e.Fault != nil:

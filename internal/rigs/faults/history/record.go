@@ -168,20 +168,21 @@ type Traffic struct {
 
 // Event is one line of a record. One field is set.
 type Event struct {
-	Txn       *Txn       `json:",omitempty"`
-	Attempt   *Attempt   `json:",omitempty"`
-	Read      *Read      `json:",omitempty"`
-	View      *View      `json:",omitempty"`
-	Pin       []Call     `json:",omitempty"` // every try of one request for a new instant
-	Export    *Export    `json:",omitempty"`
-	Fetch     *Fetch     `json:",omitempty"`
-	Release   *Release   `json:",omitempty"`
-	Change    *Change    `json:",omitempty"`
-	Stall     *Span      `json:",omitempty"` // a download wanted bytes and got none
-	Fault     *Fault     `json:",omitempty"`
-	Cleanup   *Span      `json:",omitempty"` // from the last export's end until the cluster held nothing for exports
-	Traffic   *Traffic   `json:",omitempty"`
-	Complaint *Complaint `json:",omitempty"`
+	Txn       *Txn         `json:",omitempty"`
+	Attempt   *Attempt     `json:",omitempty"`
+	Read      *Read        `json:",omitempty"`
+	View      *View        `json:",omitempty"`
+	Pin       []Call       `json:",omitempty"` // every try of one request for a new instant
+	Export    *Export      `json:",omitempty"`
+	Fetch     *Fetch       `json:",omitempty"`
+	Release   *Release     `json:",omitempty"`
+	Change    *Change      `json:",omitempty"`
+	Columns   *ColumnEvent `json:",omitempty"`
+	Stall     *Span        `json:",omitempty"` // a download wanted bytes and got none
+	Fault     *Fault       `json:",omitempty"`
+	Cleanup   *Span        `json:",omitempty"` // from the last export's end until the cluster held nothing for exports
+	Traffic   *Traffic     `json:",omitempty"`
+	Complaint *Complaint   `json:",omitempty"`
 
 	CommandExpiry *Call `json:",omitempty"` // the pull command said that its export had ended; Message has all that it wrote
 }
