@@ -1,7 +1,6 @@
 package ranges
 
 import (
-	"bytes"
 	"iter"
 	"maps"
 	"slices"
@@ -122,6 +121,9 @@ func (r *Range) locksIn(q *Query) iter.Seq2[base.Key, *lock] {
 	}
 }
 
+// An answer begins with room for usualRows, which it copies into blocks of blockBytes.
+const usualRows, blockBytes = 128, 4 << 10
+
 // Finish may run while commands are applied. After Wait, try again once [Range.Settled] says so.
 func (l *Look) Finish(stored statemachine.Records) (sight Sight, _ error) {
 	changes := make([]statemachine.Record, 0, len(l.differing))
@@ -136,9 +138,15 @@ func (l *Look) Finish(stored statemachine.Records) (sight Sight, _ error) {
 		slices.Reverse(changes)
 	}
 	size, read := 0, l.Span
+	sight.Rows = make([]Found, 0, min(l.Rows, usualRows))
+	var spare []byte
 	err := stored.Under(changes, l.Descending)(func(key, value []byte) bool {
 		v := decodeVersion(value)
-		sight.Rows, size = append(sight.Rows, Found{base.Key(key[len(statemachine.RowSpace):]), v.TS, bytes.Clone(v.Row)}), size+len(v.Row)
+		if len(spare) < len(v.Row) {
+			spare = make([]byte, max(len(v.Row), min(len(v.Row)*(l.Rows-len(sight.Rows)), blockBytes)))
+		}
+		n := copy(spare, v.Row)
+		sight.Rows, size, spare = append(sight.Rows, Found{base.Key(key[len(statemachine.RowSpace):]), v.TS, spare[:n:n]}), size+n, spare[n:]
 		sight.Full = len(sight.Rows) == l.Rows || size >= l.Bytes
 		return !sight.Full
 	})
