@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,6 +41,8 @@ type LoadPart struct {
 	// Write writes the rows as NDJSON, sorted by key and without repeats. It is called again
 	// if a node is lost, and must then write the same rows. If it fails, the part is not stored.
 	Write func(io.Writer) error `json:"-"`
+	// Load, if set, is the id of the load that the part is for. So one call can send the parts of all the loads of a [Restore].
+	Load string `json:"-"`
 }
 
 // LoadPartBytes returns how much NDJSON each part of a table should have, so that its ranges neither split at once nor are too many.
@@ -87,7 +90,7 @@ type loadPartStatus struct {
 
 func (c *Client) sendPart(ctx context.Context, load Load, part LoadPart, window *uplink.Window) error {
 	for try := 1; ; try++ {
-		path := loadPath(load.ID) + "/parts"
+		path := loadPath(cmp.Or(part.Load, load.ID)) + "/parts"
 		begun, err := exchange[loadPartStatus](ctx, c, call{method: http.MethodPost, path: path}, part)
 		if err != nil || begun.ID == "" {
 			return err

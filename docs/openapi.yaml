@@ -427,6 +427,115 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backups:
+    post:
+      operationId: beginBackup
+      summary: Take a snapshot of every table, and describe all else that a backup needs (admin)
+      description: >-
+        Export the tables from the snapshot, and then delete it. If the snapshot exists, the answer has its tables, and the settings as they are now.
+        It is then 409 condition_failed if a table of which a partner has a slice has been altered or replaced since. A cluster without tables takes no snapshot.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [snapshot]
+              properties:
+                snapshot: {type: string}
+                lease_s: {type: number, minimum: 1, default: 28800}
+      responses:
+        "200":
+          description: The tables as they were at the instant, and the settings.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [snapshot, snapshot_ts, settings]
+                properties:
+                  snapshot: {type: string}
+                  snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+                  snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [definition, rows, bytes]
+                      properties:
+                        definition: {$ref: "#/components/schemas/Table"}
+                        rows: {$ref: "#/components/schemas/Count"}
+                        bytes: {type: integer, format: int64, description: Of NDJSON. Soon after a change of columns it is only an estimate.}
+                  settings: {$ref: "#/components/schemas/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restores:
+    post:
+      operationId: beginRestore
+      summary: Begin or resume a load of each of some tables (admin)
+      description: Send each load its parts. Renewing or abandoning one of them does the same to all. The body may have 16 MiB.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [id]
+              properties:
+                id: {type: string, description: "Stands for the rows, as a hash of the backup does. The same id gets the loads that are under way, and another id ends those of its tables."}
+                tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+                replace: {type: boolean, default: false, description: "Whether tables may exist. Such a table keeps its definition, which must have the same key and be able to take the rows."}
+                lease_s: {type: number, minimum: 1, default: 3600}
+      responses:
+        "200":
+          description: The restore.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, new_cluster]
+                properties:
+                  id: {type: string}
+                  new_cluster: {type: boolean, description: Whether the cluster had never had a table when the restore began.}
+                  loads:
+                    type: array
+                    description: In the order of the tables, each with the definition that its rows must fit.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [load, definition]
+                      properties: {load: {$ref: "#/components/schemas/Load"}, definition: {$ref: "#/components/schemas/Table"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restores/finish:
+    post:
+      operationId: finishRestore
+      summary: Finish all of some loads in one step, or none (admin)
+      description: >-
+        The answers are as for one load. A new cluster takes the settings in the same step, but keeps its own keys and schedules where the names are the same.
+        Any other cluster ignores them. The body may have 16 MiB.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                loads: {type: array, items: {type: string}}
+                settings: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "202": {$ref: "#/components/responses/Pending"}
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/exports:
     post:
       operationId: createExport
@@ -1402,6 +1511,23 @@ components:
         waiting_for: {type: array, readOnly: true, description: "With 202, the ids of the nodes that have yet to hear of a change.", items: {type: integer}}
         key: {type: string, readOnly: true}
         etag: {$ref: "#/components/schemas/ETag"}
+    Settings:
+      type: object
+      additionalProperties: false
+      properties:
+        signing_key: {type: string, format: byte, description: The seed of the Ed25519 key that signs manifests. Whoever has it can forge one.}
+        schedules: {type: array, items: {type: object, description: As the request that creates a schedule.}}
+        keys:
+          type: array
+          items:
+            type: object
+            description: A key as lists give it, with the SHA-256 of its secret, and of those that a rotation has replaced.
+            required: [name, role, hash]
+            properties:
+              hash: {type: string, format: byte}
+              old_secrets:
+                type: array
+                items: {type: object, required: [hash, expires_at], properties: {hash: {type: string, format: byte}, expires_at: {type: string, format: date-time}}}
     Outages:
       type: array
       description: The ranges that cannot serve, by table.

@@ -70,7 +70,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result.Err = l.disown(req.Member)
 	case req.Spare != nil:
 		resp.Result.Err = l.objectToLoss(*req.Spare, l.callRollToSpare(ctx, *req.Spare, byHeartbeats), byHeartbeats)
-	case req.Command != nil && req.Command.Revokes() != "":
+	case req.Command != nil && req.Command.Revokes() != nil:
 		resp, err = l.revoke(ctx, req.Command)
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
@@ -128,10 +128,17 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 		if c.BeginLoad.TS, err = l.issue(ctx, 1); err != nil {
 			return meta.Result{}, err
 		}
+	case c.BeginRestore != nil:
+		var err error
+		if c.BeginRestore.TS, err = l.issue(ctx, 1); err != nil {
+			return meta.Result{}, err
+		}
+	case c.FinishRestore != nil:
+		refusal.Err = l.date(&c.FinishRestore.WallTime)
 	case c.AddPart != nil:
 		return l.addPart(ctx, c)
 	case c.CreateSchedule != nil:
-		refusal.Err = l.dateSchedule(c.CreateSchedule)
+		refusal.Err = l.date(&c.CreateSchedule.Created)
 	case c.RotateKey != nil:
 		dated := meta.Claim{WallTime: c.RotateKey.WallTime}
 		l.dateClaim(&dated)

@@ -118,13 +118,13 @@ func (l *Leader) revoke(ctx context.Context, c *meta.Command) (resp Response, er
 	return resp, l.awaitNodes(ctx, version)
 }
 
-// awaitRevocations waits until a name has no pending revocation, and then returns nil. It returns the nodes
+// awaitRevocations waits until some names have no pending revocation, and then returns nil. It returns the nodes
 // that are awaited instead, as soon as all of those are down, or once one that is up has had long enough.
-func (l *Leader) awaitRevocations(ctx context.Context, s meta.Subject) ([]base.NodeID, error) {
+func (l *Leader) awaitRevocations(ctx context.Context, names []meta.Subject) ([]base.NodeID, error) {
 	for began := time.Now(); ; {
 		var pending []meta.Revocation
 		l.inspect(func(m *meta.Machine) {
-			pending = slices.DeleteFunc(slices.Clone(m.Catalog.Revocations), func(r meta.Revocation) bool { return r.Subject != s })
+			pending = slices.DeleteFunc(slices.Clone(m.Catalog.Revocations), func(r meta.Revocation) bool { return !slices.Contains(names, r.Subject) })
 		})
 		if len(pending) == 0 {
 			return nil, nil
@@ -155,7 +155,7 @@ func (l *Leader) awaitedFor(pending []meta.Revocation) (nodes []base.NodeID, all
 // awaitName refuses to create a table while the deletion of an earlier one of its name is pending.
 func (l *Leader) awaitName(ctx context.Context, c *meta.Command) (*base.Error, error) {
 	s, _ := c.Subject()
-	nodes, err := l.awaitRevocations(ctx, s)
+	nodes, err := l.awaitRevocations(ctx, []meta.Subject{s})
 	if nodes == nil {
 		return nil, err
 	}

@@ -213,10 +213,10 @@ func isAwaited(s *meta.Schedule, due, now time.Time) bool {
 	return !due.After(now) || due.Sub(now) <= earlyBy && gap >= oftenEvery
 }
 
-// dateSchedule gives a new schedule the time from which it runs.
-func (l *Leader) dateSchedule(s *meta.Schedule) *base.Error {
+// date sets a time to the present, by the wall clocks. A new schedule runs from then.
+func (l *Leader) date(now *time.Time) *base.Error {
 	var known bool
-	if s.Created, known = l.wallClock(); !known {
+	if *now, known = l.wallClock(); !known {
 		return base.Errorf(base.Unavailable, "too few nodes have told the meta leader the time")
 	}
 	return nil

@@ -492,6 +492,135 @@ func (z *BeginLoad) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "ID"
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, string(z.ID))
+	// string "Tables"
+	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0001 := range z.Tables {
+		o, err = z.Tables[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables", za0001)
+			return
+		}
+	}
+	// string "Random"
+	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x64, 0x6f, 0x6d)
+	o = msgp.AppendString(o, z.Random)
+	// string "TS"
+	o = append(o, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Replace"
+	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
+	o = msgp.AppendBool(o, z.Replace)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendDuration(o, z.Lease)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BeginRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = RestoreID(zb0002)
+			}
+		case "Tables":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0003) {
+				z.Tables = (z.Tables)[:zb0003]
+			} else {
+				z.Tables = make([]schema.Definition, zb0003)
+			}
+			for za0001 := range z.Tables {
+				bts, err = z.Tables[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Random":
+			z.Random, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Random")
+				return
+			}
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Replace":
+			z.Replace, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replace")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BeginRestore) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += z.Tables[za0001].Msgsize()
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.Random) + 3 + z.TS.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Bottleneck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -1593,208 +1722,216 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(63)
-	var zb0001Mask uint64 /* 63 bits */
+	zb0001Len := uint32(65)
+	var zb0001Mask [2]uint64 /* 65 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2
+		zb0001Mask[0] |= 0x2
 	}
 	if z.Passed == (time.Time{}) {
 		zb0001Len--
-		zb0001Mask |= 0x4
+		zb0001Mask[0] |= 0x4
 	}
 	if z.Timers == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask[0] |= 0x8
 	}
 	if z.Doubt == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask[0] |= 0x10
 	}
 	if z.Epoch == (time.Time{}) {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask[0] |= 0x20
 	}
 	if z.KeepTables == false {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask[0] |= 0x40
 	}
 	if z.Origin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask[0] |= 0x100
 	}
 	if z.RaiseCeiling == false {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask[0] |= 0x200
 	}
 	if z.BeginPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask[0] |= 0x800
 	}
 	if z.OpenPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask[0] |= 0x1000
 	}
 	if z.Sections == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask[0] |= 0x8000
 	}
 	if z.FinishPin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask[0] |= 0x10000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask[0] |= 0x40000
 	}
 	if z.Claim == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask[0] |= 0x80000
 	}
 	if z.Measurement == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask[0] |= 0x100000
 	}
 	if z.Parts == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask[0] |= 0x200000
 	}
 	if z.EndExport == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask[0] |= 0x400000
 	}
 	if z.Confirm == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask[0] |= 0x800000
 	}
 	if z.Sent == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask[0] |= 0x1000000
 	}
 	if z.DeleteSnapshot == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask[0] |= 0x2000000
 	}
 	if z.CreateSchedule == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask[0] |= 0x4000000
 	}
 	if z.DeleteSchedule == "" {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask[0] |= 0x8000000
 	}
 	if z.CreateTable == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask[0] |= 0x10000000
 	}
 	if z.AlterTable == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask[0] |= 0x20000000
 	}
 	if z.DeleteTable == "" {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask[0] |= 0x40000000
 	}
 	if z.CloseFirst == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask[0] |= 0x80000000
 	}
 	if z.CreateKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask[0] |= 0x200000000
 	}
 	if z.DeleteKey == "" {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask[0] |= 0x400000000
 	}
 	if z.ChangeKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000
+		zb0001Mask[0] |= 0x800000000
 	}
 	if z.RotateKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000
+		zb0001Mask[0] |= 0x1000000000
 	}
 	if z.Answering == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000
+		zb0001Mask[0] |= 0x2000000000
 	}
 	if z.BeginLoad == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000
+		zb0001Mask[0] |= 0x4000000000
 	}
 	if z.AddPart == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000
+		zb0001Mask[0] |= 0x8000000000
 	}
 	if z.RenewLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000
+		zb0001Mask[0] |= 0x10000000000
 	}
 	if z.FinishLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000
+		zb0001Mask[0] |= 0x20000000000
 	}
 	if z.AbandonLoad == "" {
 		zb0001Len--
-		zb0001Mask |= 0x40000000000
+		zb0001Mask[0] |= 0x40000000000
+	}
+	if z.BeginRestore == nil {
+		zb0001Len--
+		zb0001Mask[0] |= 0x80000000000
+	}
+	if z.FinishRestore == nil {
+		zb0001Len--
+		zb0001Mask[0] |= 0x100000000000
 	}
 	if z.Hearing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000
+		zb0001Mask[0] |= 0x200000000000
 	}
 	if z.Verdict == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask[0] |= 0x400000000000
 	}
 	if z.Complete == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000000
+		zb0001Mask[0] |= 0x1000000000000
 	}
 	if z.Slowness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000
+		zb0001Mask[0] |= 0x4000000000000
 	}
 	if z.Cordon == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000
+		zb0001Mask[0] |= 0x8000000000000
 	}
 	if z.SigningKey == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask[0] |= 0x10000000000000
 	}
 	if z.Recover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000000
+		zb0001Mask[0] |= 0x20000000000000
 	}
 	if z.FinishRecovery == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000000
+		zb0001Mask[0] |= 0x40000000000000
 	}
 	if z.Join == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000000000
+		zb0001Mask[0] |= 0x80000000000000
 	}
 	if z.IsDown == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000000000000
+		zb0001Mask[0] |= 0x200000000000000
 	}
 	if z.KeepOut == false {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000000
+		zb0001Mask[0] |= 0x800000000000000
 	}
 	if z.Ranges == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000000000
+		zb0001Mask[0] |= 0x4000000000000000
 	}
 	if z.Expel == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000000000
+		zb0001Mask[0] |= 0x8000000000000000
 	}
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000000
+		zb0001Mask[1] |= 0x1
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1808,17 +1945,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Now")
 			return
 		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x2) == 0 { // if not omitted
 			// string "Gap"
 			o = append(o, 0xa3, 0x47, 0x61, 0x70)
 			o = msgp.AppendUint8(o, uint8(z.Gap))
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x4) == 0 { // if not omitted
 			// string "Passed"
 			o = append(o, 0xa6, 0x50, 0x61, 0x73, 0x73, 0x65, 0x64)
 			o = msgp.AppendTime(o, z.Passed)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x8) == 0 { // if not omitted
 			// string "Timers"
 			o = append(o, 0xa6, 0x54, 0x69, 0x6d, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Timers)))
@@ -1836,7 +1973,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Timers[za0001].Left)
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x10) == 0 { // if not omitted
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			if z.Doubt == nil {
@@ -1849,12 +1986,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x20) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendTime(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x40) == 0 { // if not omitted
 			// string "KeepTables"
 			o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.KeepTables)
@@ -1866,7 +2003,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Format")
 			return
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x100) == 0 { // if not omitted
 			// string "Origin"
 			o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
 			if z.Origin == nil {
@@ -1879,7 +2016,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x200) == 0 { // if not omitted
 			// string "RaiseCeiling"
 			o = append(o, 0xac, 0x52, 0x61, 0x69, 0x73, 0x65, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.RaiseCeiling)
@@ -1891,7 +2028,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Skip")
 			return
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x800) == 0 { // if not omitted
 			// string "BeginPin"
 			o = append(o, 0xa8, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x50, 0x69, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BeginPin)))
@@ -1903,7 +2040,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x1000) == 0 { // if not omitted
 			// string "OpenPin"
 			o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x50, 0x69, 0x6e)
 			if z.OpenPin == nil {
@@ -1954,7 +2091,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cut")
 			return
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x8000) == 0 { // if not omitted
 			// string "Sections"
 			o = append(o, 0xa8, 0x53, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			if z.Sections == nil {
@@ -1967,7 +2104,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x10000) == 0 { // if not omitted
 			// string "FinishPin"
 			o = append(o, 0xa9, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x50, 0x69, 0x6e)
 			if z.FinishPin == nil {
@@ -1987,7 +2124,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EvictPin")
 			return
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x40000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2006,7 +2143,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Witness.Ahead)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x80000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -2019,7 +2156,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x100000) == 0 { // if not omitted
 			// string "Measurement"
 			o = append(o, 0xab, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			if z.Measurement == nil {
@@ -2032,7 +2169,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x200000) == 0 { // if not omitted
 			// string "Parts"
 			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
 			if z.Parts == nil {
@@ -2045,7 +2182,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x400000) == 0 { // if not omitted
 			// string "EndExport"
 			o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74)
 			if z.EndExport == nil {
@@ -2058,7 +2195,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x800000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -2073,7 +2210,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Confirm.Offset)
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x1000000) == 0 { // if not omitted
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
@@ -2085,12 +2222,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x2000000) == 0 { // if not omitted
 			// string "DeleteSnapshot"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.DeleteSnapshot)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x4000000) == 0 { // if not omitted
 			// string "CreateSchedule"
 			o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			if z.CreateSchedule == nil {
@@ -2103,12 +2240,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x8000000) == 0 { // if not omitted
 			// string "DeleteSchedule"
 			o = append(o, 0xae, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteSchedule)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x10000000) == 0 { // if not omitted
 			// string "CreateTable"
 			o = append(o, 0xab, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.CreateTable == nil {
@@ -2121,7 +2258,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x20000000) == 0 { // if not omitted
 			// string "AlterTable"
 			o = append(o, 0xaa, 0x41, 0x6c, 0x74, 0x65, 0x72, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			if z.AlterTable == nil {
@@ -2140,12 +2277,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x40000000) == 0 { // if not omitted
 			// string "DeleteTable"
 			o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65)
 			o = msgp.AppendString(o, z.DeleteTable)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x80000000) == 0 { // if not omitted
 			// string "CloseFirst"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.CloseFirst)
@@ -2157,7 +2294,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PurgeTable")
 			return
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x200000000) == 0 { // if not omitted
 			// string "CreateKey"
 			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.CreateKey == nil {
@@ -2170,12 +2307,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x400000000) == 0 { // if not omitted
 			// string "DeleteKey"
 			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.DeleteKey)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x800000000) == 0 { // if not omitted
 			// string "ChangeKey"
 			o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
 			if z.ChangeKey == nil {
@@ -2188,7 +2325,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x1000000000) == 0 { // if not omitted
 			// string "RotateKey"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79)
 			if z.RotateKey == nil {
@@ -2201,7 +2338,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x2000000000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -2214,7 +2351,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x4000000000) == 0 { // if not omitted
 			// string "BeginLoad"
 			o = append(o, 0xa9, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			if z.BeginLoad == nil {
@@ -2227,7 +2364,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x8000000000) == 0 { // if not omitted
 			// string "AddPart"
 			o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x50, 0x61, 0x72, 0x74)
 			if z.AddPart == nil {
@@ -2246,22 +2383,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x10000000000) == 0 { // if not omitted
 			// string "RenewLoad"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.RenewLoad))
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x20000000000) == 0 { // if not omitted
 			// string "FinishLoad"
 			o = append(o, 0xaa, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.FinishLoad))
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x40000000000) == 0 { // if not omitted
 			// string "AbandonLoad"
 			o = append(o, 0xab, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x4c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendString(o, string(z.AbandonLoad))
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x80000000000) == 0 { // if not omitted
+			// string "BeginRestore"
+			o = append(o, 0xac, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+			if z.BeginRestore == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.BeginRestore.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "BeginRestore")
+					return
+				}
+			}
+		}
+		if (zb0001Mask[0] & 0x100000000000) == 0 { // if not omitted
+			// string "FinishRestore"
+			o = append(o, 0xad, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+			if z.FinishRestore == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.FinishRestore.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishRestore")
+					return
+				}
+			}
+		}
+		if (zb0001Mask[0] & 0x200000000000) == 0 { // if not omitted
 			// string "Hearing"
 			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
 			if z.Hearing == nil {
@@ -2274,7 +2437,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x400000000000) == 0 { // if not omitted
 			// string "Verdict"
 			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -2294,7 +2457,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ForgetVerdicts")
 			return
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x1000000000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -2309,7 +2472,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RaiseVersion")
 			return
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x4000000000000) == 0 { // if not omitted
 			// string "Slowness"
 			o = append(o, 0xa8, 0x53, 0x6c, 0x6f, 0x77, 0x6e, 0x65, 0x73, 0x73)
 			if z.Slowness == nil {
@@ -2328,7 +2491,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Slowness.Slow)
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x8000000000000) == 0 { // if not omitted
 			// string "Cordon"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x72, 0x64, 0x6f, 0x6e)
 			if z.Cordon == nil {
@@ -2347,12 +2510,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Cordon.For)
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x10000000000000) == 0 { // if not omitted
 			// string "SigningKey"
 			o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
 			o = msgp.AppendBytes(o, z.SigningKey)
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x20000000000000) == 0 { // if not omitted
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
@@ -2364,7 +2527,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x40000000000000) == 0 { // if not omitted
 			// string "FinishRecovery"
 			o = append(o, 0xae, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.FinishRecovery == nil {
@@ -2391,7 +2554,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x80000000000000) == 0 { // if not omitted
 			// string "Join"
 			o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 			if z.Join == nil {
@@ -2411,7 +2574,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Drain")
 			return
 		}
-		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x200000000000000) == 0 { // if not omitted
 			// string "IsDown"
 			o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.IsDown)
@@ -2423,7 +2586,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Forget")
 			return
 		}
-		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x800000000000000) == 0 { // if not omitted
 			// string "KeepOut"
 			o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x4f, 0x75, 0x74)
 			o = msgp.AppendBool(o, z.KeepOut)
@@ -2442,7 +2605,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveUp")
 			return
 		}
-		if (zb0001Mask & 0x1000000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x4000000000000000) == 0 { // if not omitted
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -2454,7 +2617,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000000) == 0 { // if not omitted
+		if (zb0001Mask[0] & 0x8000000000000000) == 0 { // if not omitted
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
@@ -2476,7 +2639,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000000) == 0 { // if not omitted
+		if (zb0001Mask[1] & 0x1) == 0 { // if not omitted
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
@@ -3238,6 +3401,40 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.AbandonLoad = LoadID(zb0017)
 			}
+		case "BeginRestore":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.BeginRestore = nil
+			} else {
+				if z.BeginRestore == nil {
+					z.BeginRestore = new(BeginRestore)
+				}
+				bts, err = z.BeginRestore.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BeginRestore")
+					return
+				}
+			}
+		case "FinishRestore":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FinishRestore = nil
+			} else {
+				if z.FinishRestore == nil {
+					z.FinishRestore = new(FinishRestore)
+				}
+				bts, err = z.FinishRestore.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishRestore")
+					return
+				}
+			}
 		case "Hearing":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3770,7 +3967,19 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 5 + msgp.StringPrefixSize + len(string(z.AddPart.Load)) + 6 + z.AddPart.Range.Msgsize()
 	}
-	s += 10 + msgp.StringPrefixSize + len(string(z.RenewLoad)) + 11 + msgp.StringPrefixSize + len(string(z.FinishLoad)) + 12 + msgp.StringPrefixSize + len(string(z.AbandonLoad)) + 8
+	s += 10 + msgp.StringPrefixSize + len(string(z.RenewLoad)) + 11 + msgp.StringPrefixSize + len(string(z.FinishLoad)) + 12 + msgp.StringPrefixSize + len(string(z.AbandonLoad)) + 13
+	if z.BeginRestore == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.BeginRestore.Msgsize()
+	}
+	s += 14
+	if z.FinishRestore == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FinishRestore.Msgsize()
+	}
+	s += 8
 	if z.Hearing == nil {
 		s += msgp.NilSize
 	} else {
@@ -6463,6 +6672,166 @@ func (z *FinishRecovery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FinishRestore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Loads"
+	o = append(o, 0x85, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+	for za0001 := range z.Loads {
+		o = msgp.AppendString(o, string(z.Loads[za0001]))
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o, err = z.Keys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0002)
+			return
+		}
+	}
+	// string "Schedules"
+	o = append(o, 0xa9, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Schedules)))
+	for za0003 := range z.Schedules {
+		o, err = z.Schedules[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Schedules", za0003)
+			return
+		}
+	}
+	// string "SigningKey"
+	o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, z.SigningKey)
+	// string "WallTime"
+	o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendTime(o, z.WallTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FinishRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Loads":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads")
+				return
+			}
+			if cap(z.Loads) >= int(zb0002) {
+				z.Loads = (z.Loads)[:zb0002]
+			} else {
+				z.Loads = make([]LoadID, zb0002)
+			}
+			for za0001 := range z.Loads {
+				{
+					var zb0003 string
+					zb0003, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Loads", za0001)
+						return
+					}
+					z.Loads[za0001] = LoadID(zb0003)
+				}
+			}
+		case "Keys":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0004) {
+				z.Keys = (z.Keys)[:zb0004]
+			} else {
+				z.Keys = make([]Key, zb0004)
+			}
+			for za0002 := range z.Keys {
+				bts, err = z.Keys[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0002)
+					return
+				}
+			}
+		case "Schedules":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedules")
+				return
+			}
+			if cap(z.Schedules) >= int(zb0005) {
+				z.Schedules = (z.Schedules)[:zb0005]
+			} else {
+				z.Schedules = make([]Schedule, zb0005)
+			}
+			for za0003 := range z.Schedules {
+				bts, err = z.Schedules[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedules", za0003)
+					return
+				}
+			}
+		case "SigningKey":
+			z.SigningKey, bts, err = msgp.ReadBytesBytes(bts, z.SigningKey)
+			if err != nil {
+				err = msgp.WrapError(err, "SigningKey")
+				return
+			}
+		case "WallTime":
+			z.WallTime, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WallTime")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FinishRestore) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Loads {
+		s += msgp.StringPrefixSize + len(string(z.Loads[za0001]))
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += z.Keys[za0002].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Schedules {
+		s += z.Schedules[za0003].Msgsize()
+	}
+	s += 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 9 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Firing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -7067,12 +7436,20 @@ func (z *Hearing) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Restore == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.NewCluster == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7113,6 +7490,16 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Restore"
+			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+			o = msgp.AppendString(o, string(z.Restore))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "NewCluster"
+			o = append(o, 0xaa, 0x4e, 0x65, 0x77, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.NewCluster)
 		}
 	}
 	return
@@ -7189,6 +7576,22 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Restore":
+			{
+				var zb0004 string
+				zb0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restore")
+					return
+				}
+				z.Restore = RestoreID(zb0004)
+			}
+		case "NewCluster":
+			z.NewCluster, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewCluster")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7207,6 +7610,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0001 := range z.Missed {
 		s += z.Missed[za0001].Msgsize()
 	}
+	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize
 	return
 }
 
@@ -11445,11 +11849,39 @@ func (z Remainders) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z RestoreID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RestoreID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RestoreID) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -11499,13 +11931,21 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Early == false {
+	if z.Loads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Answering == nil {
+	if z.NewCluster == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Early == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.Answering == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -11666,11 +12106,28 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Loads"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+			for za0004 := range z.Loads {
+				o, err = z.Loads[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Loads", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "NewCluster"
+			o = append(o, 0xaa, 0x4e, 0x65, 0x77, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.NewCluster)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Early"
 			o = append(o, 0xa5, 0x45, 0x61, 0x72, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.Early)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Answering"
 			o = append(o, 0xa9, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x69, 0x6e, 0x67)
 			if z.Answering == nil {
@@ -11930,6 +12387,31 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
+		case "Loads":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads")
+				return
+			}
+			if cap(z.Loads) >= int(zb0007) {
+				z.Loads = (z.Loads)[:zb0007]
+			} else {
+				z.Loads = make([]HiddenTable, zb0007)
+			}
+			for za0004 := range z.Loads {
+				bts, err = z.Loads[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Loads", za0004)
+					return
+				}
+			}
+		case "NewCluster":
+			z.NewCluster, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewCluster")
+				return
+			}
 		case "Early":
 			z.Early, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -12015,7 +12497,11 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Range.Msgsize()
 	}
-	s += 8 + z.Version.Msgsize() + 6 + msgp.BoolSize + 10
+	s += 8 + z.Version.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0004 := range z.Loads {
+		s += z.Loads[za0004].Msgsize()
+	}
+	s += 11 + msgp.BoolSize + 6 + msgp.BoolSize + 10
 	if z.Answering == nil {
 		s += msgp.NilSize
 	} else {
@@ -13217,8 +13703,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -13259,6 +13745,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Sum == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.FailedLoads == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -13399,6 +13889,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0006 := range z.Sum {
 				o = msgp.AppendBytes(o, z.Sum[za0006])
 			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "FailedLoads"
+			o = append(o, 0xab, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+			o = msgp.AppendInt(o, z.FailedLoads)
 		}
 	}
 	return
@@ -13622,6 +14117,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FailedLoads":
+			z.FailedLoads, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailedLoads")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13660,6 +14161,7 @@ func (z *State) Msgsize() (s int) {
 	for za0006 := range z.Sum {
 		s += msgp.BytesPrefixSize + len(z.Sum[za0006])
 	}
+	s += 12 + msgp.IntSize
 	return
 }
 

@@ -69,6 +69,9 @@ type Command struct {
 	FinishLoad  LoadID     `msg:",omitempty"`
 	AbandonLoad LoadID     `msg:",omitempty"`
 
+	BeginRestore  *BeginRestore  `msg:",omitempty"`
+	FinishRestore *FinishRestore `msg:",omitempty"`
+
 	// Hearing has no use for the time, and goes without it.
 	Hearing *Hearing `msg:",omitempty"`
 	Verdict *Verdict `msg:",omitempty"`
@@ -180,6 +183,9 @@ type Result struct {
 	Load     LoadID         `msg:",omitempty"`
 	Range    *Range         `msg:",omitempty"` // of a part of a load
 	Version  base.Version   `msg:",omitempty"` // the cluster's
+	// Loads and NewCluster answer a [BeginRestore].
+	Loads      []HiddenTable `msg:",omitempty"`
+	NewCluster bool          `msg:",omitempty"`
 	// Early, in formats before 4, says that a table was not created, because a node may still take its name to mean a deleted one.
 	Early bool `msg:",omitempty"`
 	// Answering is only in the recorded results of disk format 3.

@@ -32,7 +32,7 @@ func TestAChangeToAKeyIsPendingOnlyIfItTakesSomethingAway(t *testing.T) {
 		r.expect("", change)
 		must.Equal(t, fmt.Sprint("revocations after ", name), len(r.Catalog.Revocations), c.pending)
 		for _, revocation := range r.Catalog.Revocations {
-			must.Equal(t, "what the request waits for", change.Revokes(), revocation.Subject)
+			must.Equal(t, "what the request waits for", change.Revokes(), []Subject{revocation.Subject})
 		}
 	}
 }

@@ -79,11 +79,15 @@ func (m *Machine) createKey(key Key) Result {
 	if refusal := m.vetKey(&key); refusal != nil {
 		return *refusal
 	}
+	m.addKey(key)
+	return Result{Created: true}
+}
+
+func (m *Machine) addKey(key Key) {
 	m.LastKey++
 	key.ID = m.LastKey
 	m.Catalog.Keys = append(m.Catalog.Keys, key)
 	m.changed()
-	return Result{Created: true}
 }
 
 func (m *Machine) deleteKey(name string) Result {

@@ -36,6 +36,10 @@ func (c *Command) Defines() int {
 		return 2 * c.AlterTable.Msgsize() // in the definition, and in the lineage
 	case c.BeginLoad != nil:
 		return c.BeginLoad.Msgsize()
+	case c.BeginRestore != nil:
+		return c.BeginRestore.Msgsize()
+	case c.FinishRestore != nil:
+		return c.FinishRestore.Msgsize()
 	case c.CreateKey != nil:
 		return c.CreateKey.Msgsize()
 	case c.ChangeKey != nil:

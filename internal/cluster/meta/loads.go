@@ -16,7 +16,8 @@ type LoadID string
 // NewLoadID returns an id for a load into a table.
 func NewLoadID(table, random string) LoadID { return LoadID(table + "~" + random) }
 
-func (id LoadID) table() string {
+// Table returns the name that the load's table is to take.
+func (id LoadID) Table() string {
 	name, _, _ := strings.Cut(string(id), "~")
 	return name
 }
@@ -31,6 +32,9 @@ type HiddenTable struct {
 	Deadline base.Time
 	// Missed has the changes made since it began to the columns of the table that it is to replace. It takes them with the name.
 	Missed []schema.Change `msg:",omitempty"`
+	// Restore is set if the load is part of one, and NewCluster if no table had ever had a name when that began.
+	Restore    RestoreID `msg:",omitempty"`
+	NewCluster bool      `msg:",omitempty"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.
@@ -80,17 +84,26 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 	if refusal := m.obstacleTo(&l); refusal != nil {
 		return *refusal
 	}
-	l.Table = m.newTable(c.Definition)
-	l.Table.Loaded = c.TS
-	m.Catalog.Loads = append(m.Catalog.Loads, l)
-	m.changed()
+	m.addLoad(l, c.TS)
 	return Result{Created: true, Load: l.ID}
 }
 
+// addLoad takes a load whose table has only its definition so far.
+func (m *Machine) addLoad(l HiddenTable, ts base.Timestamp) {
+	l.Table = m.newTable(l.Table.Definition)
+	l.Table.Loaded = ts
+	m.Catalog.Loads = append(m.Catalog.Loads, l)
+	m.changed()
+}
+
 func (m *Machine) renewLoad(id LoadID) Result {
-	switch l := m.Catalog.Load(id); {
-	case l != nil:
-		l.Deadline = m.Now.Add(l.Lease)
+	switch renewed := m.goesWith(id); {
+	case m.Catalog.Load(id) != nil:
+		for i, l := range m.Catalog.Loads {
+			if renewed(l) {
+				m.Catalog.Loads[i].Deadline = m.Now.Add(l.Lease)
+			}
+		}
 		return Result{}
 	case m.hasFinished(id):
 		return alreadyFinished(id)
@@ -98,21 +111,26 @@ func (m *Machine) renewLoad(id LoadID) Result {
 	return noLoad(id)
 }
 
+func (m *Machine) obstacleToFinish(id LoadID) *Result {
+	l := m.Catalog.Load(id)
+	if l == nil {
+		return new(noLoad(id))
+	}
+	if refusal := m.obstacleTo(l); refusal != nil {
+		return refusal
+	}
+	return m.gapIn(l)
+}
+
 // finishLoad gives a hidden table its name. Grants and schedules go by the name, so they pass to it.
 func (m *Machine) finishLoad(id LoadID) Result {
 	if m.hasFinished(id) {
 		return Result{}
 	}
+	if refusal := m.obstacleToFinish(id); refusal != nil {
+		return *refusal
+	}
 	l := m.Catalog.Load(id)
-	if l == nil {
-		return noLoad(id)
-	}
-	if refusal := m.obstacleTo(l); refusal != nil {
-		return *refusal
-	}
-	if refusal := m.gapIn(l); refusal != nil {
-		return *refusal
-	}
 	name := l.Table.Definition.Name
 	if old := m.table(name); old != nil {
 		defer m.revokeIn(old.ID, subject("table", name))
@@ -132,7 +150,7 @@ func (m *Machine) abandonLoad(id LoadID) Result {
 	if m.hasFinished(id) {
 		return alreadyFinished(id)
 	}
-	m.endLoads(func(l HiddenTable) bool { return l.ID == id })
+	m.endLoads(m.goesWith(id))
 	return Result{}
 }
 
@@ -141,7 +159,9 @@ func (m *Machine) endLoads(match func(HiddenTable) bool) {
 	if !slices.ContainsFunc(m.Catalog.Loads, match) {
 		return
 	}
+	before := len(m.Catalog.Loads)
 	m.Catalog.Loads = slices.DeleteFunc(m.Catalog.Loads, match)
+	m.FailedLoads += before - len(m.Catalog.Loads)
 	m.Ranges.Prune(&m.Catalog)
 	m.changed()
 }

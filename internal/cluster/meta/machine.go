@@ -60,6 +60,8 @@ type State struct {
 	Commits    []ranges.Verdict `msg:",omitempty"` // only in the encoding: see [Machine.Unfinished]
 	Evictions  uint64           `msg:",omitempty"` // see [Machine.noteEviction]
 	Sum        [][]byte         `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
+
+	FailedLoads int `msg:",omitempty"` // how many have ended without finishing
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -230,6 +232,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.finishLoad(c.FinishLoad)
 	case c.AbandonLoad != "":
 		return m.abandonLoad(c.AbandonLoad)
+	case c.BeginRestore != nil:
+		return m.beginRestore(c.BeginRestore)
+	case c.FinishRestore != nil:
+		return m.finishRestore(c.FinishRestore)
 	case c.CreateKey != nil:
 		return m.createKey(*c.CreateKey)
 	case c.DeleteKey != "":

@@ -15,21 +15,25 @@ type Revocation struct {
 	Table base.TableID `msg:",omitempty"`
 }
 
-// Revokes returns the name from which a command may take a right, or "". The command, and any repeat, is pending for as long as that name has a revocation.
-func (c *Command) Revokes() Subject {
+// Revokes returns the names from which a command may take a right, or nil. The command, and any repeat, is pending for as long as one of them has a revocation.
+func (c *Command) Revokes() (names []Subject) {
 	switch {
 	case c.DeleteKey != "":
-		return subject("key", c.DeleteKey)
+		return []Subject{subject("key", c.DeleteKey)}
 	case c.ChangeKey != nil, c.RotateKey != nil && c.RotateKey.Overlap == 0:
-		return subject("key", c.changedKey())
+		return []Subject{subject("key", c.changedKey())}
 	case c.AlterTable != nil && len(c.AlterTable.Change.Drop) > 0:
-		return subject("table", c.AlterTable.Name)
+		return []Subject{subject("table", c.AlterTable.Name)}
 	case c.DeleteTable != "":
-		return subject("table", c.DeleteTable)
+		return []Subject{subject("table", c.DeleteTable)}
 	case c.FinishLoad != "":
-		return subject("table", c.FinishLoad.table())
+		return []Subject{subject("table", c.FinishLoad.Table())}
+	case c.FinishRestore != nil:
+		for _, id := range c.FinishRestore.Loads {
+			names = append(names, subject("table", id.Table()))
+		}
 	}
-	return ""
+	return names
 }
 
 // revoke follows [Machine.changed], for a change that takes a right from a key.
@@ -60,9 +64,11 @@ func (c *Catalog) MayBeRead(table base.TableID) bool {
 
 // Withholds reports whether a table must not be used yet, because an earlier one of its name could still be read.
 func (c *Catalog) Withholds(t Table) bool {
-	return slices.ContainsFunc(c.Revocations, func(r Revocation) bool {
-		return r.Table != 0 && r.Table != t.ID && r.Subject == subject("table", t.Definition.Name)
-	})
+	if len(c.Revocations) == 0 {
+		return false
+	}
+	name := subject("table", t.Definition.Name)
+	return slices.ContainsFunc(c.Revocations, func(r Revocation) bool { return r.Table != 0 && r.Table != t.ID && r.Subject == name })
 }
 
 // ErrWithheld is the answer to a request for such a table.

@@ -20,6 +20,7 @@ type Cluster interface {
 	Exports
 	Loads
 	LoadParts
+	Restores
 	Recoveries
 	Administration
 	Maintenance
@@ -78,7 +79,7 @@ type Exports interface {
 	// UsageOf returns only the time, and the figures of one or more exports.
 	UsageOf(ctx context.Context, ids []meta.ExportID) (meta.Usage, error)
 	ConfirmExport(ctx context.Context, id meta.ExportID, offset int64) error
-	// SigningKey returns the key that signs manifests, which is the same on every node and never changes.
+	// SigningKey returns the key that signs manifests, which is the same on every node and changes only by a restore.
 	SigningKey(ctx context.Context) (ed25519.PrivateKey, error)
 	CreateSnapshot(ctx context.Context, o *meta.Origin, name string, tables []string, lease time.Duration) (s meta.Snapshot, created bool, err error)
 	DeleteSnapshot(ctx context.Context, o *meta.Origin, name string) error

@@ -27,27 +27,12 @@ func (s *server) createKey(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	key := meta.Key{Name: req.Name, Role: meta.Role(req.Role), Tables: distinct(req.Tables), MaxExports: req.MaxExports, ExpiresAt: req.ExpiresAt}
-	if err := input.CheckName("key", key.Name); err != nil {
-		return err
-	}
+	key, err := keyOf(req)
 	switch {
-	case req.Key != "":
-		return base.Errorf(base.BadRequest, `"key" cannot be given: the server chooses the secret`)
-	case !slices.Contains(everyRole, key.Role):
-		return base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, reader, writer or partner", key.Role)
+	case err != nil:
+		return err
 	case key.Role == meta.Partner && len(key.Tables)+len(req.Grants) == 0:
 		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables" or "grants"`)
-	}
-	var err error
-	if key.MaxLease, err = input.Seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
-		return err
-	}
-	if key.Grants, err = grantsOf(req.Grants, key.Tables); err != nil {
-		return err
-	}
-	if err := key.Check(); err != nil {
-		return err
 	}
 	if key.Role == meta.Partner && key.MaxExports == 0 {
 		key.MaxExports = defaultPartnerExports
@@ -66,6 +51,28 @@ func (s *server) createKey(c *call) error {
 		return err
 	}
 	return c.reply(http.StatusCreated, describeKey(key, secret))
+}
+
+// keyOf takes the settings of a key, which has no secret yet.
+func keyOf(req client.Key) (meta.Key, error) {
+	key := meta.Key{Name: req.Name, Role: meta.Role(req.Role), Tables: distinct(req.Tables), MaxExports: req.MaxExports, ExpiresAt: req.ExpiresAt}
+	if err := input.CheckName("key", key.Name); err != nil {
+		return key, err
+	}
+	switch {
+	case req.Key != "":
+		return key, base.Errorf(base.BadRequest, `"key" cannot be given: the server chooses the secret`)
+	case !slices.Contains(everyRole, key.Role):
+		return key, base.Errorf(base.BadRequest, "unknown role %.100q: use admin, monitor, reader, writer or partner", key.Role)
+	}
+	var err error
+	if key.MaxLease, err = input.Seconds("max_lease_s", req.MaxLeaseSeconds, 0); err != nil {
+		return key, err
+	}
+	if key.Grants, err = grantsOf(req.Grants, key.Tables); err != nil {
+		return key, err
+	}
+	return key, key.Check()
 }
 
 // grantsOf takes the grants that a request has beside some whole tables. The meta group checks them against their tables.

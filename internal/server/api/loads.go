@@ -76,9 +76,13 @@ func (s *server) tableToLoad(c *call, req client.LoadRequest) (*schema.Table, er
 func (s *server) listLoads(c *call) error {
 	var list []client.Load
 	for _, l := range c.view.Loads {
-		list = append(list, client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(c.view.Nodes)})
+		list = append(list, describeLoad(c.view, l))
 	}
 	return replyList(s, c, "loads", list)
+}
+
+func describeLoad(v *meta.View, l meta.HiddenTable) client.Load {
+	return client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(v.Nodes)}
 }
 
 func (c *call) loadID() meta.LoadID { return meta.LoadID(c.r.PathValue("id")) }

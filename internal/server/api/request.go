@@ -88,6 +88,10 @@ func (s *server) decode(c *call, into any) error {
 	if c.byPartner() {
 		limit = maxPartnerBodyBytes
 	}
+	return s.decodeUpTo(c, limit, into)
+}
+
+func (s *server) decodeUpTo(c *call, limit int, into any) error {
 	return s.withBody(c, limit, func(body []byte) error {
 		if err := input.CheckDepth(body); err != nil {
 			return err

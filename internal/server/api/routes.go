@@ -85,6 +85,9 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/loads/{id}/renew", roles: admins, handle: s.renewLoad},
 		{pattern: "POST /v1/loads/{id}/finish", roles: admins, handle: s.finishLoad},
 		{pattern: "DELETE /v1/loads/{id}", roles: admins, handle: s.abandonLoad},
+		{pattern: "POST /v1/backups", roles: admins, handle: s.beginBackup},
+		{pattern: "POST /v1/restores", roles: admins, handle: s.beginRestore},
+		{pattern: "POST /v1/restores/finish", roles: admins, handle: s.finishRestore},
 
 		{pattern: "POST /v1/exports", roles: partners, handle: s.createExport},
 		{pattern: "POST /v1/exports/batch", roles: partners, handle: s.createExports},

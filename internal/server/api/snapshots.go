@@ -15,26 +15,31 @@ func (s *server) createSnapshot(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	if err := input.CheckName("snapshot", req.Name); err != nil {
-		return err
-	}
-	lease, err := input.Seconds("lease_s", req.LeaseSeconds, defaultLease)
+	snapshot, created, err := s.takeSnapshot(c, req)
 	if err != nil {
 		return err
 	}
+	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
+}
+
+func (s *server) takeSnapshot(c *call, req client.SnapshotRequest) (snapshot meta.Snapshot, created bool, _ error) {
+	if err := input.CheckName("snapshot", req.Name); err != nil {
+		return snapshot, false, err
+	}
+	lease, err := input.Seconds("lease_s", req.LeaseSeconds, defaultLease)
+	if err != nil {
+		return snapshot, false, err
+	}
 	if len(req.Tables) == 0 {
-		return base.Errorf(base.BadRequest, `a snapshot needs at least one table in "tables"`)
+		return snapshot, false, base.Errorf(base.BadRequest, `a snapshot needs at least one table in "tables"`)
 	}
 	if err := s.refresh(c); err != nil {
-		return err
+		return snapshot, false, err
 	}
 	tables := distinct(req.Tables)
 	end := s.beginChange(c, "snapshot created", "snapshot", req.Name, "tables", req.Tables)
-	snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), c.origin(req.Name, tables, lease), req.Name, tables, lease)
-	if end(created, err, "snapshot_ts", snapshot.TS.String()) != nil {
-		return err
-	}
-	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
+	snapshot, created, err = s.Cluster.CreateSnapshot(c.ctx(), c.origin(req.Name, tables, lease), req.Name, tables, lease)
+	return snapshot, created, end(created, err, "snapshot_ts", snapshot.TS.String())
 }
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

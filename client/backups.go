@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// BackupRequest asks for the instant of a backup.
+type BackupRequest struct {
+	// Snapshot names a snapshot of every table, which is created unless it exists.
+	Snapshot     string   `json:"snapshot"`
+	LeaseSeconds *float64 `json:"lease_s,omitempty"`
+}
+
+// Backup is all that a cluster holds but its rows, which are exported from the snapshot. A cluster without tables takes no snapshot.
+type Backup struct {
+	Snapshot     string        `json:"snapshot"`
+	SnapshotTS   Timestamp     `json:"snapshot_ts,string"`
+	SnapshotTime time.Time     `json:"snapshot_time,omitzero"`
+	Tables       []BackupTable `json:"tables,omitempty"`
+	Settings     Settings      `json:"settings"`
+}
+
+// BackupTable is a table as it was at a backup's instant.
+type BackupTable struct {
+	Definition Table `json:"definition"`
+	Rows       int64 `json:"rows"`
+	// Bytes is the length of its NDJSON. Soon after a change of columns it is only an estimate.
+	Bytes int64 `json:"bytes"`
+}
+
+// Settings are what a restore brings into a new cluster besides the tables.
+type Settings struct {
+	Keys      []HashedKey       `json:"keys,omitempty"`
+	Schedules []ScheduleRequest `json:"schedules,omitempty"`
+	// SigningKey is the seed of the Ed25519 key that signs manifests. Whoever has it can forge one.
+	SigningKey []byte `json:"signing_key,omitempty"`
+}
+
+// HashedKey is an API key with the SHA-256 of its secret.
+type HashedKey struct {
+	Key
+	Hash       []byte      `json:"hash"`
+	OldSecrets []OldSecret `json:"old_secrets,omitempty"`
+}
+
+// OldSecret is the SHA-256 of a secret that a rotation has replaced, and the end of its overlap.
+type OldSecret struct {
+	Hash      []byte    `json:"hash"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// Without returns the settings with some tables taken out of partners' grants and of schedules. A schedule that has no other table goes too.
+func (s Settings) Without(gone func(table string) bool) Settings {
+	s.Keys, s.Schedules = slices.Clone(s.Keys), slices.Clone(s.Schedules)
+	for i := range s.Keys {
+		if k := &s.Keys[i]; k.Role == "partner" { // to any other role, an empty list would open every table
+			k.Tables = slices.DeleteFunc(slices.Clone(k.Tables), gone)
+			k.Grants = slices.DeleteFunc(slices.Clone(k.Grants), func(g Grant) bool { return gone(g.Table) })
+		}
+	}
+	for i := range s.Schedules {
+		s.Schedules[i].Tables = slices.DeleteFunc(slices.Clone(s.Schedules[i].Tables), gone)
+	}
+	s.Schedules = slices.DeleteFunc(s.Schedules, func(r ScheduleRequest) bool { return len(r.Tables) == 0 })
+	return s
+}
+
+// BeginBackup takes a snapshot of every table, and describes the cluster. The caller exports the tables, and then deletes the snapshot.
+// It fails with [ConditionFailed] if a table that has a [Grant] has been altered or replaced since the snapshot was taken.
+func (c *Client) BeginBackup(ctx context.Context, req BackupRequest) (Backup, error) {
+	return exchange[Backup](ctx, c, call{method: http.MethodPost, path: "/v1/backups", effect: idempotent, admin: true}, req)
+}
+
+// RestoreRequest asks for a load of each of some tables.
+type RestoreRequest struct {
+	// ID stands for the rows that will be sent, as a hash of the backup does. A request with the same ID gets the
+	// loads that are under way, with the parts that they have. One with another ID ends them, and begins its own.
+	ID     string  `json:"id"`
+	Tables []Table `json:"tables,omitempty"`
+	// Replace lets tables exist. Such a table keeps its definition, which must have the same key and be able to take the rows.
+	Replace      bool     `json:"replace,omitempty"`
+	LeaseSeconds *float64 `json:"lease_s,omitempty"` // the default is an hour
+}
+
+// Restore is some loads that are renewed, abandoned and finished together.
+type Restore struct {
+	ID    string        `json:"id"`
+	Loads []RestoreLoad `json:"loads,omitempty"` // in the order of the request's tables
+	// NewCluster says that the cluster had never had a table when the restore began. Only then does it take [Settings].
+	NewCluster bool `json:"new_cluster"`
+}
+
+// RestoreLoad is a load, with the definition that its rows must fit.
+type RestoreLoad struct {
+	Load       Load  `json:"load"`
+	Definition Table `json:"definition"`
+}
+
+// RestoreEnd is the body of the request that finishes a restore.
+type RestoreEnd struct {
+	Loads    []string `json:"loads,omitempty"`
+	Settings Settings `json:"settings"`
+}
+
+// BeginRestore creates hidden tables for [Client.SendParts] to fill: all of them, or none.
+func (c *Client) BeginRestore(ctx context.Context, req RestoreRequest) (Restore, error) {
+	return exchange[Restore](ctx, c, call{method: http.MethodPost, path: "/v1/restores", effect: idempotent, admin: true}, req)
+}
+
+// FinishRestore is [Client.FinishLoad] for all of a restore's loads, in one step that also gives a new cluster the settings.
+// That cluster keeps its own keys and schedules where the names are the same.
+func (c *Client) FinishRestore(ctx context.Context, restore Restore, settings Settings) error {
+	end := RestoreEnd{Settings: settings}
+	for _, l := range restore.Loads {
+		end.Loads = append(end.Loads, l.Load.ID)
+	}
+	err := c.send(ctx, call{method: http.MethodPost, path: "/v1/restores/finish", effect: idempotent, admin: true}, end)
+	for _, l := range restore.Loads {
+		c.routes.Delete(l.Load.Table)
+	}
+	return err
+}

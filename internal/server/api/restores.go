@@ -1,0 +1,113 @@
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/server/input"
+)
+
+// defaultRestoreLease is how long a restore that was killed can be resumed.
+const defaultRestoreLease = time.Hour
+
+// Restores begins and finishes several loads at once.
+type Restores interface {
+	// BeginRestore returns a load for each table, and whether the cluster was new when the first of them began.
+	BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) (loads []meta.HiddenTable, newCluster bool, _ error)
+	FinishRestore(ctx context.Context, o *meta.Origin, r meta.FinishRestore) (swapped bool, _ error)
+}
+
+func (s *server) beginRestore(c *call) error {
+	var req client.RestoreRequest
+	if err := s.decodeUpTo(c, maxTxnBytes, &req); err != nil {
+		return err
+	}
+	if err := input.CheckName("restore", req.ID); err != nil {
+		return err
+	}
+	lease, err := input.Seconds("lease_s", req.LeaseSeconds, defaultRestoreLease)
+	if err != nil {
+		return err
+	}
+	restore := meta.BeginRestore{ID: meta.RestoreID(req.ID), Random: strings.ToLower(rand.Text()), Replace: req.Replace, Lease: lease}
+	var names []string
+	for i, def := range req.Tables {
+		table, err := schema.Compile(def)
+		if err != nil {
+			return input.At("tables", i, err)
+		}
+		restore.Tables, names = append(restore.Tables, table.Definition()), append(names, def.Name)
+	}
+	if len(distinct(names)) < len(names) {
+		return base.Errorf(base.BadRequest, `"tables" has a name twice`)
+	}
+	end := s.beginChange(c, "restore begun", "restore", req.ID, "tables", names, "replace", req.Replace)
+	loads, newCluster, err := s.Cluster.BeginRestore(c.ctx(), c.origin(req), restore)
+	if end(true, err) != nil {
+		return err
+	}
+	answer := client.Restore{ID: req.ID, NewCluster: newCluster}
+	for _, l := range loads {
+		l.Lease = lease
+		answer.Loads = append(answer.Loads, client.RestoreLoad{Load: describeLoad(c.view, l), Definition: l.Table.Definition})
+	}
+	return s.replyLong(c, len(loads), func() any { return answer })
+}
+
+func (s *server) finishRestore(c *call) error {
+	var req client.RestoreEnd
+	if err := s.decodeUpTo(c, maxTxnBytes, &req); err != nil {
+		return err
+	}
+	restore := meta.FinishRestore{SigningKey: req.Settings.SigningKey}
+	if n := len(restore.SigningKey); n != 0 && n != ed25519.SeedSize {
+		return base.Errorf(base.BadRequest, `"signing_key" must have %d bytes, not %d`, ed25519.SeedSize, n)
+	}
+	var tables, keys []string
+	for _, id := range req.Loads {
+		restore.Loads, tables = append(restore.Loads, meta.LoadID(id)), append(tables, meta.LoadID(id).Table())
+	}
+	if len(distinct(tables)) < len(tables) {
+		return base.Errorf(base.BadRequest, `"loads" has two of one table`)
+	}
+	for i, given := range req.Settings.Keys {
+		key, err := hashedKeyOf(given)
+		if err != nil {
+			return input.At("keys", i, err)
+		}
+		restore.Keys, keys = append(restore.Keys, key), append(keys, key.Name)
+	}
+	for i, given := range req.Settings.Schedules {
+		schedule, err := scheduleOf(given)
+		if err != nil {
+			return input.At("schedules", i, err)
+		}
+		restore.Schedules = append(restore.Schedules, schedule)
+	}
+	end := s.beginChange(c, "restore finished", "tables", tables, "keys_offered", keys)
+	return c.replyDone(end(s.Cluster.FinishRestore(c.ctx(), c.origin(req), restore)))
+}
+
+func hashedKeyOf(given client.HashedKey) (meta.Key, error) {
+	key, err := keyOf(given.Key)
+	if err != nil {
+		return key, err
+	}
+	if len(given.Hash) != sha256.Size || slices.ContainsFunc(given.OldSecrets, func(old client.OldSecret) bool { return len(old.Hash) != sha256.Size }) {
+		return key, base.Errorf(base.BadRequest, `each "hash" must have %d bytes`, sha256.Size)
+	}
+	key.Hash, key.Expired = [sha256.Size]byte(given.Hash), given.Expired
+	for _, old := range given.OldSecrets {
+		key.OldSecrets = append(key.OldSecrets, meta.OldSecret{Hash: [sha256.Size]byte(old.Hash), ExpiresAt: old.ExpiresAt})
+	}
+	return key, nil
+}
