@@ -2,7 +2,8 @@ package export
 
 import (
 	"context"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -14,8 +15,6 @@ import (
 // A node that takes over goes on after the last part that is listed.
 
 const (
-	// reportEvery is how long a finished part may wait for others to be listed with.
-	reportEvery = 100 * time.Millisecond
 	// planningWindow is how many sections are asked for their pieces at once.
 	planningWindow = 16
 	// partsPerNode is how many parts are asked for at once, for each node that makes them. The parts of one section are made on one node, so it takes several sections to give each node work.
@@ -36,10 +35,9 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 		return err
 	}
 	ctx = f.withRank(ctx)
-	report := &meta.PartsReport{Of: job.PartsID}
-	rest, offset := f.rows.Span, int64(0)
+	listed, rest, offset := 0, f.rows.Span, int64(0)
 	for {
-		page, err := s.source.Parts(ctx, meta.PartsQuery{Of: report.Of, From: report.From, Most: partsPerPage})
+		page, err := s.source.Parts(ctx, meta.PartsQuery{Of: job.PartsID, From: listed, Most: partsPerPage})
 		if err != nil {
 			return err
 		} else if len(page) == 0 {
@@ -49,9 +47,9 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 		if last.IsLast() {
 			return nil
 		}
-		report.From, rest.Start, offset = report.From+len(page), last.Span.End, last.End()
+		listed, rest.Start, offset = listed+len(page), last.Span.End, last.End()
 	}
-	planned, err := f.planParts(ctx, job, rest, layout.PartBytes(f.rows.Totals, v.SegmentBytes))
+	planned, err := f.planParts(ctx, job, rest, layout.PartBytes(waiting.TextBytes, v.SegmentBytes))
 	if err != nil {
 		return err
 	}
@@ -64,18 +62,37 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 		})
 		return p, err
 	}
-	count, reported := report.From+len(planned), time.Now()
-	return pace.InOrder(ctx, planned, func() int { return int(job.window.Load()) }, describe, func(p meta.Part) error {
-		p.Offset, offset = offset, offset+p.Bytes
-		report.Parts = append(report.Parts, p)
-		job.percent.Store(int32(min(99, 100*(report.From+len(report.Parts))/count)))
-		if !p.IsLast() && len(report.Parts) < meta.MaxReportedParts && time.Since(reported) < reportEvery {
-			return nil
-		}
-		err := s.source.ReportParts(ctx, report)
-		report, reported = &meta.PartsReport{Of: report.Of, From: report.From + len(report.Parts)}, time.Now()
-		return err
+	group, ctx := errgroup.WithContext(ctx)
+	made, done, count := make(chan meta.Part, meta.MaxReportedParts-1), listed, listed+len(planned)
+	group.Go(func() error { return s.listParts(ctx, job.PartsID, listed, made) })
+	group.Go(func() error {
+		defer close(made)
+		return pace.InOrder(ctx, planned, func() int { return int(job.window.Load()) }, describe, func(p meta.Part) error {
+			p.Offset, offset, done = offset, offset+p.Bytes, done+1
+			job.percent.Store(int32(min(99, 100*done/count)))
+			select {
+			case made <- p:
+			case <-ctx.Done():
+			}
+			return context.Cause(ctx)
+		})
 	})
+	return group.Wait()
+}
+
+// listParts reports parts to the meta group. Each report has all that were made during the one before.
+func (s *Service) listParts(ctx context.Context, of meta.PartsID, from int, made <-chan meta.Part) error {
+	for first := range made {
+		report := &meta.PartsReport{Of: of, From: from, Parts: meta.Parts{first}}
+		for range len(made) {
+			report.Parts = append(report.Parts, <-made)
+		}
+		if err := s.source.ReportParts(ctx, report); err != nil {
+			return err
+		}
+		from += len(report.Parts)
+	}
+	return nil
 }
 
 // planParts returns the rows of each part in a span, which begins where a part does and runs to the end.
@@ -102,4 +119,21 @@ func (f *File) planParts(ctx context.Context, job *preparing, span base.Span, pa
 		return nil
 	})
 	return parts, err
+}
+
+// mostListedParts bounds the lists in the meta group, to about 350 MB. That is fifty different exports of 5 TB.
+const mostListedParts = 2 << 20
+
+// listsWithRoom returns the lists of parts that may be made: those of the oldest exports, as far as they fit. The others wait until some export ends.
+func listsWithRoom(v *meta.View) map[meta.PartsID]bool {
+	lists, parts := map[meta.PartsID]bool{}, int64(0)
+	for e := range v.Served {
+		if e.Encoder == "" || lists[e.PartsID()] {
+			continue
+		}
+		if most := 1 + e.TextBytes/layout.PartBytes(e.TextBytes, v.SegmentBytes); parts == 0 || e.Sized() || parts+most <= mostListedParts {
+			lists[e.PartsID()], parts = true, parts+most
+		}
+	}
+	return lists
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -18,8 +19,11 @@ import (
 const (
 	// A node asks the meta group for partsPerPage at a time, and remembers keptPartPages: about 30 MB, for three tables of 5 TB.
 	partsPerPage, keptPartPages = 128, 1024
+	// A reader has partsAhead made in advance, and a node's readers at most mostPartsAhead.
+	partsAhead, mostPartsAhead = 4, 64
 	// NextPartWait is how long a listing waits for a part that is being made.
-	NextPartWait = 10 * time.Second
+	NextPartWait   = 10 * time.Second
+	leastPollPause = 20 * time.Millisecond
 )
 
 // Part is one of a file's parts.
@@ -59,7 +63,7 @@ func (f *File) Parts(ctx context.Context, from, most int) (list []Part, err erro
 		case len(list) > 0:
 			return list, nil
 		case time.Since(began) < NextPartWait:
-			err = wait.For(w.ctx, min(reportEvery/10+time.Since(began)/2, 2*reportEvery))
+			err = wait.For(w.ctx, leastPollPause+time.Since(began)/4)
 		default:
 			err = f.export.StillPreparing()
 		}
@@ -90,7 +94,7 @@ func (f *File) partsFrom(ctx context.Context, number int) (_ meta.Parts, err err
 }
 
 // partAt returns the part that holds an offset. The length of the list may not be known yet, so the search begins with steps that double.
-func (f *File) partAt(ctx context.Context, offset int64) (*meta.Part, error) {
+func (f *File) partAt(ctx context.Context, offset int64) (_ *meta.Part, number int, _ error) {
 	for low, high := 0, f.export.Parts; low < high || high == 0; {
 		probe := low + (high-low)/2
 		if high == 0 {
@@ -100,29 +104,55 @@ func (f *File) partAt(ctx context.Context, offset int64) (*meta.Part, error) {
 		run, err := f.partsFrom(ctx, probe)
 		switch {
 		case err != nil && (probe == low || !errors.Is(err, errUnlisted)):
-			return nil, err
+			return nil, 0, err
 		case err != nil || offset < run[0].Offset:
 			high = probe
 			continue
 		}
 		for i := range run {
 			if offset < run[i].End() {
-				return &run[i], nil
+				return &run[i], probe + i, nil
 			}
 		}
 		low = probe + len(run)
 	}
-	return nil, errUnlisted
+	return nil, 0, errUnlisted
 }
 
 // chunkAt is [File.pieceAt] for a file of parts.
 func (f *File) chunkAt(ctx context.Context, offset int64) (filePiece, error) {
-	p, err := f.partAt(ctx, offset)
+	p, number, err := f.partAt(ctx, offset)
 	if err != nil {
 		return filePiece{}, f.explain(err, offset+1)
 	}
+	if offset == p.Offset && !p.IsLast() && f.export.Sized() {
+		f.makeAhead(number)
+	}
 	start := offset - (offset-p.Offset)%piece.ChunkBytes
 	return filePiece{Extent: p.Extent, start: start, end: min(start+piece.ChunkBytes, p.End()), part: p}, f.checkHeld(p.Span.Start)
+}
+
+// makeAhead has the homes of the parts after one make those again, if they have lost them. Otherwise a client that reads one part at a time would wait for each.
+// It asks only for the one that the part before has not asked for.
+func (f *File) makeAhead(number int) {
+	s, first := f.service, number+partsAhead
+	if number == 0 {
+		first = 1
+	}
+	for next := first; next <= number+partsAhead && next < f.export.Parts; next++ {
+		s.makingAhead.TryGo(func() error {
+			ctx, cancel := context.WithTimeout(f.withRank(context.Background()), aheadTimeout)
+			defer cancel()
+			s.logPanic(contain.Call(func() error {
+				run, err := f.partsFrom(ctx, next)
+				if err == nil {
+					_, err = s.supplier.Describe(ctx, f.partRequest(&run[0], 0, 0))
+				}
+				return err // a client that needs the part will try again
+			}))
+			return nil
+		})
+	}
 }
 
 // partRequest returns the request for one of a part's chunks.

@@ -76,9 +76,10 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 	defer p.mu.Unlock()
 	mine, shortest, live := map[meta.PartsID]*preparing{}, map[layout.Instant]*preparing{}, s.source.LiveNodes()
 	var encoding []*preparing
+	room := listsWithRoom(v)
 	for e := range v.Served {
 		at, name := awaitedBy(e)
-		if !e.Preparing() || supply.Choose(live, name).ID != s.source.Self() {
+		if !e.Preparing() || at.Encoder != "" && !room[at] || supply.Choose(live, name).ID != s.source.Self() {
 			continue
 		}
 		if mine[at] == nil {
@@ -130,7 +131,12 @@ func (s *Service) start(ctx context.Context, m *preparing) {
 		work = s.encode
 	}
 	s.preparer.ended.Go(func() {
-		_ = s.persist(ctx, m, func(int) error { return work(ctx, m) }) // it fails only once it has been stopped
+		// It is stopped once no export waits. If one still does, that came after the report, and in place of those that the work began for.
+		for s.persist(ctx, m, func(int) error { return work(ctx, m) }) == nil {
+			if wait.For(ctx, 2*sweepEvery) != nil {
+				return
+			}
+		}
 	})
 }
 

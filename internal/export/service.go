@@ -32,6 +32,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -90,6 +91,7 @@ type Service struct {
 	entitled              entitlements
 	activity              activity
 	downloads             sync.Map // has each *download that may be broken off
+	makingAhead           errgroup.Group
 	prefetcher            prefetcher
 	preparer              preparer
 	reading, small, ahead *piece.Pool
@@ -131,6 +133,7 @@ func New(cfg Config) (*Service, error) {
 		views:       make(chan *meta.View, 1),
 		preparer:    preparer{changed: make(chan struct{}, 1), following: wait.NewLine(followingCalls)},
 	}
+	s.makingAhead.SetLimit(mostPartsAhead)
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
 	s.pacer = pace.New(cfg.Governor, s.metrics)

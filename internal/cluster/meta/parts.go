@@ -77,9 +77,10 @@ func (e *Export) PartName(number int) string {
 }
 
 // PartNumber is the inverse of [Export.PartName]. It does not say that there are so many parts.
-func (e *Export) PartNumber(name string) (number int, ok bool) {
+func (e *Export) PartNumber(name string) (_ int, ok bool) {
+	var number uint32
 	_, err := fmt.Sscanf(name, "part-%d-", &number)
-	return number, err == nil && number >= 0 && name == e.PartName(number)
+	return int(number), err == nil && name == e.PartName(int(number))
 }
 
 // key returns where the report is stored that ends before some number.

@@ -57,6 +57,9 @@ type Cluster struct {
 	Sections []base.Extent
 	Pieces   []base.Extent // the last is empty if RowsPerPiece divides Rows
 
+	// FutileReports is how many of the next reports of a measurement or of parts have no effect.
+	FutileReports atomic.Int64
+
 	keys   []base.Key
 	ranges []meta.Range
 

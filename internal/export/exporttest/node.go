@@ -85,6 +85,9 @@ func (n *Node) Sections(_ context.Context, at layout.Instant) ([]base.Extent, er
 
 // ReportMeasurement implements [export.Source].
 func (n *Node) ReportMeasurement(_ context.Context, m *meta.Measurement) error {
+	if n.cluster.FutileReports.Add(-1) >= 0 {
+		return nil
+	}
 	n.cluster.measured.LoadOrStore(m.Recipe, m.Sections)
 	n.cluster.Change(func(catalog *meta.Catalog) { catalog.Measure(m) })
 	return nil
@@ -92,6 +95,9 @@ func (n *Node) ReportMeasurement(_ context.Context, m *meta.Measurement) error {
 
 // ReportParts implements [export.Source].
 func (n *Node) ReportParts(_ context.Context, r *meta.PartsReport) error {
+	if n.cluster.FutileReports.Add(-1) >= 0 {
+		return nil
+	}
 	n.cluster.Change(func(catalog *meta.Catalog) {
 		listed := n.cluster.parts[r.Of]
 		listed = append(listed, r.Parts[min(len(listed)-r.From, len(r.Parts)):]...)

@@ -10,9 +10,9 @@ import (
 // That amount is 8 segments, which is 32 MiB by default, and grows to 32 in an export that would have more than usualParts.
 const leastPartSegments, mostPartSegments, usualParts = 8, 32, 16 << 10
 
-// PartBytes returns how much NDJSON completes a part, in an export with some totals.
-func PartBytes(all base.Totals, segmentBytes int64) int64 {
-	return min(max(textBytes(all)/usualParts, leastPartSegments*segmentBytes), mostPartSegments*segmentBytes)
+// PartBytes returns how much NDJSON completes a part, in an export with so much text.
+func PartBytes(allText, segmentBytes int64) int64 {
+	return min(max(allText/usualParts, leastPartSegments*segmentBytes), mostPartSegments*segmentBytes)
 }
 
 // AddToParts adds the next piece that has rows to the parts that tile a span. They begin as one part with no rows.

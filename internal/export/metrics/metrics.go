@@ -37,7 +37,7 @@ func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
 		Sorted:       counter("sorted_bytes_total", "Bytes of stored rows checked and put into sorted copies, for slices."),
 		Sifted:       counter("sifted_bytes_total", "Bytes of stored rows read from sorted copies."),
 		Measured:     counter("measured_bytes_total", "Bytes of slices measured while their exports were preparing, as NDJSON."),
-		Encoded:      counter("encoded_bytes_total", "Bytes put into parts, before compression."),
+		Encoded:      counter("encoded_bytes_total", "Bytes of stored rows made into parts."),
 		Parts:        counter("parts_made_total", "Parts made, or made again."),
 		Unpacked:     counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
 		CacheRead:    counter("cache_read_bytes_total", "Compressed bytes read from the cache."),

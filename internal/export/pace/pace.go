@@ -37,7 +37,7 @@ const (
 	Packing         // them into a sorted copy; it is charged, and not counted
 	Sifting         // the rows of a sorted copy
 	Measuring       // a slice's rows, as NDJSON
-	Encoding        // the pages or the text of a part
+	Encoding        // stored rows as a part, and checking them
 	Comparing
 	Inspecting
 	Unpacking
@@ -51,7 +51,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Sifting: 1, Measuring: 1.5, Encoding: 4,
+	Sorting: 5, Packing: 1, Sifting: 1, Measuring: 1.5, Encoding: 7,
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 

@@ -10,11 +10,12 @@ import (
 // ChunkBytes is the length of each of a part's chunks but the last.
 const ChunkBytes = 16 * SliceBytes
 
-// AppendPart adds the frames of a whole part.
-func (f Frames) AppendPart(part []byte) Frames {
+// AppendPart adds the frames of a whole part, and passes the bytes of each to a function.
+func (f Frames) AppendPart(part []byte, each func(slice []byte)) Frames {
 	f = SpareFrames.Grow(f, int64(len(part)+(len(part)/SliceBytes+1)*frameHeaderLen))
 	for slice := range slices.Chunk(part, SliceBytes) {
 		f = f.Append(len(slice), func(dst []byte) []byte { return append(dst, slice...) })
+		each(slice)
 	}
 	return f
 }

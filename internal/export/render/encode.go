@@ -36,24 +36,22 @@ func (n *Renderer) Encode(
 	ctx context.Context, table *schema.Table, req piece.Request, rows func(yield func(schema.Row) error) error, b *piece.Buffer,
 ) (made piece.Encoded, err error) {
 	var w partWriter
-	encoding := n.pacer.NewMeter(pace.Encoding)
-	paced := func(bytes int) error { return encoding.Add(ctx, bytes) }
 	switch req.Part.Encoder {
 	case base.Parquet:
 		parquet := spareParquetWriters.Get().(*parquetfile.PartWriter)
 		defer spareParquetWriters.Put(parquet)
-		w, err = parquet, parquet.Begin(parquetfile.Part{Table: table, Totals: req.Part.Totals, Labels: labelsOf(table, req.TS), Pace: paced})
+		w, err = parquet, parquet.Begin(parquetfile.Part{Table: table, Totals: req.Part.Totals, Labels: labelsOf(table, req.TS), GiveWay: n.pacer.GiveWay})
 	case base.Zstd:
 		text := spareZstdWriters.Get().(*zstdWriter)
 		defer spareZstdWriters.Put(text)
-		w, err = text, text.begin(table, req.Format, req.Part.IsFirst, paced)
+		w, err = text, text.begin(table, req.Format, req.Part.IsFirst)
 	default:
 		err = ErrOtherBytes
 	}
 	if err != nil {
 		return made, err
 	}
-	left := req.Want.Rows
+	left, encoding := req.Want.Rows, n.pacer.NewMeter(pace.Encoding)
 	keyOf := func(row schema.Row) base.Key { return base.RowKey(req.Span.Start.Table(), table.AppendKey(nil, row)) }
 	err = rows(func(row schema.Row) error {
 		if left == req.Want.Rows {
@@ -64,7 +62,10 @@ func (n *Renderer) Encode(
 		} else if left < 0 {
 			return errSurplus
 		}
-		return w.Add(row)
+		if err := w.Add(row); err != nil {
+			return err
+		}
+		return encoding.Add(ctx, len(row))
 	})
 	if err != nil {
 		return made, err
@@ -73,7 +74,12 @@ func (n *Renderer) Encode(
 	if err != nil {
 		return made, err
 	}
-	made.Bytes, made.SHA256, b.Frames = int64(len(part)), sha256.Sum256(part), b.Frames.AppendPart(part)
+	hash := sha256.New()
+	b.Frames = b.Frames.AppendPart(part, func(slice []byte) {
+		hash.Write(slice)
+		n.pacer.GiveWay()
+	})
+	made.Bytes, made.SHA256 = int64(len(part)), [sha256.Size]byte(hash.Sum(nil))
 	n.metrics.Parts.Inc()
 	return made, encoding.Finish(ctx)
 }
@@ -88,7 +94,6 @@ func labelsOf(table *schema.Table, ts base.Timestamp) map[string]string {
 type zstdWriter struct {
 	table   *schema.Table
 	format  base.Format
-	pace    func(bytes int) error
 	encoder *zstd.Encoder
 	line    []byte
 	out     bytes.Buffer
@@ -97,7 +102,7 @@ type zstdWriter struct {
 // zstdWindow is within what every decoder takes unasked.
 const zstdWindow = 1 << 20
 
-func (w *zstdWriter) begin(table *schema.Table, f base.Format, withHeader bool, pace func(int) error) (err error) {
+func (w *zstdWriter) begin(table *schema.Table, f base.Format, withHeader bool) (err error) {
 	if w.encoder == nil {
 		w.encoder, err = zstd.NewWriter(nil,
 			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindow), zstd.WithZeroFrames(true), zstd.WithEncoderConcurrency(1))
@@ -105,7 +110,7 @@ func (w *zstdWriter) begin(table *schema.Table, f base.Format, withHeader bool, 
 			return err
 		}
 	}
-	w.table, w.format, w.pace = table, f, pace
+	w.table, w.format = table, f
 	w.out.Reset()
 	if w.encoder.Reset(&w.out); withHeader {
 		_, err = w.encoder.Write(table.Header(f))
@@ -115,10 +120,8 @@ func (w *zstdWriter) begin(table *schema.Table, f base.Format, withHeader bool, 
 
 func (w *zstdWriter) Add(row schema.Row) error {
 	w.line = w.table.AppendLine(w.line[:0], w.format, row)
-	if _, err := w.encoder.Write(w.line); err != nil {
-		return err
-	}
-	return w.pace(len(w.line))
+	_, err := w.encoder.Write(w.line)
+	return err
 }
 
 func (w *zstdWriter) Finish() ([]byte, error) {

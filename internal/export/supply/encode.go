@@ -41,13 +41,16 @@ func (l partLanes) of(req piece.Request) *wait.Line {
 	return l.long
 }
 
+// A cache that is less than roomToMakeAhead times a part's NDJSON would lose what is being read, if the parts after that were made in advance.
+const roomToMakeAhead = 8
+
 // partID names a whole part.
 type partID struct {
 	piece.ID
 	ts base.Timestamp
 }
 
-// Describe has a part made and cached at its home, unless it has been already.
+// Describe has a part made and cached at its home, unless it has been already. For a part that is listed, it only sees to it that the cache has the first chunk.
 func (s *Supplier) Describe(ctx context.Context, req piece.Request) (piece.Encoded, error) {
 	home := func() meta.Node { return s.Home(req.Piece()) }
 	got, err := s.askInTurn(ctx, home, func(node meta.Node) (got derived, err error) {
@@ -62,6 +65,12 @@ func (s *Supplier) Describe(ctx context.Context, req piece.Request) (piece.Encod
 
 func (s *Supplier) describe(ctx context.Context, req piece.Request, _ *piece.Buffer) (res piece.Result, err error) {
 	err = s.inTurnOfPart(ctx, req, func(whole *piece.Buffer) (err error) {
+		if req.Part.SHA256 != [32]byte{} {
+			if !s.cache.Has(req) && s.cache.Limit() >= roomToMakeAhead*req.Part.Totals.In[base.NDJSON].Bytes {
+				_, err = s.makePart(ctx, req, whole)
+			}
+			return err
+		}
 		id, known := partID{req.Piece(), req.TS}, false
 		if res.Encoded, known = s.descriptions.Get(id); known {
 			return nil
@@ -212,13 +221,20 @@ func (s *Supplier) piecesIn(ctx context.Context, ts base.Timestamp, span base.Sp
 }
 
 func (s *Supplier) scanPieces(ctx context.Context, table *schema.Table, part piece.Request, pieces []base.Extent, yield func(schema.Row) error) error {
-	for _, p := range pieces {
-		req := storedRequest(part.TS, p, part.Round)
+	scan := func(req piece.Request, yield func(schema.Row) error) error {
 		got, err := s.scanStored(ctx, table, req, yield)
-		if err == nil {
-			err = s.checkRows(req.TS, req.Span, got, req.Want)
-		}
 		if err != nil {
+			return err
+		}
+		return s.checkRows(req.TS, req.Span, got, req.Want)
+	}
+	for _, p := range pieces {
+		// Rows that have been yielded cannot be taken back. So a retry first finds sound replicas for each piece, or it would need luck with all pieces at once.
+		req := storedRequest(part.TS, p, part.Round)
+		for part.Round > 0 && req.Round < part.Round+scanRounds && scan(req, func(schema.Row) error { return nil }) != nil {
+			req.Round++
+		}
+		if err := scan(req, yield); err != nil {
 			return err
 		}
 	}

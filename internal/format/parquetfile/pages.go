@@ -14,8 +14,7 @@ import (
 type pageWriter struct {
 	compressor *compressor
 	dictionary dictionary
-	indexes    []int32               // into the dictionary, of the column's values
-	pace       func(bytes int) error // may be nil
+	indexes    []int32 // into the dictionary, of the column's values
 
 	body, runs, packed []byte // kept for their room
 }
@@ -103,11 +102,6 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 
 // appendPage compresses a page, completes its header, and counts it in its chunk.
 func (w *pageWriter) appendPage(dst []byte, chunk *format.ColumnMetaData, run *choice, header format.PageHeader, body []byte) (_ []byte, err error) {
-	if w.pace != nil {
-		if err := w.pace(len(body)); err != nil {
-			return nil, err
-		}
-	}
 	w.packed = w.compressor.compress(w.packed, body, run)
 	header.UncompressedPageSize, header.CompressedPageSize, header.CRC = int32(len(body)), int32(len(w.packed)), int32(crc32.ChecksumIEEE(w.packed))
 	start := len(dst)

@@ -17,11 +17,10 @@ const createdBy = "tidemark version 1.0.0 (build " + string(base.Parquet) + ")"
 
 // Part describes what a part is made from.
 type Part struct {
-	Table  *schema.Table
-	Totals base.Totals
-	Labels map[string]string // go into the footer
-	// Pace is told the length of each page before that is compressed. Its error stops the writer.
-	Pace func(bytes int) error
+	Table   *schema.Table
+	Totals  base.Totals
+	Labels  map[string]string // go into the footer
+	GiveWay func()            // is called before each page is compressed
 }
 
 // PartWriter makes whole files of stored rows, in memory. The bytes depend only on the [Part] and its rows.
@@ -37,11 +36,14 @@ type PartWriter struct {
 	vectors []schema.Vector
 	waiting int // bytes of the rows in vectors
 	columns []partColumn
-	pages   pageWriter
+	pages   partPages
 }
 
 // batchBytes of rows are taken apart into vectors at a time.
 const batchBytes = 16 << 10
+
+// Most parts are at least usualShrinkage times shorter than their NDJSON.
+const usualShrinkage = 3
 
 // Begin starts a part, and abandons any other.
 func (w *PartWriter) Begin(part Part) (err error) {
@@ -53,7 +55,7 @@ func (w *PartWriter) Begin(part Part) (err error) {
 	w.footer.CreatedBy = createdBy
 	groups := max(1, (part.Totals.In[base.NDJSON].Bytes+groupBytes/2)/groupBytes)
 	w.part, w.groups, w.groupRows, w.out = part, nil, (part.Totals.Rows+groups-1)/groups, append(w.out[:0], magic...)
-	w.rows, w.pages.pace, w.waiting = 0, part.Pace, 0
+	w.rows, w.waiting, w.pages.giveWay, w.pages.closed = 0, 0, part.GiveWay, slices.Grow(w.pages.closed[:0], int(part.Totals.In[base.NDJSON].Bytes/groups/usualShrinkage))
 	w.columns = slices.Grow(w.columns[:0], len(def.Columns))[:len(def.Columns)]
 	w.vectors = slices.Grow(w.vectors[:0], len(def.Columns))[:len(def.Columns)]
 	for i, c := range def.Columns {
@@ -90,6 +92,7 @@ func (w *PartWriter) endBatch() (err error) {
 
 func (w *PartWriter) endGroup() error {
 	entry, err := format.RowGroup{NumRows: w.rows, FileOffset: int64(len(w.out))}, w.endBatch()
+	w.out = slices.Grow(w.out, cap(w.pages.closed))
 	for i := 0; i < len(w.columns) && err == nil; i++ {
 		var chunk format.ColumnMetaData
 		w.out, chunk, err = w.columns[i].appendChunk(w.out, &w.pages)
@@ -97,7 +100,7 @@ func (w *PartWriter) endGroup() error {
 		entry.Columns = append(entry.Columns, format.ColumnChunk{MetaData: chunk})
 		entry.TotalByteSize, entry.TotalCompressedSize = entry.TotalByteSize+chunk.TotalUncompressedSize, entry.TotalCompressedSize+chunk.TotalCompressedSize
 	}
-	w.groups, w.rows = append(w.groups, entry), 0
+	w.groups, w.rows, w.pages.closed = append(w.groups, entry), 0, w.pages.closed[:0]
 	return err
 }
 

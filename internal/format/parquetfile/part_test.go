@@ -14,7 +14,7 @@ import (
 )
 
 func partOf(def schema.Definition, lines [][]byte) (Part, []schema.Row) {
-	part, rows := Part{Table: must.Get(schema.Compile(def)), Pace: func(int) error { return nil }}, make([]schema.Row, len(lines))
+	part, rows := Part{Table: must.Get(schema.Compile(def)), GiveWay: func() {}}, make([]schema.Row, len(lines))
 	for i, line := range lines {
 		rows[i] = must.Get(part.Table.ParseRow(nil, line))
 		part.Totals.Add(part.Table.Measure(rows[i]))

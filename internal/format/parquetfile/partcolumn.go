@@ -15,11 +15,18 @@ const partPageBytes = 128<<10 - batchBytes
 // widths has the length of a plain value, as a column keeps it. Strings have none.
 var widths = map[format.Type]int{format.Boolean: 1, format.Int32: 4, format.Int64: 8, format.Double: 8, format.FixedLenByteArray: fixedBytes}
 
+// partPages makes and keeps the pages of a row group's columns.
+type partPages struct {
+	pageWriter
+	giveWay func()
+	closed  []byte
+}
+
 // partColumn is one column of a part's row group. It holds only its open page uncompressed.
 type partColumn struct {
 	column // the open page
 	chunk  format.ColumnMetaData
-	pages  []byte
+	pages  [][2]int // where each lies among those of all columns
 	nulls  int64
 	choice choice
 	// extremes has, as plain values, the least and the greatest of the pages that are not in the dictionary.
@@ -88,11 +95,12 @@ func appendPlainStrings(plain []byte, v *schema.Vector) []byte {
 }
 
 // closePage encodes and compresses the open page, if it has rows.
-func (c *partColumn) closePage(w *pageWriter) error {
+func (c *partColumn) closePage(w *partPages) error {
 	if c.end.rows == 0 {
 		return nil
 	}
 	if c.interning {
+		c.plain = slices.Grow(c.plain, keyBytes)
 		if w.indexes, c.interning = c.dictionary.appendIndexes(w.indexes[:0], c.plain, widths[c.physical]); !c.interning {
 			c.choice = choice{} // values are nothing like indexes
 		}
@@ -107,7 +115,10 @@ func (c *partColumn) closePage(w *pageWriter) error {
 		return err
 	}
 	c.chunk.NumValues, c.nulls = c.chunk.NumValues+int64(c.end.rows), c.nulls+nulls
-	c.pages, err = w.appendPage(c.pages, &c.chunk, &c.choice, dataHeader(encoding, int32(c.end.rows), nulls), body)
+	start := len(w.closed)
+	w.giveWay()
+	w.closed, err = w.appendPage(w.closed, &c.chunk, &c.choice, dataHeader(encoding, int32(c.end.rows), nulls), body)
+	c.pages = append(c.pages, [2]int{start, len(w.closed)})
 	c.reset()
 	return err
 }
@@ -127,12 +138,15 @@ func (c *partColumn) noteExtremes(plain []byte) {
 }
 
 // appendChunk ends the column's row group. The offsets in its description count from the start of dst.
-func (c *partColumn) appendChunk(dst []byte, w *pageWriter) (_ []byte, _ format.ColumnMetaData, err error) {
+func (c *partColumn) appendChunk(dst []byte, w *partPages) (_ []byte, _ format.ColumnMetaData, err error) {
 	if err = c.closePage(w); err == nil && c.dictionary.len() > 0 {
 		c.noteExtremes(c.dictionary.plain)
 		dst, err = w.appendDictionary(dst, &c.chunk, c.dictionary.len(), c.dictionary.plain)
 	}
 	c.chunk.Statistics, c.chunk.DataPageOffset = c.statistics(c.extremes), int64(len(dst))
 	c.chunk.Statistics.NullCount = c.nulls
-	return append(dst, c.pages...), c.chunk, err
+	for _, page := range c.pages {
+		dst = append(dst, w.closed[page[0]:page[1]]...)
+	}
+	return dst, c.chunk, err
 }
