@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -53,14 +55,25 @@ func (o *QuickObject) Close() bool {
 	return closed && o.at == len(o.text)
 }
 
-// Name returns the name of a member, and steps to its value. Like any text of the object's, it is valid until the next Open.
-func (o *QuickObject) Name() ([]byte, bool) {
+// name returns the name of a member, and steps to its value.
+func (o *QuickObject) name() ([]byte, bool) {
 	name, kind := o.Value()
 	return name, kind == '"' && o.take(':')
 }
 
+// NameIs steps to a member's value if it has a name that needs no escapes, and is written without any.
+func (o *QuickObject) NameIs(name []byte) bool {
+	o.skipSpaces()
+	rest, n := o.text[o.at:], len(name)
+	if len(rest) < n+3 || rest[0] != '"' || rest[n+1] != '"' || rest[n+2] != ':' || string(rest[1:n+1]) != string(name) || plainLen(rest[1:]) != n {
+		return false
+	}
+	o.at += n + 3
+	return true
+}
+
 // Value returns a string without its quotes and escapes, or else a number, a boolean or a null as it is written, and the first byte of its JSON.
-// That is zero if it gives up, as it does on arrays and objects.
+// That is zero if it gives up, as it does on arrays and objects. The text is valid until the next Open.
 func (o *QuickObject) Value() (text []byte, first byte) {
 	if text, first = o.uncheckedValue(); first == '"' && !utf8.Valid(text) {
 		return nil, 0
@@ -127,7 +140,7 @@ func (p *jsonParser) readQuickly(object []byte) bool {
 			} else if i == 0 && !o.take('{') {
 				return false
 			}
-			name, known := o.Name()
+			name, known := o.name()
 			if known && (i == len(t.columns) || t.columns[i].name != string(name)) {
 				i, known = t.byName[string(name)]
 			}
@@ -143,6 +156,9 @@ func (p *jsonParser) readQuickly(object []byte) bool {
 
 func (p *jsonParser) readValueQuickly(column int) bool {
 	o, kind := &p.quick, p.table.columns[column].kind
+	if cell := o.appendUsualCell(p.data, &p.table.columns[column]); cell != nil {
+		return p.keep(column, cell) == nil
+	}
 	if kind == kindJSON {
 		document := o.text[o.at:][:documentLen(o.text[o.at:])]
 		o.at += len(document)
@@ -156,4 +172,52 @@ func (p *jsonParser) readValueQuickly(column int) bool {
 	default:
 		return p.Set(column, text) == nil
 	}
+}
+
+// appendUsualCell encodes a short integer, or a string of ASCII without escapes, in one pass. For any other value it returns nil, and stays where it is.
+func (o *QuickObject) appendUsualCell(dst []byte, c *column) []byte {
+	const safeDigits = 18 // which cannot overflow
+	switch rest := o.text[o.at:]; {
+	case c.kind == kindInt64:
+		n, digits := int64(0), 0
+		for ; digits < len(rest) && rest[digits]-'0' <= 9; digits++ {
+			n = 10*n + int64(rest[digits]-'0')
+		}
+		if digits == 0 || digits > safeDigits || digits > 1 && rest[0] == '0' {
+			return nil
+		}
+		o.at += digits
+		return binary.AppendVarint(c.appendPresent(dst), n)
+	case c.kind == kindString && len(rest) > 0 && rest[0] == '"':
+		text, f := asciiUpToQuote(rest[1:])
+		if len(text) == 0 {
+			return nil
+		}
+		o.at += len(text) + len(`""`)
+		return append(binary.AppendUvarint(c.appendPresent(dst), uint64(len(text))<<flagBits|uint64(f)), text...)
+	}
+	return nil
+}
+
+// asciiUpToQuote returns the text before the first quote and its flags, or nothing unless that is ASCII which needs no escape.
+func asciiUpToQuote(text []byte) (_ []byte, f flags) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for n := 0; n < len(text); n++ {
+		for ; n+8 < len(text); n += 8 {
+			w := binary.LittleEndian.Uint64(text[n:])
+			if stops := toEscape(w) | (((w^ones*',')-ones)|w)&highs; stops != 0 { // only the lowest is sure to be true
+				n += bits.TrailingZeros64(stops) / 8
+				break
+			}
+		}
+		switch b := text[n]; {
+		case b == '"':
+			return text[:n], f
+		case b >= utf8.RuneSelf || byteFlags[b]&needsEscape != 0:
+			return nil, 0
+		default:
+			f |= byteFlags[b]
+		}
+	}
+	return nil, 0
 }

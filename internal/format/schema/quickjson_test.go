@@ -19,7 +19,7 @@ var allKinds = must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"k"},
 var usualObjects = []string{
 	`{"k":-10,"s":"é\n\ud83d\ude00\"","f":-0.5e+3,"b":true,"d":"1.50","t":"2027-01-05T09:30:00Z","a":"2027-01-05",` +
 		`"u":"8146f8e6-2c79-43cb-8749-dfcaf2fab28f","j":{"a":[1,"}"]},"y":"eDAw"}` + "\n",
-	` { "b": false, "s": "plain", "k": 0 , "f" : null, "j": null, "\u0079": "" } `,
+	` { "b": false, "s":"plain, and long enough", "k":120 , "f" : null, "j": null, "\u0079": "" } `,
 }
 
 func agreesWithTheDecoder(t *testing.T, object []byte) (taken bool) {
@@ -33,7 +33,7 @@ func agreesWithTheDecoder(t *testing.T, object []byte) (taken bool) {
 	var o QuickObject
 	valid := o.Open(object)
 	for more := valid; more && valid; more = o.More() {
-		_, named := o.Name()
+		_, named := o.name()
 		_, first := o.Value()
 		valid = named && first != 0
 	}

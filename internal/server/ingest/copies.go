@@ -58,22 +58,22 @@ func (s *Service) sendCopies(ctx context.Context, d base.Descriptor, part *build
 	head = append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...)
 	var senders sync.WaitGroup
 	if d.Observer != 0 {
-		senders.Go(func() { _ = s.sendCopy(ctx, d.Observer, head, part.files) }) // or it is seeded later
+		senders.Go(func() { _ = s.sendCopy(ctx, d.Observer, head, part) }) // or it is seeded later
 	}
 	failures := make([]error, len(d.Replicas))
 	for i, member := range d.Replicas {
-		senders.Go(func() { failures[i] = s.sendCopy(ctx, member.ID.Node(), head, part.files) })
+		senders.Go(func() { failures[i] = s.sendCopy(ctx, member.ID.Node(), head, part) })
 	}
 	senders.Wait()
 	return cmp.Or(failures...)
 }
 
-func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, files *store.Draft) (err error) {
+func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, part *builder) (err error) {
 	body, sink := io.Pipe()
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		_, err := sink.Write(head)
-		sink.CloseWithError(errors.Join(err, files.Copy(base.WriterFunc(func(p []byte) (int, error) {
+		sink.CloseWithError(errors.Join(err, part.files.Copy(base.WriterFunc(func(p []byte) (int, error) {
 			return len(p), s.Governor.Send(ctx, party, int64(len(p)), func(from, to int64) error {
 				_, err := sink.Write(p[from:to])
 				return err
@@ -85,7 +85,7 @@ func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, fil
 	var a answer
 	if to == s.Host.Node {
 		err = s.takeCopy(ctx, body)
-	} else if a, err = s.post(ctx, to, copyPath, body); a.Err != nil {
+	} else if a, err = s.post(ctx, to, copyPath, body, int64(len(head))+sum(part.sizes)); a.Err != nil {
 		err = a.Err
 	}
 	if err != nil {
@@ -109,10 +109,7 @@ func (s *Service) takeCopy(ctx context.Context, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	var bytes int64
-	for _, size := range head.Sizes {
-		bytes += size
-	}
+	bytes := sum(head.Sizes)
 	s.arriving.Add(bytes)
 	defer s.arriving.Add(-bytes)
 	if err := s.checkRoom(0); err != nil {
@@ -144,4 +141,11 @@ func readHead(body io.Reader) (head copyHead, _ error) {
 		_, err = head.UnmarshalMsg(encoded)
 	}
 	return head, err
+}
+
+func sum(sizes []int64) (bytes int64) {
+	for _, size := range sizes {
+		bytes += size
+	}
+	return bytes
 }

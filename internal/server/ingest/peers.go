@@ -17,7 +17,8 @@ func (s *Service) route(ctx context.Context, c *call) (stored bool, _ error) {
 	if builder == s.Host.Node {
 		return s.serve(ctx, c)
 	}
-	a, err := s.post(ctx, builder, callPath, bytes.NewReader(statemachine.Encode(nil, c)))
+	encoded := statemachine.Encode(nil, c)
+	a, err := s.post(ctx, builder, callPath, bytes.NewReader(encoded), int64(len(encoded)))
 	switch {
 	case err != nil:
 		return false, errLost(c.Upload)
@@ -46,7 +47,7 @@ func reply(w http.ResponseWriter, stored bool, err error) {
 }
 
 // post waits for a peer's answer for as long as that peer is alive.
-func (s *Service) post(ctx context.Context, to base.NodeID, path string, body io.Reader) (a answer, _ error) {
+func (s *Service) post(ctx context.Context, to base.NodeID, path string, body io.Reader, size int64) (a answer, _ error) {
 	addr := s.Book.Addr(to)
 	if addr == "" {
 		return a, fmt.Errorf("node %d has no address", to)
@@ -57,6 +58,7 @@ func (s *Service) post(ctx context.Context, to base.NodeID, path string, body io
 	if err != nil {
 		return a, err
 	}
+	req.ContentLength = size
 	resp, err := s.Book.Transport.BulkClient().Do(req)
 	if err != nil {
 		return a, err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
+
+// draftStep is how much of a draft is written or read at once.
+const draftStep = 128 << 10
 
 // Draft makes files of rows that any node's store can take as they are, with [Import.AddRows]. So the rows are compressed
 // once for all of their copies. The files are only for copying: they are never synced, and a start deletes them.
@@ -24,10 +28,14 @@ type Draft struct {
 // NewDraft starts a draft. The caller must Discard it in the end.
 func (s *Store) NewDraft() *Draft { return &Draft{store: s} }
 
-// unsynced is a file that will be deleted before the disk need have it.
-type unsynced struct{ vfs.File }
+// unsynced is a file that will be deleted before the disk need have it. Pebble by itself would write each block with a system call.
+type unsynced struct {
+	vfs.File
+	buffer *bufio.Writer
+}
 
-func (unsynced) Sync() error { return nil }
+func (f unsynced) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+func (f unsynced) Sync() error                 { return f.buffer.Flush() }
 
 // Set adds a row's record. Keys must rise.
 func (d *Draft) Set(key, value []byte) error {
@@ -37,7 +45,7 @@ func (d *Draft) Set(key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		d.paths, d.writer = append(d.paths, path), d.store.newTableWriter(unsynced{file})
+		d.paths, d.writer = append(d.paths, path), d.store.newTableWriter(unsynced{file, bufio.NewWriterSize(file, draftStep)})
 	}
 	if err := d.writer.Set(key, value); err != nil || d.writer.Raw().EstimatedSize() <= importFileBytes {
 		return err
@@ -72,7 +80,7 @@ func (d *Draft) Finish() ([]int64, error) {
 
 // Copy writes the finished files to w, one after another. It is safe for concurrent use.
 func (d *Draft) Copy(w io.Writer) error {
-	buffer := make([]byte, diskStep)
+	buffer := make([]byte, draftStep)
 	for _, path := range d.paths {
 		file, err := d.store.cfg.FS.Open(path)
 		if err != nil {

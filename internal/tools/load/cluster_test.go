@@ -27,13 +27,13 @@ type fakeCluster struct {
 	writer bool
 	listed []client.Export
 
-	mu      sync.Mutex
-	table   *schema.Table
-	rows    map[string]schema.Row
-	load    *fakeLoad
-	parts   int      // of loads, so far
-	starts  []string // of all ranges but the first
-	commits [][]int  // the ranges that each touched
+	mu           sync.Mutex
+	table        *schema.Table
+	rows         map[string]schema.Row
+	load         *fakeLoad
+	loads, parts int      // so far
+	starts       []string // of all ranges but the first
+	commits      [][]int  // the ranges that each touched
 }
 
 // newCluster takes columns such as "*id int64" (in the key) and "memo string?" (nullable).

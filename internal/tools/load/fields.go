@@ -137,12 +137,11 @@ func (s *splitter) splitCSV(record []byte) (err error) {
 func (s *splitter) splitQuickly(record []byte) bool {
 	o, names := &s.quick, s.names
 	for more := o.Open(record); more; more = o.More() {
-		name, named := o.Name()
-		text, first := o.Value()
-		for len(names) > 0 && !bytes.Equal(names[0], name) {
+		for len(names) > 0 && !o.NameIs(names[0]) {
 			names = names[1:]
 		}
-		if !named || first == 0 || len(names) == 0 {
+		text, first := o.Value()
+		if first == 0 || len(names) == 0 {
 			return false
 		}
 		s.fields, names = append(s.fields, field{name: names[0], text: text, form: formOf(first)}), names[1:]

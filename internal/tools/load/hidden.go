@@ -26,6 +26,11 @@ var (
 // writeWhole puts all rows into a table, or none.
 func (j *job) writeWhole(ctx context.Context, table string) error {
 	err := j.writeHidden(ctx, table)
+	if code := client.CodeOf(err); j.skimmed && (code == client.BadRequest || code == client.TooLarge) {
+		if err = j.check(ctx); err == nil {
+			err = j.writeHidden(ctx, table)
+		}
+	}
 	if err == nil || client.CodeOf(err) == client.Pending {
 		j.report.Created, j.report.Replaced = j.missing, !j.missing
 		return err
@@ -40,6 +45,11 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 	// Another load has created the table meanwhile, so this one adds to it, as if it had begun later.
 	if def, failed := j.cluster.Table(ctx, table); failed != nil || !reflect.DeepEqual(def, j.parts[0].reading.table.Definition()) {
 		return fmt.Errorf("table %q has been created meanwhile, and not as this input would have it: load it again, to add to that table", table)
+	}
+	if j.skimmed {
+		if err := j.check(ctx); err != nil {
+			return err
+		}
 	}
 	return j.write(ctx, table)
 }

@@ -27,7 +27,7 @@ type fakeLoad struct {
 
 func (c *fakeCluster) BeginLoad(_ context.Context, req client.LoadRequest) (_ client.Load, err error) {
 	c.load, c.rows = &fakeLoad{c.table, c.rows, time.Now().Add(fakeLease)}, map[string]schema.Row{}
-	if req.Definition != nil {
+	if c.loads++; req.Definition != nil {
 		c.table, err = schema.Compile(*req.Definition)
 	}
 	return client.Load{ID: "t~1", Table: req.Table, LeaseSeconds: fakeLease.Seconds()}, err
@@ -52,9 +52,13 @@ func (c *fakeCluster) SendParts(_ context.Context, _ client.Load, parts []client
 			return fmt.Errorf("part %d is from %s to %s", i, part.From, part.To)
 		}
 		for line := range bytes.Lines(text.Bytes()) {
-			row, key := must.Get(c.table.ParseRow(nil, line)), keyOf(line)
+			row, err := c.table.ParseRow(nil, line)
+			if err != nil {
+				return err
+			}
+			key := keyOf(line)
 			if key <= last || part.From != nil && key < keyOf(part.From) || part.To != nil && key >= keyOf(part.To) {
-				return fmt.Errorf("part %d has %s out of place", i, line)
+				return base.Errorf(base.BadRequest, "part %d has %s out of place", i, line)
 			}
 			if !part.AllowYearZero {
 				must.Do(c.table.CheckWritable(row))

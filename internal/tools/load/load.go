@@ -8,7 +8,7 @@
 //   - A value is read in one way or refused. Where two readings are left, the error says which
 //     option decides. Strings are never altered.
 //   - Every record between a file's header and its footer is a row. A line that looks like none may stop the load, and is never left out.
-//   - Files are checked whole before anything is written. From a lone pipe that adds to a table, exactly the rows before
+//   - Files are checked whole before any of their rows can be seen. From a lone pipe that adds to a table, exactly the rows before
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
 //   - A table that is created or replaced gets all of the rows at once, or none.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
@@ -165,6 +165,7 @@ type job struct {
 	missing bool     // the table is to be created
 	sample  sample   // of the keys that were checked
 	ordered *ordered // the rows that were checked, if they are to be all of the table
+	skimmed bool     // they were not: see [job.skim]
 	report  Report
 }
 
@@ -265,6 +266,9 @@ func (j *job) prepare(ctx context.Context, table string, def client.Table) (err 
 	if j.piped() && !j.opts.DryRun {
 		return nil
 	}
+	if j.skimmed = j.makesWhole() && !j.opts.DryRun && j.skim(ctx); j.skimmed {
+		return nil
+	}
 	return j.check(ctx)
 }
 
@@ -287,6 +291,7 @@ func (j *job) check(ctx context.Context) error {
 	if j.ordered.close(); j.makesWhole() && !j.opts.DryRun {
 		j.ordered = new(ordered)
 	}
+	j.skimmed, j.report.Checked = false, 0
 	var checked int64
 	for b, err := range j.firstPass(ctx) {
 		if err != nil {

@@ -123,22 +123,44 @@ func (t *valueKinds) add(f field, line func() int64) {
 	if t.filled++; t.figures+t.words.count < t.filled-1 {
 		return
 	}
-	var digit, letter, space bool
-	for i := 0; i < len(text) && (!letter || !space); i++ {
+	var has characters
+	for i := 0; i < len(text) && has&(letters|spaces) != letters|spaces; i++ {
 		if b := text[i]; b < utf8.RuneSelf {
-			digit, space, letter = digit || isDigit(b), space || b == ' ', letter || b >= 'A' && b != 'T' && b != 'Z'
-		} else if utf8.RuneStart(b) {
-			r, _ := utf8.DecodeRune(text[i:])
-			space, letter = space || unicode.IsSpace(r), letter || unicode.IsLetter(r)
+			has |= asciiCharacters[b]
+		} else if r, _ := utf8.DecodeRune(text[i:]); unicode.IsSpace(r) {
+			has |= spaces
+		} else if unicode.IsLetter(r) {
+			has |= letters
 		}
 	}
 	switch {
-	case digit && !letter:
+	case has&(numerals|letters) == numerals:
 		t.figures++
-	case !digit || space:
+	case has&(numerals|spaces) != numerals:
 		t.words.add(f.text, line)
 	}
 }
+
+// characters is a set of kinds of character.
+type characters uint8
+
+const (
+	numerals characters = 1 << iota
+	letters             // but for the T and the Z of a time
+	spaces
+)
+
+var asciiCharacters = func() (kinds [utf8.RuneSelf]characters) {
+	for b := range byte(utf8.RuneSelf) {
+		if isDigit(b) {
+			kinds[b] = numerals
+		} else if b >= 'A' && b != 'T' && b != 'Z' {
+			kinds[b] = letters
+		}
+	}
+	kinds[' '] = spaces
+	return kinds
+}()
 
 func (t *valueKinds) merge(o valueKinds) {
 	t.filled, t.figures = t.filled+o.filled, t.figures+o.figures
