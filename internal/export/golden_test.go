@@ -29,7 +29,7 @@ func goldenRow(id int, r *rand.Rand) []byte {
 	return fmt.Appendf(nil, `{"id":%d,"count":%s,"amount":"%d.%02d","rate":%d.5,"open":%s,"at":"2027-01-08T10:%02d:00.%06dZ","day":"2027-01-%02d",`+
 		`"ref":"%08x-0000-4000-8000-%012x","kind":"kind %d","memo":"%x","doc":{"the same words":%d},"blob":"%04d"}`,
 		id, count, r.IntN(2e6)-1e6, r.IntN(100), r.IntN(300), []string{"null", "true", "false"}[id/50%3], r.IntN(60), r.IntN(1e6), 1+id/700%28,
-		r.Uint32(), r.Uint32(), r.IntN(7), r.Uint64(), r.IntN(1e6), r.IntN(1e4))
+		r.Uint32(), r.Uint32(), r.IntN(2), r.Uint64(), r.IntN(1e6), r.IntN(1e4))
 }
 
 // There is no flag to rewrite the golden files. If a change, or a newer library, makes other bytes, the encoder needs a new

@@ -3,8 +3,10 @@ package parquetfile
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 	"slices"
 
+	"github.com/parquet-go/bitpack"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -79,9 +81,7 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 	values := c.plain[from.bytes:to.bytes]
 	switch {
 	case encoding == format.RLEDictionary:
-		if w.runs, err = new(rle.DictionaryEncoding).EncodeInt32(w.runs, w.indexes[from.values:to.values]); err != nil {
-			return nil, err
-		}
+		w.runs = appendIndexRuns(w.runs[:0], w.indexes[from.values:to.values])
 		values = w.runs
 	case c.physical == format.Boolean:
 		w.runs = append(w.runs[:0], make([]byte, (len(values)+7)/8)...)
@@ -98,6 +98,36 @@ func (w *pageWriter) dataPage(c *column, encoding format.Encoding, from, to plac
 	}
 	w.body = append(append(binary.LittleEndian.AppendUint32(w.body[:0], uint32(len(w.packed))), w.packed...), values...)
 	return w.body, nil
+}
+
+// appendIndexRuns appends a page's indexes as their width, and then runs that repeat one index or pack groups of eight.
+// The library's encoder ends its runs in other places on a processor with AVX2, and every node must make the same bytes.
+func appendIndexRuns(dst []byte, indexes []int32) []byte {
+	const group, overrun = 8, 32 // the packer may write so many bytes past its end
+	var used int32
+	for _, index := range indexes {
+		used |= index
+	}
+	width := bits.Len32(uint32(used))
+	for dst = append(dst, byte(width)); len(indexes) > 0; {
+		n := 0
+		for n+group <= len(indexes) && !slices.Equal(indexes[n:n+group-1], indexes[n+1:n+group]) {
+			n += group
+		}
+		if length := n / group * width; n > 0 {
+			dst = slices.Grow(binary.AppendUvarint(dst, uint64(n/group<<1|1)), length+overrun)
+			bitpack.Pack(dst[len(dst):][:length+overrun], indexes[:n], uint(width))
+			dst = dst[:len(dst)+length]
+		} else {
+			for n < len(indexes) && indexes[n] == indexes[0] {
+				n++
+			}
+			dst = binary.AppendUvarint(dst, uint64(n<<1))
+			dst = binary.LittleEndian.AppendUint32(dst, uint32(indexes[0]))[:len(dst)+(width+7)/8]
+		}
+		indexes = indexes[n:]
+	}
+	return dst
 }
 
 // appendPage compresses a page, completes its header, and counts it in its chunk.
