@@ -43,6 +43,7 @@ func (n *Node) registerMetrics(m *member) {
 		gauge("observer_lag_milliseconds", "How far its furthest observer may be behind.", func() int64 { return m.feed.Lag().Milliseconds() })
 		counter("observer_seeds_total", "Snapshots that it has received.", func() uint64 { return uint64(m.feed.Seeded()) })
 	}
+	gauge("unconverted_ranges", "Ranges that it leads, and has yet to convert after a change of columns.", m.keeper.Unconverted)
 	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return m.keeper.Load().DiskFree })
 	gauge("export_disk_limit_bytes", "The most that history and the cache may take together.", func() int64 { return n.ExportDiskBytes })
 	gauge("export_disk_used_bytes", "The files of history and of the cache.", func() int64 { return m.keeper.Load().Budget.Used })

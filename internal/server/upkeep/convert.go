@@ -16,13 +16,16 @@ import (
 const (
 	// converting is the party that brings ranges to their tables' columns. It has the share of one partner.
 	converting governor.Party = "converting"
-	// convertBytes is how much NDJSON one command converts. The range's writes wait for that, for about half a millisecond.
-	convertBytes = 128 << 10
+	// convertBytes is how much NDJSON one command converts. The range's writes wait for that, so it is more only while there are none.
+	convertBytes, idleConvertBytes = 32 << 10, 512 << 10
 	// convertCost is a core's time for a kibibyte, on three replicas. A node applies as many commands of other leaders as they do of its own.
 	convertCost = 12 * time.Microsecond
 	// convertAtOnce is how many of a node's ranges have a command under way.
 	convertAtOnce = 2
 )
+
+// Unconverted returns how many of the ranges that the node leads are being converted, or wait for their turn.
+func (k *Keeper) Unconverted() int64 { return k.unconverted.Load() }
 
 // convertRanges has the ranges that this node leads hear of changes to their tables' columns, convert their totals, and erase dropped values.
 func (k *Keeper) convertRanges(view *meta.View) {
@@ -32,13 +35,13 @@ func (k *Keeper) convertRanges(view *meta.View) {
 		if t == nil || !w.report.Unconverted && w.report.Revision >= t.Schema.Revision() || !view.Serves(t.ID) || !r.Leads() {
 			continue
 		}
-		command := ranges.Command{Key: r.Descriptor().Span.Start, Convert: convertBytes}
+		command := ranges.Command{Key: r.Descriptor().Span.Start}
 		if w.report.Revision < t.Schema.Revision() {
 			command.Alter = t.Schema.History()
 		}
 		due[r] = command
 	}
-	if len(due) == 0 {
+	if k.unconverted.Store(int64(len(due))); len(due) == 0 {
 		return
 	}
 	k.startTask(converting, func(ctx context.Context) {
@@ -53,6 +56,9 @@ func (k *Keeper) convertRanges(view *meta.View) {
 
 func (k *Keeper) convert(ctx context.Context, r *replica.Replica, command ranges.Command) (err error) {
 	for err = ctx.Err(); err == nil; command.Alter = nil {
+		if command.Convert = idleConvertBytes; k.Governor.Limited() {
+			command.Convert = convertBytes
+		}
 		result := propose(ctx, r, command)
 		if err = k.Governor.Wait(ctx, converting, convertCost*time.Duration(1+result.RowBytes>>10)); !result.Waiting {
 			break

@@ -56,6 +56,7 @@ type Keeper struct {
 
 	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
 	historyBytes atomic.Int64
+	unconverted  atomic.Int64
 	filling      meter // of the store
 	cpu          meter // of the process, in nanoseconds
 }
