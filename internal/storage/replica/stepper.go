@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
@@ -130,7 +131,7 @@ func (s *stepper) round(withTick bool) {
 
 func (s *stepper) tick() {
 	if s.ticks++; s.ticks%electionTicks == 0 {
-		clear(s.early)
+		maps.DeleteFunc(s.early, func(id base.RangeID, _ message) bool { return !s.host.isArriving(id) })
 	}
 	stalled := s.host.writer.stalled(s.now)
 	for _, g := range s.groups {
