@@ -25,10 +25,16 @@ type Position struct {
 	Checksum uint64 `json:"checksum,string"` // of the bytes below Offset
 }
 
+// Stretch is the bytes of an export from one offset up to another.
+type Stretch struct{ From, To int64 }
+
 // DownloadOptions adjust [Client.Download]. The zero value gives the defaults.
 type DownloadOptions struct {
 	// From is where to go on: a position that OnPiece was given for the same export.
 	From Position
+	// Stretch, if set, takes the place of From, and confines the download to the pieces that begin in it. So several
+	// clients can share an export. Checksums then count only those pieces, and those of all stretches add up to the export's.
+	Stretch *Stretch
 	// OnPiece is called after each write, with the position reached. An error stops the download.
 	OnPiece func(Position) error
 	// Parallel, if positive, is how many pieces are fetched or held at once. Memory use is up to twice that many pieces, of a few
@@ -83,8 +89,12 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
 	}
 	d, at := c.newDownload(export, path, opts), opts.From
+	if opts.Stretch != nil {
+		at = Position{Offset: opts.Stretch.From}
+	}
+	from := at.Offset
 	list := func(ctx context.Context, group *sync.WaitGroup, queue chan<- *fetch) {
-		d.list(ctx, group, opts.From.Offset, queue)
+		d.list(ctx, group, from, opts.Stretch, queue)
 	}
 	err = d.run(ctx, opts, list, func(f *fetch) error {
 		p := f.received(at)
@@ -97,7 +107,7 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 	if err != nil {
 		return err
 	}
-	if at != (Position{Offset: export.Bytes, Checksum: want}) {
+	if opts.Stretch == nil && at != (Position{Offset: export.Bytes, Checksum: want}) {
 		return fmt.Errorf("export %s should have %d bytes with checksum %s, but its pieces make %d with %s",
 			export.ID, export.Bytes, export.Checksum, at.Offset, FormatChecksum(at.Checksum))
 	}
@@ -198,11 +208,19 @@ func (d *download) takesFrames() bool {
 
 // list queues a fetch for each piece from offset on, and starts them as the window has room.
 // Its own failure is queued too, so that the pieces before it are still written.
-func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, queue chan<- *fetch) {
+func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64, within *Stretch, queue chan<- *fetch) {
 	var entered []*fetch
 	var room, perRequest int
 	defer func() { d.start(ctx, group, entered, perRequest) }()
 	for p, err := range d.client.allPieces(ctx, d.export, offset) {
+		switch {
+		case err != nil || within == nil:
+		case p.Offset >= within.To:
+			return
+		case p.Offset < within.From:
+			offset = p.end()
+			continue
+		}
 		f := &fetch{download: d, Piece: p.Piece, second: p.nextNode, listing: p.took, data: new([]byte), done: make(chan error, 1)}
 		if err == nil && p.Offset != offset {
 			err = fmt.Errorf("export %s has no piece that starts at byte %d", d.export.ID, offset)

@@ -25,7 +25,7 @@ func (r *Received) Release() {
 
 // received hands over the piece, which begins at a position.
 func (f *fetch) received(at Position) *Received {
-	r := &Received{Text: *f.data, End: Position{at.Offset + f.Bytes, at.Checksum + f.checksum}, text: f.data, zstd: f.frames}
+	r := &Received{Text: *f.data, End: Position{f.end(), at.Checksum + f.checksum}, text: f.data, zstd: f.frames}
 	if f.frames != nil {
 		r.Zstd = *f.frames
 	}

@@ -4,18 +4,33 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 )
 
-func TestTheManualsBackupOutlastsLaterRunsThatFail(t *testing.T) {
+// Before there was a backup command, the manual gave these scripts.
+func TestTheReleasedScriptsStillBackUpAndRestore(t *testing.T) {
 	t.Parallel()
 	needTool(t, "jq")
-	page, err := os.ReadFile("../../../docs/backups.md")
-	noError(t, err)
-	recipes := regexp.MustCompile("(?s)# Backups\n.*?```sh\n(.*?)```.*?```sh\n(.*?)```").FindStringSubmatch(string(page))
-	backUp, restore := recipes[1], "cd backup-0105 && "+recipes[2]
+	const backUp = `set -eu
+name=backup-0105
+if [ -e "$name" ]; then echo "$name exists" >&2; exit 1; fi
+mkdir -p "$name.part"
+tidemark snapshots create "$name" --tables ledger,accounts
+for table in ledger accounts; do
+  tidemark tables show "$table" --json > "$name.part/$table.json"
+  tidemark pull "$table" --snapshot "$name" -o "$name.part/$table.ndjson.zst" --json > "$name.part/$table.pull.json"
+done
+sync
+mv "$name.part" "$name"
+tidemark snapshots delete "$name"
+`
+	const restore = `cd backup-0105 && tidemark verify ledger.ndjson.zst --sha256 "$(jq -r .sha256 ledger.pull.json)" &&
+  tidemark tables create ledger.json &&
+  tidemark tables delete ledger &&
+  tidemark tables create ledger.json &&
+  tidemark load ledger ledger.ndjson.zst
+`
 	cluster, dir := startCluster(t, 1), t.TempDir()
 	run := func(succeeds bool, script string) {
 		t.Helper()

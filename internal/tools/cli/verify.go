@@ -58,8 +58,8 @@ type expectation struct {
 func newVerifyCommand() *cobra.Command {
 	v := new(verifyCommand)
 	cmd := &cobra.Command{
-		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER --public-key KEY",
-		Short: "Check that a file or a folder is a copy of an export",
+		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER --public-key KEY | verify BACKUP",
+		Short: "Check that a file or a folder is a copy of an export, or a whole backup",
 		Long: `Verify reads an NDJSON or CSV copy, plain or compressed with zstd (- is stdin), and
 exits with 1 unless it is the export. A Parquet file from pull counts as the NDJSON that its
 rows make.
@@ -69,7 +69,9 @@ that pull left with the cluster; with neither, it fails. --sha256 and --checksum
 The checksum by itself misses reordered lines, and about one in ten thousand swaps of two values.
 
 With --public-key, it checks a folder of Parquet parts against its manifest.json, and that against
-the cluster's signature. That needs no cluster. It fails if a part is missing, altered or added.`,
+the cluster's signature. That needs no cluster. It fails if a part is missing, altered or added.
+
+A folder that backup wrote needs no flag, and no cluster.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
   tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/backup"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
@@ -32,6 +33,9 @@ func (v *verifyCommand) runOnFolder(cmd *cobra.Command, dir string) error {
 		return err
 	} else if !info.IsDir() {
 		return usageErrorf("--public-key checks a folder of Parquet parts, with its %s, but %s is a file", client.ManifestName, dir)
+	}
+	if !cmd.Flags().Changed("public-key") && backup.IsIn(dir) {
+		return v.runOnBackup(cmd, dir)
 	}
 	key, err := readPublicKey(v.publicKey)
 	if err != nil {

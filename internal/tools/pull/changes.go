@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // Changes come from comparing the base with the finished part file. They are in place, and the state says so,
@@ -157,7 +158,7 @@ func (r *run) storeChanges(ctx context.Context, text *changesText, compare func(
 	if err == nil {
 		f.info, err = part.Stat()
 	}
-	return f, errors.Join(err, syncFile(part))
+	return f, errors.Join(err, durable.Sync(part))
 }
 
 func (r *run) packChanges(ctx context.Context, text *changesText, compare func() error) (err error) {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"syscall"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
@@ -74,32 +72,4 @@ func (d *fingerprint) matches(ctx context.Context, path string) (bool, error) {
 	}
 	got, err := fingerprintOf(ctx, path, d.Size)
 	return got == *d, err
-}
-
-func renameDurably(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	dir, _ := filepath.Split(to)
-	return syncFolder(dir)
-}
-
-// syncFolder takes a path that is empty or ends with a slash.
-func syncFolder(dir string) error {
-	folder, err := os.Open(dir + ".")
-	if errors.Is(err, fs.ErrPermission) { // the folder may be one that can be written and not read
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(syncFile(folder), folder.Close())
-}
-
-// syncFile syncs whatever can be synced. Pipes cannot, nor can folders or even files on some network mounts.
-func syncFile(f interface{ Sync() error }) error {
-	err := f.Sync()
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // A pull into a folder is a run for each table's file, and one for the manifest, whose state holds the request for all the exports.
@@ -295,7 +296,7 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) error {
 		return err
 	}
 	// A rename removes it durably. The claim's release clears away what is left.
-	if err := renameDurably(m.paths.target, m.paths.newState(m.claim.token)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.Rename(m.paths.target, m.paths.newState(m.claim.token)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx) // the folder is of no use until the manifest is back
@@ -307,5 +308,5 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) error {
 	if err := m.claim.check(); err != nil {
 		return err
 	}
-	return renameDurably(last, m.paths.target)
+	return durable.Rename(last, m.paths.target)
 }

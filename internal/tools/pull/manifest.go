@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // Manifest describes the tables in a folder. While its file exists, the files that it names are those of its instant.
@@ -47,5 +48,5 @@ func (r *run) writeManifest(m client.FolderManifest[any]) (string, error) {
 	encoder := json.NewEncoder(f)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
-	return r.paths.part, errors.Join(encoder.Encode(m), syncFile(f), f.Close(), r.claim.check())
+	return r.paths.part, errors.Join(encoder.Encode(m), durable.Sync(f), f.Close(), r.claim.check())
 }

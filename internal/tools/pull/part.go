@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // checkpointEvery bounds the work that a kill loses. Checkpoints run beside the download.
@@ -189,7 +190,7 @@ func (p *part) closeParquet(rows *parquetfile.Writer) error {
 	if err := rows.Close(earlier); err != nil {
 		return err
 	}
-	if err := syncFile(p.file); err != nil {
+	if err := durable.Sync(p.file); err != nil {
 		return err
 	}
 	return p.checkpoint()
@@ -200,7 +201,7 @@ func (p *part) checkpoint() error {
 	if latest == p.saved {
 		return nil
 	}
-	if err := syncFile(p.file); err != nil {
+	if err := durable.Sync(p.file); err != nil {
 		return err
 	}
 	p.saving.Lock()
@@ -218,7 +219,7 @@ func (p *part) checkpoint() error {
 func (p *part) finish(ctx context.Context) (f finished, sums Sums, err error) {
 	f = finished{path: p.run.paths.part, content: p.content}
 	if f.info, err = p.file.Stat(); err == nil && f.info.Size() > p.content.Size {
-		err = errors.Join(p.file.Truncate(p.content.Size), syncFile(p.file))
+		err = errors.Join(p.file.Truncate(p.content.Size), durable.Sync(p.file))
 	}
 	if err == nil {
 		err = f.mustBeAt(ctx, f.path)

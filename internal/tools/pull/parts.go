@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // partsRun gets one table's Parquet parts. The files are their own state: one with the right name and SHA-256 is not fetched again, whichever export it came from.
@@ -157,5 +158,5 @@ func (r *partsRun) publishParts(context.Context) error {
 			return changedIfGone(path.(string), err)
 		}
 	}
-	return errors.Join(syncFolder(string(r.folder)), r.claim.check())
+	return errors.Join(durable.SyncFolder(string(r.folder)), r.claim.check())
 }

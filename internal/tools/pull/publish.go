@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 const (
@@ -46,12 +48,12 @@ func (f finished) publish(ctx context.Context, target, scratch string) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		f.imitateNew(scratch)
-		err = renameDurably(f.path, target)
+		err = durable.Rename(f.path, target)
 	case err != nil:
 	case f.imitate(target, old) != nil:
 		err = overwrite(ctx, target, f.path)
 	default:
-		if err = renameDurably(f.path, target); renameRefused(err) {
+		if err = durable.Rename(f.path, target); renameRefused(err) {
 			err = overwrite(ctx, target, f.path)
 		}
 	}
@@ -146,7 +148,7 @@ func overwrite(ctx context.Context, to, from string) error {
 		return err
 	}
 	_, err = io.Copy(target, source)
-	return errors.Join(err, syncFile(target), target.Close())
+	return errors.Join(err, durable.Sync(target), target.Close())
 }
 
 // changedIfGone names the cause of a failure to open a file that this run has open already.

@@ -17,6 +17,7 @@ import (
 	"syscall"
 
 	"github.com/quarrytide/tidemark/internal/system/boottime"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // copyStepBytes is how much of a part file is copied between two looks for an interrupt.
@@ -90,8 +91,8 @@ func (r *run) copyPart(ctx context.Context) (file, error) {
 		_, err = io.CopyN(f, old, min(left, copyStepBytes))
 		err = errors.Join(err, context.Cause(ctx))
 	}
-	if err = errors.Join(err, syncFile(f), r.claim.check()); err == nil {
-		err = renameDurably(temporary, r.paths.part)
+	if err = errors.Join(err, durable.Sync(f), r.claim.check()); err == nil {
+		err = durable.Rename(temporary, r.paths.part)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("copying %s, which an earlier run might still be writing: %w", r.paths.part, err), f.Close())

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // The state of a slice has a version of its own, since a release that knows no slices would take it for that of the whole table.
@@ -93,10 +94,10 @@ func (r *run) writeDurably(path, temporary string, data []byte, mode os.FileMode
 		return err
 	}
 	_, err = f.Write(data)
-	if err = errors.Join(err, syncFile(f), f.Close(), r.claim.check()); err != nil {
+	if err = errors.Join(err, durable.Sync(f), f.Close(), r.claim.check()); err != nil {
 		return errors.Join(err, removeIfThere(temporary))
 	}
-	if err := renameDurably(temporary, path); err != nil {
+	if err := durable.Rename(temporary, path); err != nil {
 		return err
 	}
 	return r.claim.check()

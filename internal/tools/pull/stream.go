@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
+	"github.com/quarrytide/tidemark/internal/system/durable"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -116,7 +117,7 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 		err = s.writeParquet(ctx, stored, export)
 	}
 	if file, ok := w.(interface{ Sync() error }); ok && err == nil {
-		err = syncFile(file) // some disks report a failed write only now
+		err = durable.Sync(file) // some disks report a failed write only now
 	}
 	if err != nil {
 		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled

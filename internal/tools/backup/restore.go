@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// Choice says what to restore.
+type Choice struct {
+	Tables  []string // nil for all
+	Replace bool
+	NoKeys  bool // leaves out the API keys and the signing key, and does not read their file
+}
+
+// Restored says what a restore has done.
+type Restored struct {
+	Summary
+	// NewCluster says that the cluster takes the backup's keys and schedules.
+	NewCluster bool `json:"new_cluster"`
+}
+
+var errUnsettled = errors.New("either every table has been restored or none has, but the cluster did not say which")
+
+// restoring is one run of a restore. All of its state is in the cluster.
+type restoring struct {
+	Job
+	Choice
+	folder
+	backup   Manifest // with only the chosen tables
+	settings client.Settings
+	partial  bool // some tables were not chosen
+	restore  client.Restore
+}
+
+// Restore sends a shard's parts to the cluster, unless it has them. Once it has all, every table takes its name in one step.
+func Restore(ctx context.Context, job Job, choice Choice) (Restored, error) {
+	r := &restoring{Job: job, Choice: choice, folder: folderAt(job.Dir)}
+	finished, err := r.run(ctx)
+	switch {
+	case client.CodeOf(err) == client.Pending:
+		finished, err = true, fmt.Errorf("every table has been restored, but some cannot be used until no node can serve their old rows: %w", err)
+	case errors.Is(err, errUnsettled):
+	case err != nil && r.Shard.N > 1:
+		err = fmt.Errorf("this shard has restored no table: %w", err)
+	case err != nil:
+		err = fmt.Errorf("no table was restored: %w", err)
+	}
+	return Restored{r.backup.summary(finished), r.restore.NewCluster}, err
+}
+
+func (r *restoring) run(ctx context.Context) (finished bool, err error) {
+	if err := r.open(); err != nil {
+		return false, err
+	}
+	spans, err := r.spans()
+	if err != nil || len(spans) == 0 && len(r.backup.Tables) > 0 { // the other shards may have finished, and it must not begin anew
+		return false, err
+	}
+	if err := r.begin(ctx); err != nil {
+		return false, err
+	}
+	// A load that has ended may have been finished by another shard, which the next call tells.
+	unsent := r.send(ctx, spans)
+	if unsent != nil && client.CodeOf(unsent) != client.NotFound {
+		return false, unsent
+	}
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	patient, cancel := wait.Outlasting(ctx, answerGrace)
+	defer cancel()
+	switch err = r.Client.FinishRestore(patient, r.restore, r.settings); {
+	case client.CodeOf(err) == client.OutcomeUnknown:
+		return false, fmt.Errorf("%w: %v", errUnsettled, err) //nolint:errorlint // it must not pass for a mere interrupt
+	case client.CodeOf(err) == client.ConditionFailed && r.Shard.N > 1:
+		return false, unsent
+	}
+	return err == nil, err
+}
+
+// open reads what has been chosen of the backup, but for its parts.
+func (r *restoring) open() (err error) {
+	if r.backup, err = r.readManifest(); err == nil && !r.NoKeys {
+		r.settings, err = r.readKeys(r.backup)
+	}
+	if r.settings.Schedules = r.backup.Schedules; err != nil || r.Tables == nil {
+		return err
+	}
+	left := map[string]bool{}
+	for _, t := range r.backup.Tables {
+		left[t.Definition.Name] = true
+	}
+	for _, name := range r.Tables {
+		if _, has := left[name]; !has {
+			return fmt.Errorf("the backup has no table %q", name)
+		}
+		left[name] = false
+	}
+	r.backup.Tables = slices.DeleteFunc(r.backup.Tables, func(t Table) bool { return left[t.Definition.Name] })
+	r.settings, r.partial = r.settings.Without(func(table string) bool { return left[table] }), len(r.backup.Tables) < len(left)
+	return nil
+}
+
+func (r *restoring) begin(ctx context.Context) (err error) {
+	req := client.RestoreRequest{ID: r.backup.sha256, Replace: r.Replace, LeaseSeconds: r.LeaseSeconds}
+	for _, t := range r.backup.Tables {
+		req.Tables = append(req.Tables, t.Definition)
+	}
+	switch r.restore, err = r.Client.BeginRestore(ctx, req); {
+	case client.CodeOf(err) == client.AlreadyExists:
+		return fmt.Errorf("%w: pass --replace, or choose others with --tables", err)
+	case err != nil:
+		return err
+	case len(r.restore.Loads) != len(req.Tables):
+		return fmt.Errorf("the cluster has begun %d loads for %d tables", len(r.restore.Loads), len(req.Tables))
+	case !r.restore.NewCluster:
+		r.Notify("the cluster has had tables, so its keys, grants and schedules stay as they are")
+		return nil
+	case r.partial:
+		r.Notify("grants and schedules come back without the tables that are left out, and a later restore will not add them")
+	}
+	own, err := r.Client.Keys(ctx)
+	for _, k := range own {
+		if slices.ContainsFunc(r.settings.Keys, func(old client.HashedKey) bool { return old.Name == k.Name }) {
+			r.Notify(fmt.Sprintf("the cluster keeps its own key %q, and not the backup's", k.Name))
+		}
+	}
+	return err
+}

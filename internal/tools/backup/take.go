@@ -1,0 +1,214 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/durable"
+)
+
+const (
+	snapshotPrefix = "cluster-backup-"
+	// beginTries is how many instants a backup takes, if columns keep changing just after each.
+	beginTries = 10
+	// lockGrace is how long a run that was killed may take to let go of its lock.
+	lockGrace = 2 * time.Second
+)
+
+// taking is one run of a backup. All of its state is in the folder.
+type taking struct {
+	Job
+	folder
+	given string // the snapshot's name, if the user has chosen it
+	// plan has only the snapshot's name until the cluster has answered.
+	plan  client.Backup
+	meter meter
+}
+
+// Take takes a backup, or goes on with the one that the folder has begun. Machines that give the same name, unless that is empty, get the same instant.
+func Take(ctx context.Context, job Job, name string) (Summary, error) {
+	t := &taking{Job: job, folder: folderAt(job.Dir), meter: meter{report: job.Progress}}
+	if name != "" {
+		t.given = snapshotPrefix + name
+	}
+	m, err := t.run(ctx)
+	if err != nil { // the backup may have been finished by another shard, or by a run that was then killed
+		if whole, failed := t.readManifest(); failed == nil && t.isOwn(whole) {
+			m, err = &whole, nil
+		}
+	}
+	switch {
+	case err != nil:
+		return Summary{}, err
+	case m == nil:
+		return t.emptyManifest().summary(false), nil
+	}
+	return m.summary(true), t.tidy(ctx, *m)
+}
+
+// isOwn tells the backup that this run was to take from an earlier one, which must not pass for new.
+func (t *taking) isOwn(finished Manifest) bool {
+	return (t.given == "" || t.given == finished.Snapshot) && (t.Shard.N > 1 || exists(t.folder.plan()))
+}
+
+// run returns no manifest while other shards are still at work.
+func (t *taking) run(ctx context.Context) (*Manifest, error) {
+	if err := t.checkFolder(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(t.work(), private); err != nil {
+		return nil, err
+	}
+	lock := flock.New(fmt.Sprintf("%sshard-%d.lock", t.work(), t.Shard.I))
+	defer lock.Close()
+	patience, cancel := context.WithTimeout(ctx, lockGrace)
+	defer cancel()
+	if _, err := lock.TryLockContext(patience, lockGrace/100); errors.Is(err, context.DeadlineExceeded) { // a file system without locks keeps nobody out
+		return nil, fmt.Errorf("another tidemark backup is writing %s", t.folder)
+	}
+	if err := t.checkFolder(); err != nil {
+		return nil, err
+	}
+	if err := t.settlePlan(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.fetchParts(ctx); err != nil {
+		return nil, err
+	}
+	return t.seal()
+}
+
+func (t *taking) checkFolder() error {
+	if exists(t.manifest()) {
+		return fmt.Errorf("%s has a finished backup, which is left alone: choose another folder", t.folder)
+	}
+	for _, path := range []string{t.keys(), t.tables()} {
+		if exists(path) && !exists(t.work()) {
+			return fmt.Errorf("%s is in the way: choose another folder", path)
+		}
+	}
+	return nil
+}
+
+// settlePlan finds the backup that the folder has begun, or else begins one.
+func (t *taking) settlePlan(ctx context.Context) error {
+	if _, err := readJSON(t.folder.plan(), &t.plan); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if t.plan.SnapshotTS == 0 {
+		return t.begin(ctx)
+	}
+	if t.given != "" && t.given != t.plan.Snapshot {
+		return fmt.Errorf("%s has an unfinished backup named %q: go on with that, or choose another folder", t.folder, strings.TrimPrefix(t.plan.Snapshot, snapshotPrefix))
+	}
+	live, err := t.Client.Snapshots(ctx)
+	if err != nil || slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) {
+		return err
+	}
+	if !slices.ContainsFunc(layOut(t.plan), func(l layout) bool { _, err := t.collect(l); return err != nil }) {
+		return nil // every part is there
+	}
+	if t.given != "" {
+		return &client.Error{Code: client.SnapshotExpired, Message: fmt.Sprintf("the cluster no longer holds the instant of the unfinished backup in %s: begin again, with another name and folder", t.folder)}
+	}
+	t.Notify("beginning again, because the cluster no longer holds the instant of the unfinished backup")
+	if err := os.RemoveAll(t.tables()); err != nil {
+		return err
+	}
+	t.plan = client.Backup{}
+	return t.begin(ctx)
+}
+
+func (t *taking) begin(ctx context.Context) (err error) {
+	req := client.BackupRequest{Snapshot: t.plan.Snapshot, LeaseSeconds: t.LeaseSeconds}
+	if t.given != "" {
+		req.Snapshot = t.given
+	}
+	for range beginTries {
+		if req.Snapshot == "" { // the name is saved first, or a kill could leave a snapshot that no run knows of
+			req.Snapshot = snapshotPrefix + strings.ToLower(rand.Text()[:12])
+			if _, err := t.writeJSON(t.folder.plan(), client.Backup{Snapshot: req.Snapshot}); err != nil {
+				return err
+			}
+		}
+		if t.plan, err = t.Client.BeginBackup(ctx, req); err == nil {
+			_, err = t.writeJSON(t.folder.plan(), t.plan)
+			return err
+		}
+		switch code := client.CodeOf(err); {
+		case t.given != "" && code == client.SnapshotExpired:
+			return fmt.Errorf("that name has been used, so choose another: %w", err)
+		case t.given != "" || code != client.SnapshotExpired && code != client.ConditionFailed:
+			return err
+		}
+		_ = t.Client.DeleteSnapshot(ctx, req.Snapshot) // otherwise its lease runs out
+		req.Snapshot = ""
+	}
+	return err
+}
+
+func (t *taking) emptyManifest() Manifest {
+	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules}
+}
+
+// seal writes the manifest, if every part is there.
+func (t *taking) seal() (_ *Manifest, err error) {
+	m := t.emptyManifest()
+	for _, table := range layOut(t.plan) {
+		parts, err := t.collect(table)
+		if errors.Is(err, errNoReceipt) && t.Shard.N > 1 {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		m.Tables = append(m.Tables, Table{table.Definition, parts})
+	}
+	if exists(t.tables()) {
+		err = durable.SyncFolder(t.tables())
+	}
+	if err = errors.Join(err, durable.SyncFolder(string(t.folder)+"../")); err == nil {
+		m.KeysSHA256, err = t.writeJSON(t.keys(), client.Settings{Keys: t.plan.Settings.Keys, SigningKey: t.plan.Settings.SigningKey})
+	}
+	if err == nil {
+		_, err = t.writeJSON(t.manifest(), m)
+	}
+	return &m, err
+}
+
+// tidy lets go of a finished backup's instant, and of the files that served only to resume it.
+func (t *taking) tidy(ctx context.Context, m Manifest) error {
+	if err := t.release(ctx, m); err != nil {
+		return fmt.Errorf("the backup is whole, but the cluster may still hold its instant, so run it again: %w", err)
+	}
+	_ = os.RemoveAll(t.work()) // on a shared folder, another shard may still have a file open
+	return os.RemoveAll(t.folder.plan())
+}
+
+// release ends the snapshot, and the exports that killed runs have left.
+func (t *taking) release(ctx context.Context, m Manifest) error {
+	settings, err := t.readKeys(m)
+	if err != nil {
+		return err
+	}
+	if err := t.Client.DeleteSnapshot(ctx, m.Snapshot); err != nil && client.CodeOf(err) != client.SnapshotNotFound {
+		return err
+	}
+	exports, err := t.Client.Exports(ctx)
+	for _, e := range exports {
+		byAdmin := func(k client.HashedKey) bool { return k.Name == e.Owner && k.Role == "admin" }
+		if err == nil && e.Snapshot == m.Snapshot && e.Reason == "" && slices.ContainsFunc(settings.Keys, byAdmin) {
+			err = t.Client.DeleteExport(ctx, e.ID)
+		}
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/internal/tools/backup"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore DIR",
+		Short: "Bring a backup's tables back, all in one step",
+		Long: `Checks a backup, builds hidden tables from it, and gives all of them their names in one step.
+If it is stopped, run it again, and it sends only what the cluster lacks. It writes nothing to DIR.
+
+A cluster that has never had a table also gets the keys, grants, schedules and signing key.
+It keeps its own keys where the names are the same, as "admin" usually is.
+
+A table that is replaced keeps its present columns, grants and schedules. Columns are matched by name.
+
+Several machines share a restore with --shard, and the last of them finishes it.
+Each needs backup.json, keys.json and its own parts.`,
+		Example: `  tidemark restore /backups/0105
+  tidemark restore /backups/0105 --tables ledger,accounts --replace
+  tidemark restore /mnt/backups/0105 --shard 2/8`,
+		Args: exactArgs("DIR"),
+	}
+	flags := addBackupFlags(cmd, "if the restore stops, keep what it has sent for this long (default 1h)")
+	var choice backup.Choice
+	cmd.Flags().StringSliceVar(&choice.Tables, "tables", nil, "restore only these `tables`")
+	cmd.Flags().BoolVar(&choice.Replace, "replace", false, "replace the rows of tables that exist")
+	cmd.Flags().BoolVar(&choice.NoKeys, "no-keys", false, "leave out the API keys and the signing key, as for a test cluster; keys.json is then not needed")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("tables") && len(choice.Tables) == 0 {
+			return usageErrorf("--tables is empty") // an unset variable must not mean every table
+		}
+		for i, name := range choice.Tables {
+			choice.Tables[i] = strings.TrimSpace(name)
+		}
+		var restored backup.Restored
+		err := flags.run(cmd, args[0], func(job backup.Job) (err error) {
+			restored, err = backup.Restore(cmd.Context(), job, choice)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return flags.report(cmd, "restored", restored.Summary, restored)
+	}
+	return cmd
+}
