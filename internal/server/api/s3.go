@@ -103,7 +103,7 @@ func (s *server) serveS3(c *call) error {
 	}
 	s.Exports.NoteUse(e.ID)
 	objects := s3Objects{s, c, &e, file}
-	return s3.Folder{Prefix: s3Folder(&e), Modified: e.CreatedAt, From: objects.from}.Serve(c.w, c.r)
+	return s3.Folder{Prefix: s3Folder(&e), Data: s3Prefix(&e), Modified: e.CreatedAt, From: objects.from}.Serve(c.w, c.r)
 }
 
 // s3Objects are an export's files, for one request.

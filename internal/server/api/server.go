@@ -148,7 +148,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) dispatch(w http.ResponseWriter, r *http.Request) {
-	if s3.Addressed(r.URL.Path) { // a key need not be a clean path
+	if s3.Addressed(r) { // a key need not be a clean path
 		s.bucket.ServeHTTP(w, r)
 		return
 	}

@@ -53,6 +53,8 @@ func (f Folder) serveListing(w http.ResponseWriter, query url.Values) error {
 	switch {
 	case err != nil:
 		return err
+	case l.count() == 0 && l.MaxKeys > 0 && after == "" && !strings.HasPrefix(l.Prefix, f.Data):
+		return f.outside()
 	case l.KeyCount == nil:
 		l.NextMarker = last
 	default:
@@ -65,7 +67,7 @@ func (f Folder) serveListing(w http.ResponseWriter, query url.Values) error {
 }
 
 func (f Folder) outside() error {
-	return accessDenied.because("these credentials open only what is under %s/%s", Bucket, f.Prefix)
+	return accessDenied.because("these credentials open only one export, whose parts are under %s/%s", Bucket, f.Data)
 }
 
 // parseListing returns an empty answer to a query, and the key or common prefix after which its entries begin.

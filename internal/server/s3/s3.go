@@ -2,7 +2,7 @@
 // both versions of ListObjects, HeadObject and GetObject.
 //
 // Invariants:
-//   - Only a prefix within the folder can have an empty listing. Tools that sync delete their copy after one, and report success.
+//   - Only a prefix within [Folder.Data] can have an empty listing. Tools that sync delete their copy after one, and report success.
 //   - A failure in the middle of a listing is an error, and never a shorter listing.
 //   - A parameter that is not understood is refused, since ignoring it could send other bytes than were asked for.
 package s3
@@ -26,6 +26,7 @@ const (
 // Folder is what one pair of credentials opens. Its objects never change.
 type Folder struct {
 	Prefix   string // begins every key, and ends with a slash
+	Data     string // the prefix in which readers look for files that may not be there, such as Spark's _spark_metadata
 	Modified time.Time
 	// From yields the objects whose keys are not below a key, in the order of their keys.
 	From func(key string) iter.Seq2[Object, error]
@@ -47,13 +48,18 @@ type Content struct {
 	Send func(start, end int64, writeHead func()) error
 }
 
-// Addressed reports whether a path is that of the bucket, or of something in it.
-func Addressed(path string) bool {
-	rest, ok := strings.CutPrefix(path, "/"+Bucket)
-	return ok && (rest == "" || rest[0] == '/')
+// Addressed reports whether a request is for the bucket, or is signed as if for any.
+func Addressed(r *http.Request) bool {
+	_, inBucket := keyOf(r)
+	return inBucket || strings.HasPrefix(r.Header.Get("Authorization"), "AWS4-")
 }
 
-// Serve answers a request that is [Addressed] to the bucket, and whose signature is right. If it fails, it has written nothing.
+func keyOf(r *http.Request) (key string, inBucket bool) {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	return key, bucket == Bucket
+}
+
+// Serve answers a request that is [Addressed], and whose signature is right. If it fails, it has written nothing.
 func (f Folder) Serve(w http.ResponseWriter, r *http.Request) error {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		return accessDenied.because("an export is read-only")
@@ -63,7 +69,9 @@ func (f Folder) Serve(w http.ResponseWriter, r *http.Request) error {
 		return invalidArgument.because("malformed query: %v", err)
 	}
 	query.Del("x-id") // some of Amazon's libraries name their operation in it
-	switch key := strings.TrimPrefix(r.URL.Path[1+len(Bucket):], "/"); {
+	switch key, inBucket := keyOf(r); {
+	case !inBucket:
+		return f.outside()
 	case key != "":
 		return f.serveObject(w, r, key, query)
 	case r.Method == http.MethodHead:

@@ -25,7 +25,7 @@ var modified = time.Date(2027, 1, 8, 1, 0, 0, 5e8, time.UTC)
 
 // folderOf returns a folder whose objects hold their own keys. Looking up one whose key ends with ! fails.
 func folderOf(keys ...string) Folder {
-	return Folder{Prefix: "e/", Modified: modified, From: func(from string) iter.Seq2[Object, error] {
+	return Folder{Prefix: "e/", Data: "e/", Modified: modified, From: func(from string) iter.Seq2[Object, error] {
 		return func(yield func(Object, error) bool) {
 			for _, key := range slices.Sorted(slices.Values(keys)) {
 				var err error
@@ -79,7 +79,7 @@ func TestPagesOfAnySizeListEachEntryOnce(t *testing.T) {
 	seed := rand.New(rand.NewPCG(1, 1)).Int
 	for range 1000 {
 		text := rapid.StringMatching(`e/[ab/+ ]{0,4}`)
-		keys, prefix := rapid.SliceOfDistinct(text, rapid.ID).Example(seed()), rapid.StringMatching(`(e(/[ab/+ ]{0,2})?)?`).Example(seed())
+		keys, prefix := rapid.SliceOfNDistinct(text, 1, -1, rapid.ID).Example(seed()), rapid.StringMatching(`(e(/[ab/+ ]{0,2})?)?`).Example(seed())
 		after, delimiter := rapid.OneOf(rapid.Just(""), text).Example(seed()), rapid.SampledFrom([]string{"", "/", "a+"}).Example(seed())
 		var want, got []string
 		for _, key := range keys {
@@ -131,6 +131,8 @@ func TestAListingSaysWhatAHeadDoes(t *testing.T) {
 
 func TestRequestsGetTheAnswersThatToolsExpect(t *testing.T) {
 	f := folderOf("e/t/part", "e/u/a", "e/u/b!")
+	f.Data = "e/t/"
+	must.Equal(t, "a listing of what a reader looks for", ask(f, http.MethodGet, "?prefix=e/t/_metadata/").Code, http.StatusOK)
 	for _, c := range [][]string{
 		{"200 e/t/part", "GET", "/e/t/part?x-id=GetObject"},
 		{"206 e/t/part", "GET", "/e/t/part?partNumber=1"},
@@ -151,6 +153,8 @@ func TestRequestsGetTheAnswersThatToolsExpect(t *testing.T) {
 		{"403 AccessDenied", "GET", "/d/t/part"},
 		{"403 AccessDenied", "GET", "?list-type=2&prefix=d/t/"},
 		{"403 AccessDenied", "GET", "?prefix=e2/"},
+		{"403 AccessDenied", "GET", "?prefix=e/misspelt/"},
+		{"403 AccessDenied", "GET", "-misspelt?prefix=e/t/"},
 		{"403 AccessDenied", "PUT", "/e/t/part"},
 		{"403 AccessDenied", "DELETE", "/e/t/part"},
 		{"503 ServiceUnavailable", "GET", "?prefix=e/u/"},
