@@ -56,6 +56,7 @@ type Config struct {
 	CacheDir   string         // emptied at the start
 	CacheBytes int64
 	Memory     memory.Scale
+	HeldBytes  int64 // of the cache may be in memory, while the disk is shared with live traffic
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 }
@@ -69,6 +70,9 @@ const (
 
 // sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
 const sweepEvery = time.Second
+
+// writeBackEvery is how often the cache looks for memory to free.
+const writeBackEvery = 10 * time.Second
 
 // After a sweep, the sweeper rests for this many times as long as the
 // sweep took, so that a large cache costs only a small part of a core.
@@ -145,11 +149,17 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.supplier.Caches()[0].HoldUpTo(cfg.HeldBytes)
 	s.layouts = s.supplier.Layouts()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })
 	s.sweeper.Go(func() { s.keepPreparing(ctx) })
+	s.sweeper.Go(func() {
+		for cfg.HeldBytes > 0 && wait.For(ctx, writeBackEvery) == nil {
+			s.supplier.Caches()[0].WriteBack(ctx)
+		}
+	})
 	return s, nil
 }
 

@@ -144,6 +144,11 @@ func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write fun
 // Limited reports whether there is live traffic to make way for.
 func (g *Governor) Limited() bool { return g.limited.Load() }
 
+// SharesCores reports whether there is live traffic that may run on the node's cores.
+func (g *Governor) SharesCores() bool {
+	return g.Limited() && (g.streams == nil || g.Shared()&SharesCores != 0)
+}
+
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
 	if signal == Read {

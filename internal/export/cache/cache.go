@@ -51,6 +51,8 @@ type Cache struct {
 	bytes   int64 // of all files, and of what is being written to them
 	serial  uint64
 	evicted evictions
+
+	heldBytes, mostHeld int64 // of those files, in memory
 }
 
 // New returns a cache whose files' paths begin with prefix.
@@ -209,7 +211,9 @@ func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b 
 		e, err = newEntry(req, res, b, old, end)
 	}
 	if err == nil {
-		e.file, err = file, file.write(ctx, end, b, c.disk)
+		if e.file = file; old != nil || !c.hold(file, b) {
+			err = file.write(ctx, end, b, c.disk)
+		}
 	}
 	c.mu.Lock()
 	added := err == nil && c.limit > 0
@@ -270,6 +274,7 @@ func (c *Cache) letGo(unused []*cacheFile, file *cacheFile) []*cacheFile {
 		return unused
 	}
 	c.bytes -= file.bytes
+	c.release(file)
 	return append(unused, file)
 }
 

@@ -38,7 +38,8 @@ func (g gate) Store(ctx context.Context, p governor.Party, cost time.Duration) e
 func (gate) Send(context.Context, governor.Party, int64, func(from, to int64) error) error {
 	return errors.ErrUnsupported
 }
-func (gate) Limited() bool { return false }
+func (gate) Limited() bool     { return false }
+func (gate) SharesCores() bool { return false }
 
 func newTestCache(t testing.TB, g gate) *Cache {
 	m := metrics.New(nil, nil)

@@ -18,7 +18,7 @@ type disk struct {
 }
 
 // read fills p from an offset of a file.
-func (d *disk) read(ctx context.Context, f *os.File, p []byte, at int64) error {
+func (d *disk) read(ctx context.Context, f openFile, p []byte, at int64) error {
 	for step := range slices.Chunk(p, diskStep) {
 		if err := d.pacer.WaitBatched(ctx, pace.FromCache, len(step)); err != nil {
 			return err

@@ -21,7 +21,7 @@ var spareWindows = sync.Pool{New: func() any { return new([governor.MaxWrite]byt
 // Opened is a cached piece with its file open, so that it can still be sent if the cache drops it meanwhile.
 type Opened struct {
 	Obtained
-	file *os.File
+	file openFile
 }
 
 // Open opens a piece that has been left in the cache, so that its frames can be sent unread.
@@ -30,7 +30,7 @@ func (o Obtained) Open() *Opened {
 	if !o.entry.checkedWithin(soundFor) {
 		return nil
 	}
-	file, err := os.Open(o.entry.file.path)
+	file, err := o.entry.file.open(o.entry.layout)
 	if err != nil {
 		return nil
 	}
@@ -50,12 +50,17 @@ func (o *Opened) Copy(ctx context.Context, w io.Writer, from, to int64) error {
 }
 
 // Close closes the file.
-func (o *Opened) Close() { _ = o.file.Close() } // it was only read
+func (o *Opened) Close() { o.file.close() }
 
 // copyLayout writes part of a file, and moves its position. The error is errDamaged if the file lacks some of those bytes.
-func copyLayout(to io.Writer, file *os.File, layout patch.Layout) error {
-	if len(layout) == 1 && layout.Len() >= gatherBytes {
-		return copyStretch(to, file, layout[0])
+func copyLayout(to io.Writer, file openFile, layout patch.Layout) error {
+	switch {
+	case len(layout) != 1:
+	case file.holds(layout[0]):
+		_, err := to.Write(file.held[layout[0].Start:layout[0].End])
+		return err
+	case file.held == nil && layout.Len() >= gatherBytes:
+		return copyStretch(to, file.file, layout[0])
 	}
 	window := spareWindows.Get().(*[governor.MaxWrite]byte)
 	defer spareWindows.Put(window)

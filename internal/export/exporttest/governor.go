@@ -54,3 +54,6 @@ func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write 
 
 // Limited implements [pace.Governor].
 func (*Governor) Limited() bool { return true }
+
+// SharesCores implements [pace.Governor].
+func (*Governor) SharesCores() bool { return true }

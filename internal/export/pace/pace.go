@@ -22,6 +22,8 @@ type Governor interface {
 	Send(ctx context.Context, party governor.Party, bytes int64, write func(from, to int64) error) error
 	// Limited reports whether there is live traffic to make way for.
 	Limited() bool
+	// SharesCores reports whether that traffic may run on the node's cores.
+	SharesCores() bool
 }
 
 // Work is something that exports spend a node's CPU, disk or network on.
@@ -87,7 +89,7 @@ func (p *Pacer) Limited() bool { return p.governor.Limited() }
 // GiveWay lets live requests run in the middle of a slice of work, which should call it every 50 to 100 µs. It costs far less than asking the governor.
 // Idle cores are not enough for a request: the kernel may queue its thread behind this one, and Go may have no thread watching the network.
 func (p *Pacer) GiveWay() {
-	if p.Limited() {
+	if p.governor.SharesCores() {
 		go func() {}() // wakes an idle thread, which takes any goroutine that waits and then polls the network
 		wait.YieldThread()
 	}

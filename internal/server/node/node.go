@@ -253,9 +253,13 @@ func (n *Node) assemble() (err error) {
 	if err := n.FS.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
 		return err
 	}
+	var held int64
+	if n.folder.Role() == meta.ExportNode {
+		held = n.Memory.Spare()
+	}
 	n.exports, err = export.New(export.Config{
 		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
-		CacheDir: n.CacheDir, CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Memory: n.Memory.Scale,
+		CacheDir: n.CacheDir, CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Memory: n.Memory.Scale, HeldBytes: held,
 		Logger: n.Logger, Metrics: n.metrics,
 	})
 	return err

@@ -31,7 +31,7 @@ func NewPlan(machine, limit, rows int64) (Plan, error) {
 	switch {
 	case limit == 0 && rows > 0:
 		// This is what the first release meant by a figure for rows: every other part has its full size.
-		return Plan{Limit: min(3*rows+1<<30, rows+machine*3/5), Rows: rows}, nil
+		return Plan{Limit: limitBeside(machine, rows), Rows: rows}, nil
 	case limit == 0:
 		limit = max(machine/2, LeastLimit) // the kernel's page cache needs the other half
 	case limit < LeastLimit:
@@ -47,6 +47,19 @@ func NewPlan(machine, limit, rows int64) (Plan, error) {
 	}
 	return Plan{Limit: limit, Rows: rows, Scale: Scale{cut: max(0, 1-float64(limit-rows)/ampleWork)}}, nil
 }
+
+// Spare returns half of the memory that no part needs. The garbage collector may use the other half.
+func (p Plan) Spare() int64 { return max(0, p.Limit-p.Rows-ampleWork) / 2 }
+
+// SharedLimit returns the limit of each export node among some nodes that share a machine. They divide a quarter of
+// it besides, in which they keep pieces that would otherwise be in the kernel's page cache.
+func SharedLimit(nodes, exportNodes int) int64 {
+	machine := host.Memory()
+	return min(limitBeside(machine, SharedRows(nodes))+machine/4/int64(exportNodes), machine)
+}
+
+// limitBeside is the limit that goes with a figure for rows alone.
+func limitBeside(machine, rows int64) int64 { return min(3*rows+1<<30, rows+machine*3/5) }
 
 // SharedRows returns the memory for rows of each of some nodes that share a machine.
 func SharedRows(nodes int) int64 { return host.Memory() / 2 / rowsPart / int64(nodes) }

@@ -169,6 +169,9 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 	// A node's own default assumes that it has the machine to itself.
 	if !slices.ContainsFunc(c.cfg.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--memory-") }) {
 		n.Command = append(n.Command, "--memory-bytes", strconv.FormatInt(memory.SharedRows(c.layout.Nodes), 10))
+		if n.Export {
+			n.Command = append(n.Command, "--memory-limit", strconv.FormatInt(memory.SharedLimit(c.layout.Nodes, len(c.layout.Export)), 10))
+		}
 	}
 	n.Command = append(n.Command, c.cfg.NodeFlags...)
 	if c.cfg.OnNew != nil {
