@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Part is a whole Parquet file, with some consecutive rows of an export.
+// Part has some consecutive rows of an export. It is a whole Parquet file, or one zstd frame of a compressed export's file.
 type Part struct {
 	Name   string `json:"name"`
 	URL    string `json:"url"` // names the node that serves it without a second hop, but its path works on any
@@ -27,12 +27,12 @@ type PartsPage struct {
 	Next  string `json:"next,omitempty"` // unless the last part has been listed
 }
 
-// PartsPage lists the parts of a Parquet export that follow the one with some name, or the first if that is empty.
+// PartsPage lists the parts of an export that follow the one with some name, or the first if that is empty.
 func (c *Client) PartsPage(ctx context.Context, id, after string) (PartsPage, error) {
 	return get[PartsPage](ctx, c, exportPath(id)+"/parts", url.Values{"after": {after}}.Encode())
 }
 
-// Parts yields all the parts of a Parquet export in key order, or ends with an error.
+// Parts yields all the parts of an export in key order, or ends with an error.
 // While the export is preparing it waits for each to be made, and a part can be fetched as soon as it has been yielded.
 func (c *Client) Parts(ctx context.Context, id string) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {

@@ -119,12 +119,12 @@ func (e *Export) StillPreparing() error {
 	return base.Errorf(base.Unavailable, "export %s is still preparing: ask again once it is active", e.ID)
 }
 
-// Refusal returns why an export may not be served, or nil. A Parquet part may be served as soon as it is listed.
+// Refusal returns why an export may not be served, or nil. A part may be served as soon as it is listed.
 func (e *Export) Refusal() error {
 	switch {
 	case e.Ended != "":
 		return base.Expired(e.Ended)
-	case e.Unmeasured(), e.Preparing() && !e.Encoder.IsParquet():
+	case e.Unmeasured():
 		return e.StillPreparing()
 	case e.Lapsed && e.CrossedGap:
 		return base.Errorf(base.Unavailable, "the lease of export %s may have run out in an outage, and the nodes' wall clocks do not agree on that: ask again", e.ID)

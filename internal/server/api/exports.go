@@ -216,9 +216,6 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)
 		d.URL, d.Parts, d.TextBytes = d.URLs[0], e.Parts, e.TextBytes
 	}
-	if !e.Encoder.IsParquet() {
-		d.Parts = 0 // to its client it is one file
-	}
 	if e.Ended != "" {
 		return d
 	}

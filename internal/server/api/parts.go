@@ -28,8 +28,8 @@ func (s *server) listParts(c *call) error {
 	if err != nil {
 		return err
 	}
-	if !e.Encoder.IsParquet() {
-		return base.Errorf(base.BadRequest, `export %s is one file, at its url: only an export with "format": "parquet" has parts`, e.ID)
+	if e.Encoder == "" {
+		return base.Errorf(base.BadRequest, `export %s is plain text, which has no parts: download its url, or ask for "format": "parquet"`, e.ID)
 	}
 	for began := time.Now(); e.Ended == "" && e.Unmeasured() && time.Since(began) < export.NextPartWait; {
 		if err := wait.For(c.ctx(), leastPollPause+time.Since(began)/4); err != nil {
@@ -103,13 +103,19 @@ type object struct {
 
 // downloadEncoded answers a download URL of an export with an encoder. That of a Parquet export itself lists its parts.
 func (s *server) downloadEncoded(c *call, e *meta.Export, file *export.File) error {
-	name := c.r.PathValue("name")
+	name, contentType := c.r.PathValue("name"), "application/zstd"
+	if e.Encoder.IsParquet() {
+		contentType = "application/vnd.apache.parquet"
+	}
 	number, isPart := e.PartNumber(name)
 	switch {
-	case !e.Encoder.IsParquet():
-		return s.sendObject(c, e, file, object{name, "application/zstd", etag(e, plain), 0, e.Size.Bytes})
-	case name == signing.FileName(e):
+	case name != signing.FileName(e):
+	case e.Encoder.IsParquet():
 		return s.replyParts(c, e, file)
+	case e.Preparing():
+		return e.StillPreparing()
+	default:
+		return s.sendObject(c, e, file, object{name, contentType, etag(e, plain), 0, e.Size.Bytes})
 	}
 	found, err := file.Parts(c.ctx(), max(number, 0), 1)
 	if err != nil {
@@ -117,7 +123,7 @@ func (s *server) downloadEncoded(c *call, e *meta.Export, file *export.File) err
 	} else if !isPart || len(found) == 0 {
 		return base.Errorf(base.NotFound, "export %s has no part %.100q", e.ID, name)
 	}
-	return s.sendObject(c, e, file, object{name, "application/vnd.apache.parquet", partETag(found[0]), found[0].Offset, found[0].Bytes})
+	return s.sendObject(c, e, file, object{name, contentType, partETag(found[0]), found[0].Offset, found[0].Bytes})
 }
 
 func (s *server) sendObject(c *call, e *meta.Export, file *export.File, o object) error {
@@ -130,6 +136,7 @@ func (s *server) sendObject(c *call, e *meta.Export, file *export.File, o object
 	}
 	writeHead := func() {
 		setDownloadHeaders(c.w.Header(), o)
+		c.w.Header().Set("Tidemark-Checksum", checksumText(e.Size))
 		asked.writeHeader(c.w, o.bytes, true)
 	}
 	if c.r.Method != http.MethodHead {

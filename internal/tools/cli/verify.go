@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -53,6 +54,7 @@ type expectation struct {
 	sha256   pull.Sums
 	instant  string
 	pieces   *client.Checker
+	frames   *frameChecker
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -120,7 +122,16 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		}
 		want.bytes, want.checksum, want.sha256.Export = &export.Bytes, export.Checksum, export.SHA256
 		want.instant = export.SnapshotTS.String()
-		if export.State == "active" {
+		switch active := export.State == "active"; {
+		case export.Format == "parquet":
+			return usageErrorf("export %s is Parquet parts: check their folder, with --public-key", export.ID)
+		case export.Encoder != "":
+			want.bytes, want.sha256 = &export.TextBytes, pull.Sums{File: cmp.Or(want.sha256.File, export.SHA256)}
+			if active {
+				want.frames = newFrameChecker(c.Parts(cmd.Context(), export.ID), export.Bytes)
+				defer want.frames.stop()
+			}
+		case active:
 			want.pieces = c.NewChecker(cmd.Context(), export)
 			defer want.pieces.Close()
 			text = want.pieces
@@ -131,7 +142,11 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer done()
-	got, err := pull.Measure(cmd.Context(), in, text, pull.Wanted{File: v.json || want.sha256.File != "", Export: want.sha256.Export != ""})
+	source := io.Reader(in)
+	if want.frames != nil {
+		source = io.TeeReader(in, want.frames)
+	}
+	got, err := pull.Measure(cmd.Context(), source, text, pull.Wanted{File: v.json || want.sha256.File != "", Export: want.sha256.Export != ""})
 	if err != nil {
 		return fmt.Errorf("checking %s: %w", args[0], err)
 	}
@@ -201,6 +216,8 @@ func (e expectation) mismatch(got pull.Measurement) error {
 		return fmt.Errorf("the SHA-256 of its text is %s, not %s", got.SHA256.Export, e.sha256.Export)
 	case e.instant != "" && got.SnapshotTS != "" && got.SnapshotTS != e.instant:
 		return fmt.Errorf("its footer gives the snapshot_ts %.40q, not %s", got.SnapshotTS, e.instant)
+	case e.frames != nil && e.frames.written != e.frames.size:
+		return fmt.Errorf("it has %d compressed bytes, not %d", e.frames.written, e.frames.size)
 	case e.pieces != nil:
 		return e.pieces.Mismatch()
 	}
@@ -209,7 +226,7 @@ func (e expectation) mismatch(got pull.Measurement) error {
 
 func (e expectation) evidence() evidence {
 	switch {
-	case e.sha256 != pull.Sums{}:
+	case e.sha256 != pull.Sums{}, e.frames != nil:
 		return bySHA256
 	case e.pieces != nil && e.pieces.Checked() == *e.bytes:
 		return byDigests

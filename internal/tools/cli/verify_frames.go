@@ -12,15 +12,15 @@ import (
 
 // frameChecker is written a compressed export as it was downloaded, and compares each part with the hash that the cluster lists.
 type frameChecker struct {
-	next    func() (client.Part, error, bool)
-	stop    func()
-	part    client.Part
-	hash    hash.Hash
-	written int64
+	next          func() (client.Part, error, bool)
+	stop          func()
+	part          client.Part
+	hash          hash.Hash
+	written, size int64
 }
 
-func newFrameChecker(parts iter.Seq2[client.Part, error]) *frameChecker {
-	c := &frameChecker{hash: sha256.New()}
+func newFrameChecker(parts iter.Seq2[client.Part, error], size int64) *frameChecker {
+	c := &frameChecker{hash: sha256.New(), size: size}
 	c.next, c.stop = iter.Pull2(parts)
 	return c
 }
