@@ -149,7 +149,7 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.supplier.Caches()[0].HoldUpTo(cfg.HeldBytes)
+	s.supplier.HoldUpTo(cfg.HeldBytes)
 	s.layouts = s.supplier.Layouts()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop

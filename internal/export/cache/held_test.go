@@ -38,16 +38,21 @@ func TestMemoryStandsInForASharedDiskUntilItIsNeeded(t *testing.T) {
 			must.Equal(t, "files "+when, len(must.Get(filepath.Glob(c.prefix+"*"))), files)
 			c.Cool()
 			for _, key := range []base.Key{"a", "b", "c", "d"} {
-				req, want := request(key, 1), frame(key)
+				req, want := request(key, 1), key
 				if key == "a" {
-					req, want = request(key, 2), append(want, want...)
+					req, want = request(key, 2), key+key
 				}
 				got, _ := c.Find(req)
 				got.Check(t.Context(), new(piece.Buffer))
 				opened, sent := got.Open(), new(bytes.Buffer)
-				must.Do(opened.Copy(t.Context(), sent, 1, opened.Len()))
+				must.Do(opened.Copy(t.Context(), sent, 0, opened.Len()))
 				opened.Close()
-				must.Equal(t, "what is sent "+when, sent.String(), string(want[1:]))
+				var text base.Key
+				for rest := piece.Frames(sent.Bytes()); len(rest) > 0; _, _, rest = rest.Cut() {
+					first, _, _ := rest.Cut()
+					text += base.Key(first)
+				}
+				must.Equal(t, "what is sent "+when, text, want)
 			}
 		}
 		c.HoldUpTo(int64(3*len(frame("a")) + 1))

@@ -153,4 +153,10 @@ func (s *Supplier) SetCacheLimit(bytes int64) {
 	s.borrowed.SetLimit(borrowedPart(bytes))
 }
 
+// HoldUpTo does what [cache.Cache.HoldUpTo] does, for both caches together.
+func (s *Supplier) HoldUpTo(bytes int64) {
+	s.cache.HoldUpTo(bytes - borrowedPart(bytes))
+	s.borrowed.HoldUpTo(borrowedPart(bytes))
+}
+
 func borrowedPart(cacheBytes int64) int64 { return min(cacheBytes/8, maxBorrowedBytes) }
