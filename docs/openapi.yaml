@@ -675,7 +675,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/ExportID"}]
     get:
       operationId: listParts
-      summary: List a Parquet export's parts, in key order (admin, partner)
+      summary: List a Parquet export's files or a compressed export's frames, in key order (admin, partner)
       description: While the export is preparing, this lists the parts that have been made, whose URLs work at once. It waits some seconds for the next, and then gets 503.
       parameters:
         - {name: after, in: query, description: "The next of an earlier answer, or any part's name.", schema: {type: string}}
@@ -1159,9 +1159,9 @@ components:
       description: Bytes of the export. A failure after this aborts the connection.
       headers:
         ETag: {required: true, description: "Strong for plain bytes. A zstd or patched body has a weak one of its own, which a Range request cannot name.", schema: {type: string}}
-        Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
+        Accept-Ranges: {required: true, description: Only a list of parts has none., schema: {type: string, enum: [bytes, none]}}
         Content-Disposition: {required: true, schema: {type: string}}
-        Tidemark-Checksum: {required: true, description: Of the whole file., schema: {$ref: "#/components/schemas/Checksum"}}
+        Tidemark-Checksum: {required: true, description: Of the whole export's text., schema: {$ref: "#/components/schemas/Checksum"}}
         Tidemark-Piece-Digest: {description: "Of the whole piece, if the answer lies within one. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
         Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches, as http.md describes.", schema: {type: string}}
         Tidemark-Columns: {description: "LENGTH-TAG. The body is frames of columns, as http.md describes.", schema: {type: string}}
@@ -1393,7 +1393,7 @@ components:
         checksum: {$ref: "#/components/schemas/Checksum"}
         encoder: {type: string, description: "What makes Parquet or compressed text, with its version. The bytes are then those of all parts, or of the compressed file."}
         text_bytes: {type: integer, description: "With an encoder, the length of the text that the checksum is of. For Parquet that is NDJSON. Absent if it is 0."}
-        parts: {type: integer, minimum: 1, description: How many a Parquet export has.}
+        parts: {type: integer, minimum: 1, description: How many an export with an encoder has.}
         held_bytes: {$ref: "#/components/schemas/Count"}
         url: {type: string}
         urls: {type: array, minItems: 1, maxItems: 16, items: {type: string}}
