@@ -78,6 +78,11 @@ func (s *server) replyParts(c *call, e *meta.Export, file *export.File) error {
 			page.Next = ""
 		}
 	}
+	if name := c.r.PathValue("name"); name != "" { // at a download URL
+		setDownloadHeaders(c.w.Header(), object{name: name, contentType: "application/json", etag: `W/"` + string(e.ID) + `-parts"`})
+		c.w.Header().Set("Accept-Ranges", "none")
+		c.w.Header().Set("Tidemark-Checksum", checksumText(e.Size))
+	}
 	return s.replyLong(c, len(parts), func() any { return page })
 }
 
