@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,10 +17,13 @@ import (
 
 type counts struct {
 	Rows []struct{ Row struct{ N int } }
+	TS   uint64 `json:"ts,string"`
 }
 
+type plainRequest struct{ method, path, body string }
+
 // bothWays has the scan and the read of the counter's first two rows.
-var bothWays = [...]struct{ method, path, body string }{
+var bothWays = []plainRequest{
 	{http.MethodGet, "/v1/tables/counter/rows", ""},
 	{http.MethodPost, "/v1/read", `{"reads":[{"table":"counter","key":{"id":1}},{"table":"counter","key":{"id":2}}]}`},
 }
@@ -53,28 +59,72 @@ func TestASlowReadOfHotRowsShowsWholeTransfers(t *testing.T) {
 	})
 }
 
-// The node's clocks stand still, so its view has not lapsed when it wakes.
-func TestAFrozenNodeReadsNoSeveralRowsByARightThatHasGone(t *testing.T) {
-	for _, way := range bothWays {
-		for path, refusal := range map[string]string{"/v1/keys/doomed": "unauthorized", "/v1/tables/counter": "table_not_found"} {
-			t.Run(fmt.Sprint(way.method, " ", refusal), func(t *testing.T) {
-				Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
-					c.addCounter("counter")
-					var key client.Key
-					c.Must(func(m *Machine) error {
-						return m.Call(http.MethodPost, "/v1/keys", `{"name":"doomed","role":"reader"}`, &key)
-					})
-					frozen := c.Export[0]
-					read := func() error {
-						return frozen.Call(way.method, way.path, way.body, nil, "Authorization", "Bearer "+key.Key)
-					}
-					must.Do(read())
-					frozen.Suspend()
-					c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, path, "", nil) })
-					time.AfterFunc(time.Second, frozen.Resume) // the request is waiting for it
-					c.mustFail("a read after the deletion", read(), refusal)
-				})
-			})
+// The write has its timestamp long before it reaches its range, which is read meanwhile.
+func TestASlowWriteDoesNotLandBeneathARead(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		two, _ := c.countersMajority()
+		slow, written := Without(c.Storage, two[0], c.Oracle())[0], make(chan string, 1)
+		slow.SetDelay(30 * time.Millisecond)
+		go func() { written <- must.Get(commitOnce([]*Machine{slow}, "slow", addOne("counter"))) }()
+		var lastWithout uint64
+		for len(written) == 0 {
+			var got counts
+			if must.Do(two[0].Call(http.MethodGet, bothWays[0].path, "", &got)); got.Rows[0].Row.N == 0 {
+				lastWithout = got.TS
+			}
+			time.Sleep(time.Millisecond)
 		}
+		if ts := must.Get(strconv.ParseUint(<-written, 10, 64)); ts < lastWithout {
+			c.Fatalf("the read at %d lacks the write at %d", lastWithout, ts)
+		}
+	})
+}
+
+// The node's clocks stand still, so its view has not lapsed when it wakes. The requests are waiting for it.
+func TestAFrozenNodeServesNoRowsByARightThatHasGone(t *testing.T) {
+	// The second table is new to the node, which therefore gets a later view between the two.
+	twoTables := []plainRequest{
+		{http.MethodPost, "/v1/read", `{"reads":[{"table":"counter","key":{"id":1}},{"table":"later","key":{"id":1}}]}`},
+		{http.MethodPost, "/v1/txn", `{"ops":[` + addOne("counter") + "," + addOne("later") + `]}`},
+	}
+	for refusal, change := range map[string]plainRequest{
+		"unauthorized":    {http.MethodDelete, "/v1/keys/doomed", ""},
+		"forbidden":       {http.MethodPatch, "/v1/keys/doomed", `{"tables":["later"]}`},
+		"table_not_found": {http.MethodDelete, "/v1/tables/counter", ""},
+	} {
+		t.Run(refusal, func(t *testing.T) {
+			Run(t, Options{Storage: 4}, func(c *Cluster) {
+				c.addCounter("counter")
+				var key client.Key
+				c.Must(func(m *Machine) error {
+					return m.Call(http.MethodPost, "/v1/keys", `{"name":"doomed","role":"writer"}`, &key)
+				})
+				two, _ := c.countersMajority()
+				frozen := Without(c.Storage, two[0], two[1], c.Oracle())[0]
+				frozen.Suspend()
+				c.addCounter("later")
+				c.Must(func(m *Machine) error { return m.Change(change.method, change.path, change.body, nil) })
+				var calls sync.WaitGroup
+				defer calls.Wait()
+				for _, r := range slices.Concat(bothWays, twoTables, []plainRequest{{http.MethodGet, counterRow, ""}}) {
+					calls.Go(func() {
+						var err error
+						Await(time.Minute, func() bool { // a node admits few reads at once of a table whose rows it has yet to see
+							err = frozen.Call(r.method, r.path, r.body, nil, "Authorization", "Bearer "+key.Key)
+							return !strings.Contains(fmt.Sprint(err), `"busy"`)
+						})
+						if !strings.Contains(fmt.Sprint(err), refusal) {
+							t.Errorf("%v gives %v", r, err)
+						}
+					})
+				}
+				time.Sleep(50 * time.Millisecond)
+				for _, m := range Without(c.Storage, frozen) { // so that it hears from its clients first
+					m.SetDelay(100 * time.Millisecond)
+				}
+				frozen.Resume()
+			})
+		})
 	}
 }

@@ -69,7 +69,7 @@ func (s *server) standing(key *meta.Key) error {
 	return err
 }
 
-// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since, or if the table's columns have changed.
+// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since, or if the key has lost the table, or the table's columns have changed.
 func (s *server) stillHas(c *call, table base.TableID) error {
 	view, err := s.Cluster.View()
 	switch {
@@ -79,6 +79,8 @@ func (s *server) stillHas(c *call, table base.TableID) error {
 		return errNoKey
 	case !view.Serves(table):
 		return base.Errorf(base.TableNotFound, "table %q has been deleted or replaced", c.view.TableByID(table).Schema.Definition().Name)
+	case !view.Key(c.key.Hash).MayUse(view.TableByID(table).Schema.Definition().Name):
+		return mayNotUse(c.key, view.TableByID(table).Schema.Definition().Name)
 	case view.TableByID(table).Schema.Revision() != c.view.TableByID(table).Schema.Revision():
 		return base.ErrColumnsChanged
 	}
@@ -142,18 +144,22 @@ func maySee(key *meta.Key, e *meta.Export) bool { return key.Role == meta.Admin 
 
 // table returns a table that the caller may use.
 func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
-	if c.key.MayUse(name) && c.view.Table(name) == nil {
+	if c.key.MayUse(name) && c.view.Table(name) == nil && !c.retries {
 		if err := s.refresh(c); err != nil {
 			return nil, err
 		}
 	}
 	if !c.key.MayUse(name) {
-		return nil, base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", c.key.Name, name)
+		return nil, mayNotUse(c.key, name)
 	}
 	if t := c.view.Table(name); t != nil {
 		return t, nil
 	}
 	return nil, base.Errorf(base.TableNotFound, "there is no table %.100q", name)
+}
+
+func mayNotUse(key *meta.Key, table string) error {
+	return base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", key.Name, table)
 }
 
 // mostTries bounds how many changes, deletions or swaps of tables one request outlasts.
@@ -162,6 +168,7 @@ const mostTries = 4
 // onCurrentTables runs work. If the error is one that a table which was altered, replaced, or deleted and created
 // again, would cause, it runs work again on a fresh view. Such a failure has written nothing.
 func (s *server) onCurrentTables(c *call, work func() error) error {
+	c.retries = true
 	for try := 1; ; try++ {
 		seen := c.view.Edition
 		err := work()

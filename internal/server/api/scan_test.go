@@ -2,13 +2,16 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
@@ -54,4 +57,34 @@ func TestAStreamReadsSeveralRowsAsAPlainRequestDoes(t *testing.T) {
 	s := n.dialStream()
 	s.call(stream.Scan, 1, "ledger", "_limit=1").answerTo(1).want(200).wantSameAs(n.do("GET", "/v1/tables/ledger/rows?_limit=1", ""))
 	s.call(stream.ReadKeys, 2, "", read).answerTo(2).want(200).wantHeader("Tidemark-Leader", "http://node2.test").wantSameAs(n.do("POST", "/v1/read", read))
+}
+
+func TestATableThatIsNewToANodeDoesNotHideAnothersDeletion(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	old := must.Get(n.cluster.View())
+	n.do("POST", "/v1/tables", otherTable).want(201)
+	n.delete("/v1/tables/ledger").want(204)
+	for path, body := range map[string]string{
+		"/v1/read": `{"reads":[{"table":"ledger","key":{"id":1}},{"table":"other","key":{"k":""}}]}`,
+		"/v1/txn":  opsOf(deleteOp, `{"op":"delete","table":"other","key":{"k":""}}`),
+	} {
+		t.Run(path, func(t *testing.T) {
+			n := *n
+			n.t = t
+			n.cluster.set(func() { n.cluster.stale = old })
+			n.do("POST", path, body).wantError(404, base.TableNotFound, "ledger")
+		})
+	}
+}
+
+func TestAKeyThatLosesATableDuringAReadGetsNoRow(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable).withNewKey(`{"name":"r","role":"reader"}`)
+	n.cluster.set(func() {
+		n.cluster.hold = func(context.Context) {
+			n.data.Change(func(c *meta.Catalog) { c.Keys[len(c.Keys)-1].Tables = []string{"other"} })
+		}
+	})
+	n.do("GET", "/v1/tables/ledger/row?id=30", "").wantError(403, base.Forbidden, "ledger")
 }

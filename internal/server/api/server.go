@@ -89,6 +89,8 @@ type call struct {
 	view   *meta.View
 	key    *meta.Key
 	change change // only if the method is not GET
+	// retries says that [server.onCurrentTables] refreshes the view. Nothing else may, or [server.stillHas] would miss what had changed in the tables found so far.
+	retries bool
 }
 
 func (c *call) ctx() context.Context { return c.r.Context() }

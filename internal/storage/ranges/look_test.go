@@ -78,3 +78,11 @@ func TestAReadBarsOnlyTheWritesBeneathIt(t *testing.T) {
 	}
 	must.Equal(t, "admitted once the read is no longer listed", []bool{admits(9, 1), admits(11, 1)}, []bool{false, true})
 }
+
+func TestAOnePhaseWriteIsStaleInAnotherTenure(t *testing.T) {
+	for tenure, want := range map[Tenure]Status{{2, 1}: OK, {2, 2}: Stale, {3, 1}: Stale} {
+		c := onePhase(10, put(1, 1))
+		c.OnePhase.Tenure = tenure
+		newRig(t).expect(want, c)
+	}
+}
