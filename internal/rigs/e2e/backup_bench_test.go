@@ -36,12 +36,15 @@ func BenchmarkBackup(b *testing.B) {
 			nodes, dir := localcluster.Config{Nodes: 3, ExportNodes: 1}, b.TempDir()
 			first := startWatched(b, nodes)
 			loadCopies(b, newClient(b, first, client.Config{}), rows, c.tables)
-			reportCommand(b, first, "backup", dir)
+			reportCommand(b, "backup", first, "backup", dir)
 			first.Kill()
 			for _, n := range first.AllNodes() {
 				must.Do(os.RemoveAll(n.Dir))
 			}
-			reportCommand(b, startWatched(b, nodes), "restore", dir)
+			second := startWatched(b, nodes)
+			if reportCommand(b, "restore", second, "restore", dir); c.tables > 1 {
+				reportCommand(b, "replace", second, "restore", dir, "--replace")
+			}
 		})
 	}
 }
@@ -71,14 +74,14 @@ func loadCopies(b *testing.B, c *client.Client, rows *ledger.Ledger, tables int)
 }
 
 // reportCommand reports the time that a backup or a restore takes, and its CPU seconds for each GB of NDJSON.
-func reportCommand(b *testing.B, cluster *localcluster.Cluster, name, dir string) {
+func reportCommand(b *testing.B, name string, cluster *localcluster.Cluster, args ...string) {
 	nodesCPU := func() (seconds float64) {
 		for _, n := range cluster.AllNodes() {
 			seconds += must.Get(must.Get(procfs.NewProc(n.PID())).Stat()).CPUTime()
 		}
 		return seconds
 	}
-	cmd, before, began := command(b, cluster, name, dir, "--json"), nodesCPU(), time.Now()
+	cmd, before, began := command(b, cluster, append(args, "--json")...), nodesCPU(), time.Now()
 	cmd.Stderr = b.Output()
 	summary := gjson.ParseBytes(must.Get(cmd.Output()))
 	b.ReportMetric(time.Since(began).Seconds(), name+"-s")

@@ -62,7 +62,8 @@ func (l layout) partBytes() int64 { return l.Bytes / int64(l.parts) }
 
 func (l layout) stretch(number int, exportBytes int64) client.Stretch {
 	i, n := int64(number-l.first), int64(l.parts)
-	return client.Stretch{From: exportBytes * i / n, To: exportBytes * (i + 1) / n}
+	start := func(i int64) int64 { return exportBytes/n*i + min(i, exportBytes%n) }
+	return client.Stretch{From: start(i), To: start(i + 1)}
 }
 
 // receipt is written once a part is durable. It has what the manifest needs, and what shows that the parts make the whole export.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -67,6 +68,7 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 	// A load that has ended may have been finished by another shard, which the next call tells.
 	unsent := r.send(ctx, spans)
 	if unsent != nil && client.CodeOf(unsent) != client.NotFound {
+		r.Notify(fmt.Sprintf("the cluster keeps what it has been sent for %v: run the restore again to go on", time.Duration(r.restore.Loads[0].Load.LeaseSeconds)*time.Second))
 		return false, unsent
 	}
 	if err := ctx.Err(); err != nil {

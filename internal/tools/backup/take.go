@@ -51,7 +51,7 @@ func Take(ctx context.Context, job Job, name string) (Summary, error) {
 	case err != nil:
 		return Summary{}, err
 	case m == nil:
-		return t.emptyManifest().summary(false), nil
+		return t.manifestOf(nil).summary(false), nil
 	}
 	return m.summary(true), t.tidy(ctx, *m)
 }
@@ -79,13 +79,21 @@ func (t *taking) run(ctx context.Context) (*Manifest, error) {
 	if err := t.checkFolder(); err != nil {
 		return nil, err
 	}
-	if err := t.settlePlan(ctx); err != nil {
+	if err := t.settlePlan(ctx); err != nil || !t.hasShare() {
 		return nil, err
 	}
 	if err := t.fetchParts(ctx); err != nil {
+		if client.CodeOf(err) != client.SnapshotExpired {
+			t.Notify("the cluster still holds the instant: run the backup again to go on, or delete the snapshot " + t.plan.Snapshot)
+		}
 		return nil, err
 	}
 	return t.seal()
+}
+
+// hasShare reports whether the shard has anything to do. No other writes the plan, which therefore stays as it is once all parts are there.
+func (t *taking) hasShare() bool {
+	return t.Shard.Has(0) || slices.ContainsFunc(layOut(t.plan), func(l layout) bool { return l.numbers(t.Shard) != nil })
 }
 
 func (t *taking) checkFolder() error {
@@ -142,7 +150,9 @@ func (t *taking) begin(ctx context.Context) (err error) {
 			}
 		}
 		if t.plan, err = t.Client.BeginBackup(ctx, req); err == nil {
-			_, err = t.writeJSON(t.folder.plan(), t.plan)
+			if t.hasShare() {
+				_, err = t.writeJSON(t.folder.plan(), t.plan)
+			}
 			return err
 		}
 		switch code := client.CodeOf(err); {
@@ -157,13 +167,13 @@ func (t *taking) begin(ctx context.Context) (err error) {
 	return err
 }
 
-func (t *taking) emptyManifest() Manifest {
-	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules}
+func (t *taking) manifestOf(tables []Table) Manifest {
+	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules, Tables: tables}
 }
 
 // seal writes the manifest, if every part is there.
 func (t *taking) seal() (_ *Manifest, err error) {
-	m := t.emptyManifest()
+	var tables []Table
 	for _, table := range layOut(t.plan) {
 		parts, err := t.collect(table)
 		if errors.Is(err, errNoReceipt) && t.Shard.N > 1 {
@@ -171,8 +181,14 @@ func (t *taking) seal() (_ *Manifest, err error) {
 		} else if err != nil {
 			return nil, err
 		}
-		m.Tables = append(m.Tables, Table{table.Definition, parts})
+		tables = append(tables, Table{table.Definition, parts})
 	}
+	// Two shards may get here together. They must write the same files, although they may have been told of different keys.
+	t.plan = client.Backup{}
+	if _, err := readJSON(t.folder.plan(), &t.plan); err != nil {
+		return nil, err
+	}
+	m := t.manifestOf(tables)
 	if exists(t.tables()) {
 		err = durable.SyncFolder(t.tables())
 	}
