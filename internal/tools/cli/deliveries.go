@@ -52,8 +52,12 @@ func deliveryRow(d client.Delivery) []string {
 	if d.Verified {
 		verified = "yes"
 	}
+	instant := cmp.Or(d.Snapshot, d.SnapshotTS.String())
+	if d.Since != "" {
+		instant += " since " + d.Since
+	}
 	return []string{
-		wallTime(d.CreatedAt), d.Owner, describeGrant(taken), cmp.Or(d.Snapshot, d.SnapshotTS.String()), rows, bytes, size(d.SentBytes), verified,
+		wallTime(d.CreatedAt), d.Owner, describeGrant(taken), instant, rows, bytes, size(d.SentBytes), verified,
 		exportState(client.Export{State: d.State, Reason: d.Reason}), d.Export,
 	}
 }

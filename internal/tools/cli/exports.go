@@ -119,6 +119,9 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Taken", wallTime(e.SnapshotTime)},
 		{"Expires", wallTime(e.ExpiresAt)},
 	}
+	if e.Since != "" {
+		lines = append(lines, []string{"Since", e.Since})
+	}
 	for _, c := range e.Where {
 		lines = append(lines, []string{"Where", describeCondition(c)})
 	}
