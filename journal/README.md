@@ -54,6 +54,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
 | [schedules](schedules.md) | One scheduled instant for all partners | |
 | [measured-exports](measured-exports.md) | Exports whose size the write path does not know, and slices that share one scan | |
+| [changes](changes.md) | Net changes, from the history's buckets or from a partner's own copy | |
 | [several-tables](several-tables.md) | Several tables at one instant for a partner, and waiting for a snapshot | |
 | [changing-keys](changing-keys.md), [deliveries](deliveries.md) | Which exports a change to a key ends, which clock an expiry trusts, and where it is recorded who took what | |
 | [admission](admission.md) | Admitting exports by a forecast | |

@@ -67,3 +67,29 @@ and those rows are picked straight from the block. A borrowed piece, or the answ
 
 On the ledger, 37% of what is left is packing the answer, since a tenth of a piece has too few repeats for a vocabulary and needs zstd. Picking takes 23%, and reading the index twice 14%.
 The digest's own hashes would have saved the index 4 bytes a row, but released clients compare by another hash, and would have fetched every piece whole.
+
+## Answering in the block's own encodings
+
+With a tenth changed, a node spent 28 to 41% of its time picking rows, which it printed as text, and half on packing them, which tried every encoding again.
+Since `ced4a80` each column of an answer keeps the encoding that it has in the piece, with its dictionary or vocabulary cut down to what is still used.
+
+These are one export node's CPU seconds for each GB of NDJSON, on tables of 100 MB, with four new bases for each figure. The builds took turns on eight cores, three times each.
+The machine's speed varied by half, as the cost of a cold copy showed, and the first run before the change had its best stretch. The last three tables were not tuned on.
+
+| Table | A tenth changed: before | After | A hundredth: before | After |
+|---|--:|--:|--:|--:|
+| `ledger` | 1.9, 2.8, 2.8 | 1.5, 1.3, 1.2 | 1.3, 2.1, 2.0 | 1.4, 1.3, 1.2 |
+| `tickets` | 2.7, 4.0, 4.1 | 2.3, 2.2, 1.9 | 2.1, 2.9, 2.5 | 2.0, 1.7, 1.4 |
+| `events` | 2.6, 4.0, 3.8 | 2.2, 2.1, 2.1 | 1.7, 2.7, 2.5 | 1.9, 1.7, 1.7 |
+| `orders` | 2.7, 4.3, 4.3 | 2.5, 2.2, 2.4 | 1.7, 2.8, 2.5 | 2.1, 1.8, 1.9 |
+| `features` | 3.0, 4.7, 4.6 | 3.4, 2.8, 3.3 | 1.4, 2.4, 2.4 | 2.0, 1.7, 2.0 |
+| `articles` | 3.6, 6.2, 5.1 | 2.5, 2.2, 2.4 | 2.7, 4.2, 3.7 | 1.8, 1.8, 1.9 |
+
+In single runs on the first three tables, measured against the cold copy of the same run, keeping the encodings gained a quarter by itself.
+Another sixth to a quarter came from three changes made together: trying zstd only in columns where it had won, sizing the answer in advance, and matching hashes as words.
+
+The price is in the ledger's bytes, which rose from 13.7% of a whole copy to 14.7%, and from 2.2% to 2.4%. A tenth of its piece hardly repeats a word. I had expected a sorted vocabulary to make up for its indexes, and it does not quite.
+The other tables' bytes stayed within the runs' spread.
+
+**The aim of 1 s is missed.** A hundredth costs most of what a tenth does, since every Huffman code of the block is still decoded, and each short run of the answer builds a table of its own.
+Only a second cached form that can be read at any row would avoid the first. A piece that is patched or borrowed still goes by way of its text, at 2 to 3.5 s a GB.
