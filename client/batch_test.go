@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -109,7 +110,8 @@ func (d *columnsTest) answer(header http.Header, r *http.Request) (body []byte) 
 	if name := r.URL.Query().Get("offset"); name != "" {
 		header.Set(piece.ColumnsHeader, d.entries[name].Tag.String())
 		header.Set(digest.Header, d.entries[name].Digest.String())
-		return slices.Clone(d.frames[name][must.Get(piece.ParseProgress(r.Header.Get(piece.AcceptColumnsHeader))).Bytes:])
+		end := must.Get(strconv.Atoi(cmp.Or(r.Header.Get(piece.ColumnsEndHeader), fmt.Sprint(len(d.frames[name])))))
+		return slices.Clone(d.frames[name][must.Get(piece.ParseProgress(r.Header.Get(piece.AcceptColumnsHeader))).Bytes:end])
 	}
 	d.batches.Add(1)
 	var entries []piece.Entry
@@ -185,8 +187,9 @@ func TestALongLinkGetsEnoughConnections(t *testing.T) {
 		pieces, pieceBytes, perConnection int
 		limit                             time.Duration
 	}{
-		"many pieces": {pieces: 24, pieceBytes: 150_000, perConnection: 8600, limit: 8 * time.Second},   // four connections would take 18 s
-		"one piece":   {pieces: 1, pieceBytes: 6000_000, perConnection: 86_000, limit: 6 * time.Second}, // one connection would take 12 s
+		"many pieces":     {pieces: 24, pieceBytes: 150_000, perConnection: 8600, limit: 8 * time.Second},           // four connections would take 18 s
+		"one piece":       {pieces: 1, pieceBytes: 6000_000, perConnection: 86_000, limit: 6 * time.Second},         // one connection would take 12 s
+		"one short piece": {pieces: 1, pieceBytes: 2000_000, perConnection: 86_000, limit: 2200 * time.Millisecond}, // and here 4 s
 	} {
 		t.Run(name, func(t *testing.T) {
 			fake.Simulate(t, func(t *testing.T) {

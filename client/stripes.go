@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -16,12 +17,14 @@ import (
 // On a long link that loses packets, one connection takes many seconds over a piece. That does not matter while there are pieces
 // for enough connections, but it does in a small export, and at the end of any. Spare connections then take stripes off the ends of pieces.
 const (
-	// leastStripeBytes is what a new connection brings in its first three round trips.
-	leastStripeBytes = 96 << 10
+	// leastStripeBytes is what a new connection brings in its first two round trips.
+	leastStripeBytes = 40 << 10
 	// A stripe is at least one part in stripeShare of what is left.
 	stripeShare = 8
 	// Stripes are taken only from a piece that would otherwise need longer than this, by the pace of its first round trips.
-	leastStripedTime, stripedRoundTrips = 500 * time.Millisecond, 6
+	leastStripedTime, stripedRoundTrips = 500 * time.Millisecond, 2
+	// A download's first pieces do not wait for that pace to show. They take a connection to bring firstFlightBytes in each round trip.
+	firstFlightBytes = 2 * flightBytes
 )
 
 var errStripeCut = errors.New("a stripe of the piece was cut short")
@@ -52,10 +55,11 @@ func (f *fetch) receiveStriped(tag piece.Tag, body *watchedBody) error {
 		} else if err != nil && at < end {
 			return err
 		}
-		for worthStriping(at-had, end-at, time.Since(began), f.client.nodes.leastRoundTrip()) && f.limiter == nil && f.window.lend() {
+		for f.limiter == nil && f.worthStriping(at-had, end-at, time.Since(began)) && f.window.lend() {
 			start := end - max((end-at)/stripeShare, leastStripeBytes)
 			s := &stripe{into: frames[start:end], done: make(chan struct{})}
 			req := f.requestColumns(ctx, body.node, f.query(0), piece.Progress{Bytes: int64(start), Of: tag})
+			req.Header.Set(piece.ColumnsEndHeader, strconv.Itoa(end))
 			helpers.Go(func() {
 				defer close(s.done)
 				defer f.window.takeBack()
@@ -77,9 +81,15 @@ func (f *fetch) receiveStriped(tag piece.Tag, body *watchedBody) error {
 }
 
 // worthStriping reports whether a connection that has brought some bytes in some time needs help with those that are left.
-func worthStriping(got, left int, took, roundTrip time.Duration) bool {
-	return left >= 3*leastStripeBytes/2 && took > sampleRoundTrips*roundTrip &&
-		took.Seconds()*float64(left) > (leastStripedTime+stripedRoundTrips*roundTrip).Seconds()*float64(got)
+func (d *download) worthStriping(got, left int, took time.Duration) bool {
+	roundTrip := d.client.nodes.leastRoundTrip()
+	if took <= sampleRoundTrips*roundTrip {
+		if d.fetched.Load() > 0 {
+			return false
+		}
+		got, took = firstFlightBytes, roundTrip
+	}
+	return left >= 3*leastStripeBytes/2 && took.Seconds()*float64(left) > (leastStripedTime+stripedRoundTrips*roundTrip).Seconds()*float64(got)
 }
 
 // fetchStripe returns how many bytes it got. They count as those of the piece's own answer, whose watchdog thus watches them too.

@@ -18,6 +18,9 @@ const (
 	// connectionsPerNode is within a node's limit on the downloads of one export.
 	connectionsPerNode = 96
 
+	// Stripes may always bring the connections up to leastLent, since a small export is over before its link is known.
+	leastLent = 20
+
 	// It grows while pieces take under quickPiece, and shrinks while they take over slowPiece. So it asks for
 	// a few seconds' worth, whether the link or the cluster sets the pace. A client cannot tell which does.
 	quickPiece, slowPiece = 2 * time.Second, 4 * time.Second
@@ -182,7 +185,7 @@ func (w *window) need(connections int) {
 func (w *window) lend() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.fixed || w.asked+w.lent >= w.connections/2 {
+	if w.fixed || w.asked+w.lent >= max(w.connections/2, leastLent) {
 		return false
 	}
 	w.lent++

@@ -718,6 +718,7 @@ paths:
           in: header
           description: With zstd, lets one whole piece come as frames of columns. It is 0, or N/LENGTH-TAG to resume them.
           schema: {type: string, pattern: "^(0|[0-9]+/[0-9]+-[0-9a-f]{8})$"}
+        - {name: Tidemark-Columns-End, in: header, description: The byte before which resumed frames stop., schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         "206": {$ref: "#/components/responses/Bytes"}

@@ -24,7 +24,7 @@ When the pieces are too few for the link, spare connections take stripes off the
 |---|---|
 | Double the connections while that gains a quarter | New connections are quick until their first loss, so the samples would mislead it. The chosen rule opens several times as many as a clean link needs: 130 at 500 Mbit/s and 20 ms. |
 | Have nodes choose BBR | It nearly does by itself, as the table shows. But a proxy in front of the nodes has its own congestion control. |
-| Stripes with an end, in the protocol | Resuming at a byte and closing the connection does the same, and wastes only what is in flight on a link that has room. |
+| Stripes with an end, in the protocol | Resuming at a byte and closing the connection does the same, and wastes only what is in flight on a link that has room. [It was built later](#small-exports). |
 
 ## Measurements
 
@@ -73,6 +73,12 @@ These runs are of that last build, with Reno.
 | | 25 | The same, every 10 s | 35.5 | 28.1; 29.8; **37.8** |
 | | 25 | Four kinds, every 10 s | 35.5 | 30.3, **37.3** |
 | | 2.4 | All forgotten, and then one every 3 s | 12.5 | 8.1, 8.6 |
+
+## Small exports
+
+A slice of 2 MB is one piece of 340 KB. It waited three round trips to learn its pace, and then took one stripe of 96 KiB, so two such tables took 6.1 s on the settlement night's far link, and 2.3 s on its middle one.
+Now a download's first pieces are striped at once, by the round trip alone, into 40 KiB or more on up to 20 connections. Stripes so short would waste more than they bring, so they now do have an end in the protocol, which also keeps their connections.
+The same twelve far partners then took 3.2 s in the mean, and the ten middle ones 1.4 s. Those links are the bench's model, which has no slow start.
 
 ## What is left
 

@@ -75,5 +75,5 @@ func (d *download) sendCached(ctx context.Context, got cache.Obtained, textBytes
 	if got.Holds.Shape.Patched() {
 		d.file.service.metrics.Patched.Inc()
 	}
-	return d.sendVerbatim(ctx, whole, 0, func(sent int64) int64 { return textBytes * sent / whole.Len() })
+	return d.sendVerbatim(ctx, whole, 0, whole.Len(), func(sent int64) int64 { return textBytes * sent / whole.Len() })
 }

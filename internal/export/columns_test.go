@@ -98,9 +98,9 @@ func TestPatchesAddATenthToColumnsAtMost(t *testing.T) {
 }
 
 // askForColumns asks for an export's only piece with the URL alone.
-func askForColumns(t *testing.T, e client.Export, has string) (status int, _ http.Header, body []byte) {
+func askForColumns(t *testing.T, e client.Export, has string, end ...string) (status int, _ http.Header, body []byte) {
 	req := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, e.URL, nil))
-	req.Header = http.Header{piece.AcceptColumnsHeader: {has}, "Accept-Encoding": {"zstd"}}
+	req.Header = http.Header{piece.AcceptColumnsHeader: {has}, piece.ColumnsEndHeader: end, "Accept-Encoding": {"zstd"}}
 	resp, err := http.DefaultClient.Do(req)
 	must.Do(err)
 	defer resp.Body.Close()
@@ -129,6 +129,16 @@ func TestColumnsGoOnFromAnyByte(t *testing.T) {
 			_, answer, whole := askForColumns(t, e, "0")
 			tag := answer.Get(piece.ColumnsHeader)
 			must.Equal(t, "the patches", answer.Get(patch.ShapeHeader), "")
+			for _, end := range []string{"7", "x", fmt.Sprint(len(whole) + 1)} {
+				status, _, body := askForColumns(t, e, "7/"+tag, end)
+				must.Equal(t, "a refusal of the end "+end, status == http.StatusBadRequest && bytes.Contains(body, []byte(piece.ColumnsEndHeader)), true)
+			}
+			for _, n := range l.nodes {
+				between(n.service)
+			}
+			_, _, stripe := askForColumns(t, e, "7/"+tag, "150001")
+			striped := must.Get(codec.AppendText(nil, slices.Concat(whole[:7], stripe, whole[150_001:]), e.Bytes, columns.NewDecoder(l.schema, base.NDJSON)))
+			must.Equal(t, "right bytes with a stripe", bytes.Equal(striped, want), true)
 			for _, has := range []int{1, 150_000, len(whole) - 1} {
 				for _, n := range l.nodes {
 					between(n.service)

@@ -44,6 +44,8 @@ type Consent struct {
 	Stack patch.Progress
 	// Columns, unless it is nil, allows frames of columns, and says how much of them the client has already received.
 	Columns *piece.Progress
+	// ColumnsEnd, unless it is zero, is where those frames stop if the client's progress is of them.
+	ColumnsEnd int64
 	// Announce is called before the first write.
 	Announce func(Encoding)
 }
@@ -131,6 +133,10 @@ func (d *download) sendPiece(ctx context.Context, consent *Consent) error {
 		total := r.holds.Tag.Bytes
 		progress = func(offset int64) int64 { return (end - start) * (offset - start) / total }
 		encoding.Bytes = total - (r.offset - start)
+		if r.columns && r.holds.Tag == consent.Columns.Of && consent.ColumnsEnd > 0 {
+			r.end = start + consent.ColumnsEnd
+			encoding.Bytes = r.end - r.offset
+		}
 	}
 	if r.columns {
 		encoding.Columns = r.holds.Tag
@@ -140,7 +146,7 @@ func (d *download) sendPiece(ctx context.Context, consent *Consent) error {
 		return d.sendSlices(ctx, progress)
 	}
 	defer whole.Close()
-	return d.sendVerbatim(ctx, whole, r.offset-start, func(sent int64) int64 { return progress(start + sent) })
+	return d.sendVerbatim(ctx, whole, r.offset-start, encoding.Bytes, func(sent int64) int64 { return progress(start + sent) })
 }
 
 // sendSlices sends all that the reader has. progress turns its offsets into a count of the file's bytes.

@@ -63,7 +63,7 @@ func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 
 // nextUnopened does what [slicer.next] does when the client takes the frames as they are, so that offsets count the frames' bytes, headers included.
 func (s *slicer) nextUnopened(c cursor) []byte {
-	rest := c.unread[s.offset-c.at:]
+	rest := c.unread[s.offset-c.at : s.end-c.at]
 	s.scratch.out = append(s.scratch.out[:0], rest[:min(len(rest), sendBytes)]...)
 	s.offset += int64(len(s.scratch.out))
 	return s.scratch.out

@@ -12,9 +12,9 @@ import (
 // that reading would make: the frames have been written or checked lately, and such a client checks each piece itself.
 // If the client's check fails, it asks again without patches or columns, and the node then reads and checks the frames.
 
-// sendVerbatim sends a piece's frames, leaving out the bytes that the client already has. progress turns places in them into a count of the file's bytes.
-func (d *download) sendVerbatim(ctx context.Context, whole *cache.Opened, skip int64, progress func(int64) int64) error {
-	return d.file.service.pacer.Send(ctx, pace.ToClient, whole.Len()-skip, func(from, to int64) error {
+// sendVerbatim sends so many bytes of a piece's frames, after those that the client already has. progress turns places in them into a count of the file's bytes.
+func (d *download) sendVerbatim(ctx context.Context, whole *cache.Opened, skip, bytes int64, progress func(int64) int64) error {
+	return d.file.service.pacer.Send(ctx, pace.ToClient, bytes, func(from, to int64) error {
 		from, to = skip+from, skip+to
 		err := d.onClientTime(ctx, func() error { return whole.Copy(ctx, d.client, from, to) })
 		if err == nil {

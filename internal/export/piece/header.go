@@ -10,6 +10,7 @@ import (
 const (
 	AcceptColumnsHeader = "Tidemark-Accept-Columns" // holds a [Progress]
 	ColumnsHeader       = "Tidemark-Columns"        // holds a [Tag]
+	ColumnsEndHeader    = "Tidemark-Columns-End"    // the byte at which resumed frames are to stop
 )
 
 const tagFormat = "%d-%08x"

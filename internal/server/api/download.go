@@ -177,6 +177,11 @@ func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
 			return nil, err
 		}
 		consent.Columns = &has
+		if given := c.r.Header.Get(piece.ColumnsEndHeader); given != "" {
+			if consent.ColumnsEnd, err = strconv.ParseInt(given, 10, 64); err != nil || consent.ColumnsEnd <= has.Bytes || consent.ColumnsEnd > has.Of.Bytes {
+				return nil, base.Errorf(base.BadRequest, "%s must be a later place in the columns that %s resumes, not %.100q", piece.ColumnsEndHeader, piece.AcceptColumnsHeader, given)
+			}
+		}
 	}
 	if given := c.r.Header.Get(patch.AcceptHeader); given != "" {
 		if consent.Stack, err = patch.ParseProgress(given); err != nil {
