@@ -87,6 +87,11 @@ func (s *sliced) decoded(nodes []string, e client.Export) (text []byte, parts []
 		}
 	}
 	if e, err = s.client.AwaitExport(ctx, e, nil); err == nil && e.Format != "parquet" {
+		for p, err := range s.client.Parts(ctx, e.ID) {
+			if parts = append(parts, p); err != nil {
+				return nil, nil, err
+			}
+		}
 		if text, err = s.resumed(ctx, nodes, e.URL, e.Bytes); err == nil {
 			decoder := must.Get(zstd.NewReader(nil))
 			defer decoder.Close()
