@@ -60,6 +60,22 @@ func TestSlicesThatComeInTurnShareOneScan(t *testing.T) {
 	must.Equal(t, "rows scanned", scanned(c), o.Rows)
 }
 
+func TestRowsThatVotersSentForSlicesAreNotFetchedAgainForAWholeCopy(t *testing.T) {
+	t.Parallel()
+	o := standard
+	o.Rows, o.RowsPerPiece, o.ExportNodes = 2000, 200, 2
+	c := exporttest.Start(t, o)
+	prepare(t, c, share(0, 20))
+	for scans, format := range []base.Format{base.NDJSON, base.CSV} {
+		f := open(t, c.Nodes[o.Nodes], c.Export(format, 0))
+		must.Equal(t, "the whole copy is right", bytes.Equal(must.Get(read(t, f, 0, f.Size(), false)), c.File(format)), true)
+		must.Equal(t, "rows scanned", scanned(c), (1+scans)*o.Rows)
+		for _, n := range c.Nodes {
+			n.DropCache()
+		}
+	}
+}
+
 func TestAConditionOnTheKeyScansOnlyItsPieces(t *testing.T) {
 	t.Parallel()
 	c := exporttest.Start(t, standard)

@@ -13,6 +13,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -177,6 +178,9 @@ func appendBin(dst, bin []byte, compress bool) []byte {
 	return append(dst, bin...)
 }
 
+// AllKeys has every sort key.
+var AllKeys = []base.Span{{End: base.Key(bytes.Repeat([]byte{0xff}, maxKeyBytes+1))}}
+
 // Find returns the stretches of a copy's frames that have all its rows with a sort key in some spans, which are in order, and a number from one up to another.
 func Find(directory []byte, spans []base.Span, from, to int64) (found patch.Layout) {
 	least, rest := cut(directory)
@@ -218,6 +222,15 @@ type numbered struct {
 
 // Read calls yield, in key order, with the rows that keep accepts in some frames of a copy, which have passed their check.
 func (r *Reader) Read(frames piece.Frames, keep func(schema.Row) (bool, error), yield func(schema.Row) error) error {
+	return r.read(frames, 0, math.MaxInt64, keep, yield)
+}
+
+// ReadNumbered is [Reader.Read] for the rows with a number from one up to another.
+func (r *Reader) ReadNumbered(frames piece.Frames, from, to int64, yield func(schema.Row) error) error {
+	return r.read(frames, from, to, func(schema.Row) (bool, error) { return true, nil }, yield)
+}
+
+func (r *Reader) read(frames piece.Frames, from, to int64, keep func(schema.Row) (bool, error), yield func(schema.Row) error) error {
 	r.unpacked, r.kept = r.unpacked[:0], r.kept[:0]
 	defer func() { clear(r.kept) }()
 	for len(frames) > 0 {
@@ -233,7 +246,9 @@ func (r *Reader) Read(frames piece.Frames, keep func(schema.Row) (bool, error), 
 		for frames = rest; len(bin) > 0; {
 			number, n := binary.Uvarint(bin)
 			var row []byte
-			row, bin = cut(bin[n:])
+			if row, bin = cut(bin[n:]); int64(number) < from || int64(number) >= to {
+				continue
+			}
 			if kept, err := keep(row); err != nil {
 				return err
 			} else if kept {

@@ -206,7 +206,7 @@ func (s *Supplier) piecesIn(ctx context.Context, ts base.Timestamp, span base.Sp
 			return nil, nil, errNotPinned
 		}
 	}
-	sections, err := s.layouts.Sections(ctx, at, base.Extent{Span: base.TableSpan(at.Table), Totals: v.Pinned(ts, at.Table).Totals})
+	sections, err := s.sectionsIn(ctx, v, ts, at.Table)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -142,7 +142,7 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 	return whole, err
 }
 
-// renderAnywhere appends the first part of a span to b, from the other format's columns or else the first replica that can render it.
+// renderAnywhere appends the first part of a span to b, from the other format's columns, a sorted copy, or else the first replica that can render it.
 func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
 	var failures error
 	rewind := b.Mark()
@@ -151,6 +151,10 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 	}
 	rewind()
 	nodes := s.replicasFor(req)
+	if whole, ok := s.recall(ctx, nodes[0], req, b); ok {
+		return whole, s.source.Self(), nil
+	}
+	rewind()
 	for i, listed := 0, len(nodes); i < len(nodes); i++ {
 		node := nodes[i]
 		part, err := s.renderAt(ctx, node, req, b)
@@ -211,7 +215,7 @@ func (s *Supplier) renderAt(ctx context.Context, node meta.Node, req piece.Reque
 }
 
 func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
-	req.StandIn = node.ID != s.source.Self() && node.Role != meta.ExportNode && s.onExportNode()
+	req.StandIn = s.standsIn(node)
 	if req.Stored {
 		return s.awaitReplica(ctx, node, req, b)
 	}
@@ -221,6 +225,11 @@ func (s *Supplier) askReplica(ctx context.Context, node meta.Node, req piece.Req
 		return res, err
 	}
 	return s.renderer.RenderStored(ctx, req, res.End, b)
+}
+
+// standsIn reports whether a replica would be scanning in place of an observer.
+func (s *Supplier) standsIn(replica meta.Node) bool {
+	return replica.ID != s.source.Self() && replica.Role != meta.ExportNode && s.onExportNode()
 }
 
 // onExportNode reports whether this node is an export node, and so has no live traffic to make way for.

@@ -74,8 +74,13 @@ func (s *Supplier) recipeAt(ctx context.Context, ts base.Timestamp, table base.T
 			return nil, nil, errNoRecipe
 		}
 	}
-	sections, err := s.layouts.Sections(ctx, layout.Instant{TS: ts, Table: table}, base.Extent{Span: base.TableSpan(table), Totals: v.Pinned(ts, table).Totals})
+	sections, err := s.sectionsIn(ctx, v, ts, table)
 	return r, sections, err
+}
+
+// sectionsIn returns the sections of a table at an instant that is ready in v.
+func (s *Supplier) sectionsIn(ctx context.Context, v *meta.View, ts base.Timestamp, table base.TableID) (*layout.Tiling, error) {
+	return s.layouts.Sections(ctx, layout.Instant{TS: ts, Table: table}, base.Extent{Span: base.TableSpan(table), Totals: v.Pinned(ts, table).Totals})
 }
 
 // within returns the recipe's spans of keys that overlap a span.

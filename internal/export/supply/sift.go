@@ -24,6 +24,10 @@ type copyID struct {
 	order string
 }
 
+func (id copyID) request() piece.Request {
+	return piece.Request{TS: id.ts, Span: id.span, SortedBy: id.order}
+}
+
 var spareReaders = sync.Pool{New: func() any { return new(sorted.Reader) }}
 
 // sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
@@ -85,7 +89,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		return sorted.Find(directory, spans, first, end), core.enter(ctx, s.renderer.Cores())
 	}
 	for made := false; !made; {
-		if found, err := s.cache.Select(ctx, copyRequest(req.TS, recipe, from), known, b, pick); found || err != nil {
+		if found, err := s.cache.Select(ctx, id.request(), known, b, pick); found || err != nil {
 			return err
 		}
 		core.leave()

@@ -60,15 +60,11 @@ type sorter struct {
 
 var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
 
-func copyRequest(ts base.Timestamp, recipe *Recipe, of batch) piece.Request {
-	return piece.Request{TS: ts, Span: of.Span, SortedBy: recipe.orderName}
-}
-
 // sortAhead starts on the missing copies of all batches but the first, so that one section can keep all cores at work. Whoever reads a copy learns of its failure.
 func (s *Supplier) sortAhead(ctx context.Context, ts base.Timestamp, recipe *Recipe, batches []batch) (stop func()) {
 	ctx, stop = context.WithCancel(pace.Apart(ctx))
 	for i, from := range batches {
-		if i > 0 && !s.cache.Has(copyRequest(ts, recipe, from)) && !s.cache.TooSmall() {
+		if i > 0 && !s.cache.Has(copyID{ts, from.Span, recipe.orderName}.request()) && !s.cache.TooSmall() {
 			contain.Go(func() error { return s.sort(ctx, ts, recipe, from, func(*piece.Buffer) {}) }, s.logPanic)
 		}
 	}
@@ -77,6 +73,7 @@ func (s *Supplier) sortAhead(ctx context.Context, ts base.Timestamp, recipe *Rec
 
 // sort puts a batch's sorted copy into the cache, unless someone else does so first. If it makes the copy, it shows that to made.
 func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, made func(*piece.Buffer)) error {
+	id := copyID{ts, from.Span, recipe.orderName}
 	fill := func(ctx context.Context, whole piece.Request, _ *piece.Buffer) (*piece.Contents, error) {
 		if v, err := s.source.View(); err == nil && recipe.order != nil && v.IsReady(ts, from.Span.Start.Table()) {
 			ctx = wait.WithRank(ctx, wait.RankOf(v.Pinned(ts, from.Span.Start.Table()).Totals.In[base.NDJSON].Bytes/sharingSlices))
@@ -101,10 +98,12 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 			return nil, err
 		}
 		s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(ts, b.Frames.PlainLen())}, b, nil)
-		made(b)
+		if made(b); lane == s.sorting.fetched {
+			s.notePlaces(id, from)
+		}
 		return nil, nil
 	}
-	_, err := s.cache.FillInTurn(ctx, s.lasting(fill), copyRequest(ts, recipe, from), new(piece.Buffer))
+	_, err := s.cache.FillInTurn(ctx, s.lasting(fill), id.request(), new(piece.Buffer))
 	return err
 }
 

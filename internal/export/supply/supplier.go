@@ -97,6 +97,7 @@ type Supplier struct {
 	encoding, holding partLanes
 	descriptions      *lru.Cache[partID, piece.Encoded]
 	directories       *lru.Cache[copyID, []byte]
+	places            *lru.Cache[pieceAt, placeInCopy]
 	measurements      *lru.Cache[measurementID, piece.Result]
 }
 
@@ -126,17 +127,22 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
+	places, err := lru.New[pieceAt, placeInCopy](cfg.Memory.Count(keptPlaces))
+	if err != nil {
+		return nil, err
+	}
 	s := &Supplier{
 		descriptions: descriptions, encoding: newPartLanes(render.Slots(cfg.Memory)), holding: newPartLanes(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
-		sorting: newSortingLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories,
+		sorting: newSortingLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories, places: places,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
 	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))
 	cfg.Mux.Handle("POST "+encodePath, s.peerHandler(piece.NewPool(derivedParts), s.encode))
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
+	cfg.Mux.Handle("POST "+recallPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.readBack))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
 }
