@@ -9,3 +9,54 @@
 3. On 64 + 16 machines, does production's skewed load commit, and what do the export nodes wait for?
 
 The first two need 32 machines, with the load and the partners. Only the third needs more.
+
+All machines had 4 cores. Their network runs through tunnels in user space, on the same cores, and their hosts took up to 65% of some machine's CPU. Every figure is from one run, and latencies are p50 and p99 in ms, without exports.
+
+## The reference night
+
+Both builds ran on the same 32 machines, with the same seed. Every copy and read was right, and every transaction committed. Both nights were void, since their baselines differed.
+
+| Build | Longest wait | Median wait | Reads | Writes | Storage cores |
+|---|--:|--:|---|---|--:|
+| `3d4643c` | 58.6 s | 41.9 s | 22.5, 71 | 62, 189 | 15.7 |
+| `bf0c986` | 46.1 s | 44.6 s | 6.3, 38 | 45, 118 | 15.7 |
+
+## The gaps
+
+A throwaway build read its constants from a file. Each line is 10 s of the live load, in the order given, on a table of one or two million rows.
+
+| 12 nodes | Reads | Writes | With hardly any reads: reads | Writes |
+|---|---|---|---|---|
+| As built, four times | 5.8 to 6.8, 33 to 53 | 47 to 50, 109 to 160 | 3.6, 11 | 37, 63 |
+| A budget of 8,000 packets a second, in place of 4,000 | 8.9, 49 | 59, 141 | | |
+| Of 2,000 | 5.9, 20 | 50, 86 | | |
+| Batches for the meta leader skip the link's gap | 6.4, 39 | 43, 122 | 3.5, 12 | 32, 64 |
+| No gaps on links | 8.6, 26 | 45, 86 | 6.0, 19 | 40, 80 |
+| None on links or between syncs | 10.6, 39 | 59, 114 | 6.5, 19 | 41, 78 |
+| None between syncs | 6.5, 25 | 45, 87 | | |
+| Gaps of at most 2 ms | 8.3, 54 | 54, 150 | | |
+| 8,000 packets, and batches skip the gap | 7.6, 25 | 47, 99 | 4.9, 19 | 32, 59 |
+
+With only 1,000 row writes and 300 reads a second, reads took 3.9 and 24 ms, and writes 15 and 68. That is these machines' floor, and its p99 is already above the target of 15 ms for reads.
+
+| 64 nodes | Reads | Writes |
+|---|---|---|
+| As built, three times | 6.3 to 9.9, 49 to 116 | 98 to 103, 233 to 428 |
+| Timestamps, pleas and inquiries share one batch | 9.8, 96 | 127, 528 |
+| That batch skips the link's gap too | 10.4, 56 | 128, 299 |
+| Three batches that skip the gap | 17, 590 | 266, 7,111 |
+| Timestamps go with pleas, and all skip the gap | 14, 97 | 102, 387 |
+| One question under way to each peer, in place of eight | 11, 2,195 | 101, 1,483 |
+| Gaps of up to 15 ms, in place of 5 | 6.5, 128 | 92, 315 |
+| Those gaps, and one batch that skips them | 17, failures | 225, failures |
+
+**We changed none of them.** We had guessed that the gaps were a third of a write's time, so that removing them would save that third. But a round trip grows with the packets that a node sends, and the wait only moves from our queue to the tunnel's.
+A node of the 12 sent 13,000 packets a second, and the tunnel took as much CPU as the node did. A node of the 64 sent 15,000 to 29,000.
+Skipping the gap for the meta leader gains about 5 ms among 12 nodes. It also removes the only bound on that leader's packets, and among 64 it made a write's p99 7 s. That is a bad trade.
+
+## Production's load
+
+On 64 machines `d640cd5` committed all of 466,404 transactions, where `3d4643c` had committed 47% on others. A write's three steps took about 35 ms each.
+
+The sweep also found what no run on one machine had. Its last line overloaded the cluster, and **the overload outlasted its cause by over a minute**, with 15% committed.
+Starving every node of CPU for 5 s, with the usual constants, had effects for 24 s more. The clients' retries drew 150,000 refusals a second, against 33,000 transactions offered and a capacity of about 50,000.
