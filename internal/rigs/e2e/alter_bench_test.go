@@ -47,6 +47,7 @@ func BenchmarkAlter(b *testing.B) {
 
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, uint64(rows-1))
 	under := func(what string, work func()) {
+		cpu := -sumOverNodes(b, cluster, "process_cpu_seconds_total")
 		began, done := time.Now(), make(chan struct{})
 		go func() { defer close(done); work() }()
 		var calls sync.WaitGroup
@@ -75,6 +76,7 @@ func BenchmarkAlter(b *testing.B) {
 		}
 		line := fmt.Sprintf("%-10s %6.2f s", what, time.Since(began).Seconds())
 		calls.Wait()
+		line += fmt.Sprintf(", CPU %.1f s", cpu+sumOverNodes(b, cluster, "process_cpu_seconds_total"))
 		for kind, all := range took {
 			slices.Sort(all)
 			line += fmt.Sprintf("; %s p50 %v, p99 %v", [...]string{"read", "write"}[kind], all[len(all)/2].Round(time.Microsecond), all[len(all)*99/100].Round(time.Microsecond))
@@ -87,7 +89,7 @@ func BenchmarkAlter(b *testing.B) {
 	for _, change := range []client.TableChange{{Add: []client.Column{{Name: "added", Type: "string"}}}, {Drop: []string{ledger.TenantColumn}}} {
 		under("change", func() { must.Get(c.AlterTable(ctx, "t", change)) })
 		under("conversion", func() {
-			for time.Sleep(time.Second); unconvertedRanges(b, cluster) > 0; {
+			for time.Sleep(time.Second); sumOverNodes(b, cluster, "tidemark_unconverted_ranges") > 0; {
 				time.Sleep(200 * time.Millisecond)
 			}
 		})
@@ -95,9 +97,9 @@ func BenchmarkAlter(b *testing.B) {
 	}
 }
 
-func unconvertedRanges(b *testing.B, cluster *localcluster.Cluster) (sum float64) {
+func sumOverNodes(b *testing.B, cluster *localcluster.Cluster, metric string) (sum float64) {
 	for _, n := range cluster.Nodes() {
-		sum += must.Get(metricOf(b.Context(), cluster, n, "tidemark_unconverted_ranges"))
+		sum += must.Get(metricOf(b.Context(), cluster, n, metric))
 	}
 	return sum
 }

@@ -19,7 +19,7 @@ const (
 	// convertBytes is how much NDJSON one command converts. The range's writes wait for that, so it is more only while there are none.
 	convertBytes, idleConvertBytes = 32 << 10, 512 << 10
 	// convertCost is a core's time for a kibibyte, on three replicas. A node applies as many commands of other leaders as they do of its own.
-	convertCost = 12 * time.Microsecond
+	convertCost = 35 * time.Microsecond
 	// convertAtOnce is how many of a node's ranges have a command under way.
 	convertAtOnce = 2
 )

@@ -93,7 +93,7 @@ func (r *Range) convert(bytes int64) (done Result) {
 }
 
 // convertStart makes a converted segment of the first rows of segment i, and returns their bytes before or after, whichever are more.
-// No row gets a new version, since no reader can see a difference.
+// They count twice if it has erased values. No row gets a new version, since no reader can see a difference.
 func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 	old, rows := r.state.Segments[i], within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span)
 	counted, eraser := r.columns.At(old.Revision), r.columns.At(goal.Erased)
@@ -125,6 +125,9 @@ func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 	}
 	s := &r.state.Segments[i]
 	s.Totals, s.Revision, s.Erased, s.Growth = after, goal.Revision, max(old.Erased, goal.Erased), 0
+	if erased != nil {
+		return 2 * done
+	}
 	return done
 }
 
