@@ -1,0 +1,46 @@
+# Changing columns
+
+## The problem
+
+To add a column, an operator had to stop the writes and copy the table under another name: for 5 TB, a reload and twice the disk.
+Three things stood in the way. A stored row is cells by position, with no mark of its definition. A segment's checksum is a sum of its lines' CRCs, so even a constant `,"x":null` needs every row read again.
+And an instant that is being downloaded shares its rows with the live table.
+
+## The stored row
+
+| Option | For | Against |
+|---|---|---|
+| A backfill by ordinary writes | No new mechanism | It copies the table into history, and breaks every `if_version`. |
+| A revision in each row | A dropped column takes no room in new rows. | Rows of three released formats have no room for the tag, and every table pays for it. |
+| **A lasting place for each column** | Old rows are already right. Any revision can read any row. | A filler of 1 to 16 bytes for each dropped column, and a limit on places. |
+
+Only the third was built. Nine functions walk a row's cells, and teaching each about gaps would have put a branch in every cell of every table. Instead a row is converted at three edges:
+where a transaction is folded into writes, where a read is answered, and where a replica is scanned for an export. Slices, Parquet and patches see only plain rows.
+
+A filler is a hazard. A node that has yet to hear of a drop would show the filler of an `int64` as the value 0. Sending the range's revision with every read would have touched each path that reads.
+It is simpler to have every change lengthen the row, by an unused place if it adds no column. A reader that has bytes left over then knows that it is behind, and refreshes its catalog.
+
+## The protocol
+
+The meta group makes a change in one entry, and waits for no range. `ranges.TestModelOfChangingColumns` was written first. It searches one row, a drop and an add of the same name, two transactions from nodes with any earlier catalog, one pin, and conversion at any moment.
+With all five rules it finds nothing in 104,882 states.
+
+| Rule | What the search finds without it |
+|---|---|
+| A range takes a write only at its own revision. | A late put brings a value back after the erasure, and it stays for ever. |
+| An instant has the columns that its table had at the cut, and not at the arming. | An export lacks a value. |
+| Values are erased only when no pin has totals from before the drop. | A piece does not match its totals. |
+| Values are erased only when no attempt is prepared from before the drop. | A value stays for ever. |
+| Every change lengthens the stored row. | A reader sees a filler. |
+
+The first design had ranges take writes of any revision, and skip an `add` to an erased column. It was dropped on paper: a delayed `add` with a `min` would have committed unchecked.
+Making changes only between pins would have let a stuck range hold up a change. Noting the oracle's ceiling with each change needs no waiting, since an instant lies below that just if it was cut earlier.
+
+## What else had to change
+
+- **Repeats.** A transaction commits, a column that it names is dropped, and its repeat no longer parses. A 400 would say that nothing was written. So the node reads just the keys, and asks the ranges to record the refusal, which they do only if there is no outcome.
+- **Grants.** A name can be one column in a snapshot and another today. A grant therefore keeps the ceilings between which it had each dropped column, and the meta group those at which each name was added. Both outlast a load that replaces the table.
+- **Snapshots.** One that is taken during conversion keeps unconverted totals for good, so a client without `Prefer: respond-async` would get 429 for ever. Its first refusal makes the catalog keep an export of its own, whose measurement later requests share.
+- **Backfills.** Unconverted totals do not count a new column, so filling it could make a segment of any size. A segment that has grown by its own limit is converted at once.
+- **The limit on a row** counted nulls, so an added column could have kept a full row from being put again, or restored. The nulls that end a row no longer count.
+
