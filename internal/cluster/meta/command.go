@@ -128,7 +128,7 @@ type Claim struct {
 // SnapshotSpec asks for a named snapshot.
 type SnapshotSpec struct {
 	Name   string
-	Tables []string
+	Tables []string // none means every table that there is at the instant
 	Lease  time.Duration
 	Firing *Firing `msg:",omitempty"` // nil for a user's snapshot
 	Origin *Origin `msg:",omitempty"` // nil for a schedule's

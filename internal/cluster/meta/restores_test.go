@@ -149,3 +149,17 @@ func TestAReplacedTableMustBeAbleToTakeTheRows(t *testing.T) {
 		must.Equal(t, name, misfit(c.backup, c.now) == nil, c.fits)
 	}
 }
+
+func TestASnapshotOfEveryTableMissesNoneThatIsCreatedAsItIsTaken(t *testing.T) {
+	all := Claim{Snapshot: &SnapshotSpec{Name: "all", Lease: time.Hour}}
+	r := newRig(t)
+	r.pin(all)
+	r.createTableNamed("later")
+	_, repeat := r.Vet(all)
+	must.Equal(t, "the tables that a repeat is given", repeat.Snapshot.Tables, []base.TableID{1})
+
+	all.Snapshot.Name = "next"
+	r.pin(all) // of the first table alone
+	tables, answer := r.Vet(all)
+	must.Equal(t, "the tables that it has yet to pin", []any{tables, answer == nil}, []any{[]base.TableID{1, 2}, true})
+}

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -95,13 +96,19 @@ func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
 		return nil, refusal
 	}
 	tables, refusal := m.tableIDs(spec.Tables...)
+	ofAll := len(spec.Tables) == 0
+	if ofAll {
+		tables = slices.Sorted(maps.Keys(index(m.Catalog.Tables, func(t *Table) base.TableID { return t.ID })))
+	}
 	switch existing := m.liveSnapshot(spec.Name); {
 	case refusal != nil:
 		return nil, refusal
-	case existing != nil && (len(existing.Tables) != len(tables) || slices.ContainsFunc(spec.Tables, func(name string) bool { return m.tableIn(existing, name) == nil })):
+	case existing != nil && !ofAll && (len(existing.Tables) != len(tables) || slices.ContainsFunc(spec.Tables, func(name string) bool { return m.tableIn(existing, name) == nil })):
 		return nil, new(failure(base.AlreadyExists, "snapshot %q exists with other tables: choose another name", spec.Name))
 	case existing != nil:
 		return nil, &Result{Snapshot: new(*existing)}
+	case len(tables) == 0:
+		return nil, new(failure(base.TableNotFound, "there are no tables"))
 	case len(m.Catalog.Snapshots) >= maxSnapshots:
 		return nil, new(failure(base.Busy, "the cluster is at its limit of %d named snapshots", maxSnapshots))
 	}

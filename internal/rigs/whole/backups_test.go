@@ -228,3 +228,21 @@ func TestABackupHasTheColumnsOfItsInstantAndAReplacedTableKeepsItsOwn(t *testing
 		b.want("", strings.ReplaceAll(b.rows, `"n":0`, `"n":0,"before":null`))
 	})
 }
+
+func TestABackupHasATableThatWasCreatedJustBeforeItsInstant(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b, written := c.toBackUp(t), make(chan client.Timestamp, 1)
+		defer b.Client.Close()
+		late := must.Get(b.Client.Table(b.ctx, "empty"))
+		late.Name = "late"
+		time.AfterFunc(10*time.Millisecond, func() { // while the meta leader waits for other requests that could share the instant
+			must.Do(b.Client.CreateTable(b.ctx, late))
+			written <- must.Get(b.Client.Commit(b.ctx, client.Put("late", []byte(laterRow)), client.Put("notes", []byte(laterRow))))
+		})
+		taken, err := backup.Take(b.ctx, b.Job, "")
+		if b.must(err); <-written < taken.SnapshotTS && !slices.Contains(taken.Tables, "late") {
+			c.Fatalf("the backup has half of a transaction, in the tables %v", taken.Tables)
+		}
+	})
+}

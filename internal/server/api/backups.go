@@ -1,12 +1,9 @@
 package api
 
 import (
-	"slices"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
 func (s *server) beginBackup(c *call) error {
@@ -18,9 +15,15 @@ func (s *server) beginBackup(c *call) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := s.snapshotOfAll(c, req)
-	if err != nil {
+	snapshot, _, refusal := s.takeSnapshot(c, client.SnapshotRequest{Name: req.Snapshot, LeaseSeconds: req.LeaseSeconds}, true)
+	if refusal != nil && base.CodeOf(refusal) != base.TableNotFound {
+		return refusal
+	}
+	if err := s.refresh(c); err != nil {
 		return err
+	}
+	if snapshot.Name = req.Snapshot; refusal != nil && len(c.view.Tables) > 0 { // only a cluster without tables needs no snapshot
+		return base.Errorf(base.Unavailable, "the tables changed as the backup began: try again")
 	}
 	backup, err := describeBackup(c.view, snapshot)
 	if err != nil {
@@ -29,35 +32,6 @@ func (s *server) beginBackup(c *call) error {
 	backup.Settings.SigningKey = signingKey.Seed()
 	s.audit(c, "keys read for a backup", "snapshot", req.Snapshot)
 	return s.replyLong(c, len(backup.Tables)+len(backup.Settings.Keys), func() any { return backup })
-}
-
-// snapshotOfAll returns the snapshot that has a name, or else takes one of every table. It leaves the call with a view that shows it.
-func (s *server) snapshotOfAll(c *call, req client.BackupRequest) (meta.Snapshot, error) {
-	none := meta.Snapshot{Name: req.Snapshot}
-	if err := input.CheckName("snapshot", req.Snapshot); err != nil {
-		return none, err
-	}
-	if err := s.refresh(c); err != nil {
-		return none, err
-	}
-	if i := slices.IndexFunc(c.view.Snapshots, func(s meta.Snapshot) bool { return s.Name == req.Snapshot }); i >= 0 {
-		return c.view.Snapshots[i], nil
-	}
-	all := client.SnapshotRequest{Name: req.Snapshot, LeaseSeconds: req.LeaseSeconds}
-	for _, t := range c.view.Tables {
-		all.Tables = append(all.Tables, t.Definition.Name)
-	}
-	if all.Tables == nil {
-		return none, nil
-	}
-	snapshot, _, err := s.takeSnapshot(c, all)
-	switch {
-	case base.CodeOf(err) == base.TableNotFound:
-		return none, base.Errorf(base.Unavailable, "a table was deleted as the backup began: try again")
-	case err != nil:
-		return none, err
-	}
-	return snapshot, s.refresh(c)
 }
 
 func describeBackup(v *meta.View, s meta.Snapshot) (client.Backup, error) {

@@ -15,14 +15,14 @@ func (s *server) createSnapshot(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	snapshot, created, err := s.takeSnapshot(c, req)
+	snapshot, created, err := s.takeSnapshot(c, req, false)
 	if err != nil {
 		return err
 	}
 	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
 }
 
-func (s *server) takeSnapshot(c *call, req client.SnapshotRequest) (snapshot meta.Snapshot, created bool, _ error) {
+func (s *server) takeSnapshot(c *call, req client.SnapshotRequest, ofAll bool) (snapshot meta.Snapshot, created bool, _ error) {
 	if err := input.CheckName("snapshot", req.Name); err != nil {
 		return snapshot, false, err
 	}
@@ -30,7 +30,7 @@ func (s *server) takeSnapshot(c *call, req client.SnapshotRequest) (snapshot met
 	if err != nil {
 		return snapshot, false, err
 	}
-	if len(req.Tables) == 0 {
+	if len(req.Tables) == 0 && !ofAll {
 		return snapshot, false, base.Errorf(base.BadRequest, `a snapshot needs at least one table in "tables"`)
 	}
 	if err := s.refresh(c); err != nil {
