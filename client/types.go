@@ -105,7 +105,7 @@ type Export struct {
 	// Encoder is set for Parquet and compressed text. Bytes then counts what it makes, and Checksum is that of the TextBytes which those stand for: NDJSON, for Parquet.
 	Encoder   string `json:"encoder,omitempty"`
 	TextBytes int64  `json:"text_bytes,omitempty"`
-	Parts     int    `json:"parts,omitempty"` // of a Parquet export; see [Client.Parts]
+	Parts     int    `json:"parts,omitempty"` // see [Client.Parts]
 
 	// S3 is set while a Parquet export is active. Lists leave it out.
 	S3 *S3Access `json:"s3,omitempty"`

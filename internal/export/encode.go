@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,7 +68,9 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 	group.Go(func() error { return s.listParts(ctx, job.PartsID, listed, made) })
 	group.Go(func() error {
 		defer close(made)
-		return pace.InOrder(ctx, planned, func() int { return int(job.window.Load()) }, describe, func(p meta.Part) error {
+		// Requests that go out together are answered in any order. So the window opens gradually, and clients can begin with the first parts.
+		window := func() int { return min(int(job.window.Load()), runtime.GOMAXPROCS(0)-1+2*(done-listed)) }
+		return pace.InOrder(ctx, planned, window, describe, func(p meta.Part) error {
 			p.Offset, offset, done = offset, offset+p.Bytes, done+1
 			job.percent.Store(int32(min(99, 100*done/count)))
 			select {

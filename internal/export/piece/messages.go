@@ -61,7 +61,7 @@ type Request struct {
 	SortedBy string `msg:"-"` // see [ID]
 }
 
-// Part, unless it has no encoder, asks for a part of the request's span, or for a chunk of that.
+// Part asks for the request's span as a part, or for a chunk of that, unless it has no encoder.
 type Part struct {
 	Encoder base.Encoder
 	Totals  base.Totals

@@ -12,7 +12,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A part is made whole, beside its rows if one node has most of them, and is cached at its home in chunks.
@@ -21,25 +20,8 @@ import (
 // keptDescriptions bounds the parts that a home remembers having made. They serve a node that takes over a list, and later exports of a named snapshot.
 const keptDescriptions = 32 << 10
 
-// shortPartBytes is the most NDJSON in a part that does not wait behind long ones.
-const shortPartBytes = 1 << 20
-
 // heldPerSlot bounds the parts that a home waits for or has in memory, for each that it could make at once.
 const heldPerSlot = 4
-
-// partLanes bound some work on parts.
-type partLanes struct{ long, short *wait.Line }
-
-func newPartLanes(slots int64) partLanes {
-	return partLanes{wait.NewLine(slots), wait.NewLine(slots)}
-}
-
-func (l partLanes) of(req piece.Request) *wait.Line {
-	if req.Part.Totals.In[base.NDJSON].Bytes <= shortPartBytes {
-		return l.short
-	}
-	return l.long
-}
 
 // A cache that is less than roomToMakeAhead times a part's NDJSON would lose what is being read, if the parts after that were made in advance.
 const roomToMakeAhead = 8
@@ -114,7 +96,7 @@ func (s *Supplier) inTurnOfPart(ctx context.Context, req piece.Request, work fun
 func (s *Supplier) makePart(ctx context.Context, req piece.Request, whole *piece.Buffer) (piece.Encoded, error) {
 	var slot place
 	defer slot.leave()
-	if err := slot.enter(ctx, s.holding.of(req)); err != nil {
+	if err := slot.enter(ctx, s.holding); err != nil {
 		return piece.Encoded{}, err
 	}
 	maker := s.itself
@@ -154,7 +136,7 @@ func (s *Supplier) encode(ctx context.Context, req piece.Request, b *piece.Buffe
 	}
 	var slot place
 	defer slot.leave()
-	if err := slot.enter(ctx, s.encoding.of(req)); err != nil {
+	if err := slot.enter(ctx, s.encoding); err != nil {
 		return piece.Result{}, err
 	}
 	made, err := s.renderer.Encode(ctx, table, req, rows, b)

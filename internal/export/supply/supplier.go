@@ -30,6 +30,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Source is what a [Supplier] needs to know of the cluster.
@@ -94,7 +95,7 @@ type Supplier struct {
 	recipes           sync.Map // base.RecipeID to *Recipe
 	gathering         sync.Map // base.NodeID to the *wait.Line that bounds the calls to it
 	sorting           sortingLanes
-	encoding, holding partLanes
+	encoding, holding *wait.Line // of parts
 	descriptions      *lru.Cache[partID, piece.Encoded]
 	directories       *lru.Cache[copyID, []byte]
 	places            *lru.Cache[pieceAt, placeInCopy]
@@ -132,7 +133,7 @@ func New(cfg Config) (*Supplier, error) {
 		return nil, err
 	}
 	s := &Supplier{
-		descriptions: descriptions, encoding: newPartLanes(render.Slots(cfg.Memory)), holding: newPartLanes(heldPerSlot * render.Slots(cfg.Memory)),
+		descriptions: descriptions, encoding: wait.NewLine(render.Slots(cfg.Memory)), holding: wait.NewLine(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		sorting: newSortingLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories, places: places,

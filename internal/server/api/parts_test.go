@@ -89,3 +89,12 @@ func TestACompressedExportIsOneFileThatResumesAcrossItsParts(t *testing.T) {
 		n.do("GET", fmt.Sprint(e.URL, "?offset=", end), "").want(200).wantBody(file[end:])
 	}
 }
+
+func TestALongListOfPartsNeedsNoKeyAtTheExportsURL(t *testing.T) {
+	t.Parallel()
+	o := threeParts
+	o.Rows, o.RowsPerPiece = mostListedParts+1, 1
+	n := startNode(t, o)
+	page := decoded[client.PartsPage](n.as("").do("GET", n.encoded(n.export("ndjson"), base.Parquet).URL+"?limit=5000", "").want(200))
+	must.Equal(t, "the first page", []any{len(page.Parts), page.Next}, []any{mostListedParts, page.Parts[mostListedParts-1].Name})
+}

@@ -62,8 +62,8 @@ func newExportsCommand() *cobra.Command {
 			return printExport(cmd, flags, export)
 		}),
 	}
-	create.Flags().BoolVar(&noWait, "no-wait", false, "print a slice's export while it is still preparing, and has no size or URL")
-	wanted.addExportFlags(create, "ndjson", "csv", "parquet")
+	create.Flags().BoolVar(&noWait, "no-wait", false, "print the export even if it is still preparing, and has no size or URL")
+	wanted.addExportFlags(create, "ndjson", "csv", "parquet", "ndjson.zst", "csv.zst")
 
 	cmd.AddCommand(create, &cobra.Command{
 		Use:     "show ID",

@@ -75,7 +75,7 @@ func TestWrongUsageExitsWith2AndDoesNothing(t *testing.T) {
 		"bench --dev 3 --max-exports 0":           "--max-exports must be",
 		"keys create acme":                        "--role",
 		"snapshots create nightly":                "--tables",
-		"exports create ledger --format parquet":  `"parquet"`,
+		"exports create ledger --format feather":  `"feather"`,
 	} {
 		if stdout, stderr := runLine(t, exitUsage, line); stdout != "" || !strings.Contains(stderr, want) {
 			t.Errorf("tidemark %s printed %q and %q, want a message with %q", line, stdout, stderr, want)

@@ -142,11 +142,10 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer done()
-	source := io.Reader(in)
 	if want.frames != nil {
-		source = io.TeeReader(in, want.frames)
+		in = io.TeeReader(in, want.frames)
 	}
-	got, err := pull.Measure(cmd.Context(), source, text, pull.Wanted{File: v.json || want.sha256.File != "", Export: want.sha256.Export != ""})
+	got, err := pull.Measure(cmd.Context(), in, text, pull.Wanted{File: v.json || want.sha256.File != "", Export: want.sha256.Export != ""})
 	if err != nil {
 		return fmt.Errorf("checking %s: %w", args[0], err)
 	}

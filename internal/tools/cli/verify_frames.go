@@ -28,8 +28,9 @@ func newFrameChecker(parts iter.Seq2[client.Part, error], size int64) *frameChec
 func (c *frameChecker) left() int64 { return c.part.Offset + c.part.Bytes - c.written }
 
 func (c *frameChecker) Write(p []byte) (_ int, err error) {
-	for rest, more := p, true; len(rest) > 0; {
+	for rest := p; len(rest) > 0; {
 		if c.left() == 0 {
+			var more bool
 			if c.part, err, more = c.next(); err != nil {
 				return 0, err
 			} else if !more {
