@@ -230,6 +230,21 @@ func TestALoadLeavesADisksReserveToLiveWrites(t *testing.T) {
 	})
 }
 
+func TestAPartMovesOnFromABuilderWhoseDiskFills(t *testing.T) {
+	Run(t, Options{Storage: 1, Export: 1}, func(c *Cluster) {
+		b, done := c.beginBulkLoad(1, 5, time.Second), make(chan error, 1)
+		defer b.Close()
+		go func() { done <- b.run() }()
+		time.Sleep(time.Second / 2)
+		c.Export[0].setFreeBytes(diskBytes / 6)
+		if b.must("the load", <-done); b.reads.Load() == 5 {
+			c.Fatalf("no part had to be sent again")
+		}
+		c.Export[0].setFreeBytes(freeBytes)
+		b.check()
+	})
+}
+
 func TestANodeThatMissedALoadIsSentItsRows(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		c.AwaitWhole()
@@ -260,7 +275,8 @@ func TestALoadSurvivesTheLossOfAnyNode(t *testing.T) {
 				}
 				go func() { done <- b.run() }()
 				c.Linger(600 * time.Millisecond)
-				[]func(){victim.Kill, victim.PowerOff, victim.Pause}[c.Rand.IntN(3)]()
+				lose := []func(){victim.Kill, victim.PowerOff, victim.Pause}[c.Rand.IntN(3)]
+				lose()
 				b.must("the load", <-done)
 				b.check()
 				victim.Resume()

@@ -124,17 +124,26 @@ func (u *upload) add(ctx context.Context, batch int64, rows []byte) error {
 		return base.Errorf(base.BadRequest, "the part's next batch is number %d, not %d", u.batches, batch)
 	}
 	if err := u.checkRoom(int64(len(rows))); err != nil {
-		return err
+		return u.failIf(err)
 	}
 	u.batches++
 	// A batch cannot be taken back, so it goes on if its client hangs up.
-	u.failure = contain.Call(func() error {
+	return u.failIf(contain.Call(func() error {
 		return u.rows.add(rows, func(cost time.Duration) error { return u.Governor.Wait(u.ctx, party, cost) })
-	})
-	if u.failure != nil {
-		u.dropRows()
+	}))
+}
+
+// failIf ends the upload at an error. Unless the rows are at fault the part counts as lost, so that its client begins it again, on another node.
+func (u *upload) failIf(err error) error {
+	if err == nil {
+		return nil
 	}
-	return u.failure
+	if code := base.CodeOf(err); code != base.BadRequest && code != base.TooLarge {
+		err = base.Errorf(base.NotFound, "the part has been lost, so begin it again: %v", err)
+	}
+	u.failure = err
+	u.dropRows()
+	return err
 }
 
 func (u *upload) end(ctx context.Context) (stored bool, _ error) {
@@ -168,9 +177,8 @@ func (u *upload) startStoring(ctx context.Context) (*attempt, error) {
 		return u.storing, u.failure
 	}
 	a, rows := &attempt{done: make(chan struct{})}, u.rows
-	if u.failure = rows.finish(); u.failure != nil {
-		u.dropRows()
-		return nil, u.failure
+	if err := u.failIf(rows.finish()); err != nil {
+		return nil, err
 	}
 	u.ended, u.storing, u.rows = true, a, nil // so that its files stay while they are read
 	go func() {

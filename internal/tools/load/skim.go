@@ -17,19 +17,14 @@ func (j *job) skim(ctx context.Context) bool {
 		if !p.mayBeExport() {
 			return false
 		}
-		for c, err := range p.input.chunks(p.reading.layout) {
-			if err != nil || ctx.Err() != nil {
+		for s, err := range inParallel(ctx, p.input.chunks(p.reading.layout), p.skim) {
+			if o.order.add(s.key); s.rows > 1 {
+				o.order.add(s.lastKey)
+			}
+			if err != nil || o.order.broken { // as it is by a missing key
 				return false
 			}
-			lines, first, last := objectsIn(c.text)
-			key, lastKey := p.reading.keyOf(first), p.reading.keyOf(last)
-			if o.order.add(key); lines > 1 {
-				o.order.add(lastKey)
-			}
-			if o.order.broken { // as it is by a missing key
-				return false
-			}
-			o.stretches, rows = append(o.stretches, stretch{mark{key, int64(len(c.text))}, c.extent(), p, true}), rows+lines
+			o.stretches, rows = append(o.stretches, s.stretch), rows+s.rows
 			j.opts.OnProgress(Progress{Checking: true, Rows: rows})
 		}
 		if p.input.unchanged() != nil {
@@ -41,6 +36,18 @@ func (j *job) skim(ctx context.Context) bool {
 	}
 	j.ordered, j.report.Checked = o, rows
 	return true
+}
+
+// skimmed is what is known of a chunk that has only been skimmed.
+type skimmed struct {
+	stretch
+	rows    int64
+	lastKey []byte
+}
+
+func (p *part) skim(c chunk) (skimmed, error) {
+	rows, first, last := objectsIn(c.text)
+	return skimmed{stretch{mark{p.reading.keyOf(first), int64(len(c.text))}, c.extent(), p, true}, rows, p.reading.keyOf(last)}, nil
 }
 
 // mayBeExport reports whether a file is worth skimming, and any of its lines that a node takes would be read here in the same way.
