@@ -56,14 +56,13 @@ func BenchmarkScans(b *testing.B) {
 		{"read-50", []pacedCall{{"read", 2000, k.readFifty}}},
 		{"plain-get", []pacedCall{{"get", 4000, k.fetch("row?seq=5")}}},
 		{"plain-scan", []pacedCall{{"scan", 4000, k.fetch("rows?_limit=50&_order=desc")}}},
-		{"live", []pacedCall{get, put, transfer}},
-		{"live-and-scans", []pacedCall{get, put, transfer, {"scan", 400, scan.do}}},
 		{"hot", []pacedCall{hot(false)}},
 		{"hot-min", []pacedCall{hot(true)}},
 		{"hot-min-and-scans", []pacedCall{hot(true), {"scan", 400, func() error { return k.scan(0) }}}},
 	} {
-		b.Run(mix.name, func(b *testing.B) { k.run(b, mix.calls) })
+		b.Run(mix.name, func(b *testing.B) { k.report(b, mix.calls) })
 	}
+	b.Run("beside-scans", func(b *testing.B) { k.reportSlowing(b, []pacedCall{get, put, transfer}, pacedCall{"scan", 400, scan.do}) })
 }
 
 func newBank(b *testing.B) *bank {
@@ -179,15 +178,17 @@ func (k *bank) cpuSeconds() (seconds float64) {
 	return seconds
 }
 
-func (k *bank) run(b *testing.B, calls []pacedCall) {
-	const seconds = 3
+// timeCalls returns how long each call of each kind took.
+func timeCalls(b *testing.B, calls []pacedCall, length time.Duration) [][]time.Duration {
 	var running sync.WaitGroup
-	times, count, cpu, began := make([][]time.Duration, len(calls)), 0, k.cpuSeconds(), time.Now()
+	defer running.Wait()
+	times, began := make([][]time.Duration, len(calls)), time.Now()
 	for i, call := range calls {
-		times[i], count = make([]time.Duration, seconds*call.rate), count+seconds*call.rate
+		gap := time.Second / time.Duration(call.rate)
+		times[i] = make([]time.Duration, length/gap)
 		running.Go(func() {
 			for n := range times[i] {
-				time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / time.Duration(call.rate))))
+				time.Sleep(time.Until(began.Add(time.Duration(n) * gap)))
 				running.Go(func() {
 					sent := time.Now()
 					if err := call.do(); err != nil {
@@ -198,12 +199,37 @@ func (k *bank) run(b *testing.B, calls []pacedCall) {
 			}
 		})
 	}
-	running.Wait()
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric((k.cpuSeconds()-cpu)*1e6/float64(count), "cpu-µs")
+	return times
+}
+
+func millisecondsAt(percent int, times []time.Duration) float64 {
+	slices.Sort(times)
+	return times[len(times)*percent/100].Seconds() * 1e3
+}
+
+func (k *bank) report(b *testing.B, calls []pacedCall) {
+	cpu := k.cpuSeconds()
+	times := timeCalls(b, calls, 3*time.Second)
+	b.ReportMetric((k.cpuSeconds()-cpu)*1e6/float64(len(slices.Concat(times...))), "cpu-µs")
 	for i, call := range calls {
-		slices.Sort(times[i])
-		b.ReportMetric(times[i][len(times[i])/2].Seconds()*1e3, call.name+"-p50-ms")
-		b.ReportMetric(times[i][len(times[i])*99/100].Seconds()*1e3, call.name+"-p99-ms")
+		b.ReportMetric(millisecondsAt(50, times[i]), call.name+"-p50-ms")
+		b.ReportMetric(millisecondsAt(99, times[i]), call.name+"-p99-ms")
+	}
+}
+
+// reportSlowing gives the ratios of some calls' times with and without another. That keeps coming and going, so that the host's drift cancels out.
+func (k *bank) reportSlowing(b *testing.B, calls []pacedCall, other pacedCall) {
+	const rounds, length = 40, 200 * time.Millisecond
+	without, with := make([][]time.Duration, len(calls)), make([][]time.Duration, len(calls))
+	for range rounds {
+		alone, beside := timeCalls(b, calls, length), timeCalls(b, append(calls, other), length)
+		for i := range calls {
+			without[i], with[i] = append(without[i], alone[i]...), append(with[i], beside[i]...)
+		}
+	}
+	for i, call := range calls {
+		for _, percent := range []int{50, 99} {
+			b.ReportMetric(millisecondsAt(percent, with[i])/millisecondsAt(percent, without[i]), fmt.Sprintf("%s-p%d-ratio", call.name, percent))
+		}
 	}
 }
