@@ -86,6 +86,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
 | [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
+| [several-rows](several-rows.md) | Scans and reads of several keys at one timestamp, and a minimum on an add | |
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | Decisions in a table's range, by [verdicts](verdicts.md) |
 | [pending-deletions](pending-deletions.md) | Deletions wait for every range, so that reads need not ask the meta leader | |
