@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -26,11 +27,14 @@ const (
 	outageEvery = 200 * time.Millisecond
 	// maxClaimBytes bounds the claims in one entry of the log. Any others wait for the next instant.
 	maxClaimBytes = 4 << 20
+	// giveWayTime is how long a change to the set of tables waits for a pin of all of them.
+	giveWayTime = 2 * time.Second
 )
 
 // pinner is the queue of requests for a new instant.
 type pinner struct {
-	wake chan struct{}
+	wake  chan struct{}
+	ofAll atomic.Int32 // the requests that wait for an instant of every table
 
 	mu      sync.Mutex
 	waiting []*pinRequest
@@ -99,7 +103,23 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	if !a.fresh {
 		return l.propose(ctx, &meta.Command{Claim: &c})
 	}
+	if c.Snapshot != nil && len(c.Snapshot.Tables) == 0 {
+		l.pinner.ofAll.Add(1)
+		defer l.pinner.ofAll.Add(-1)
+	}
 	return l.awaitPin(ctx, w)
+}
+
+// giveWay holds back a command that would make a pin of every table begin again, so that a run of them cannot starve it.
+func (p *pinner) giveWay(ctx context.Context, c *meta.Command) {
+	if c.CreateTable == nil && c.DeleteTable == "" && c.FinishLoad == "" {
+		return
+	}
+	for began := time.Now(); p.ofAll.Load() > 0 && time.Since(began) < giveWayTime; {
+		if wait.For(ctx, searchPause) != nil {
+			return
+		}
+	}
 }
 
 // awaitPin queues a request, and returns its answer. While a range of its tables is down, it waits outside the queue for up to pinTime.

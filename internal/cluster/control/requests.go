@@ -111,6 +111,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 
 // apply fills in what only the leader knows, and proposes a command. A repeat gets its first result, whatever would refuse it by now.
 func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	l.pinner.giveWay(ctx, c)
 	var answer *meta.Result
 	l.inspect(func(m *meta.Machine) { answer = m.Screen(c) })
 	var refusal meta.Result

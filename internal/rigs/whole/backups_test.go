@@ -246,3 +246,22 @@ func TestABackupHasATableThatWasCreatedJustBeforeItsInstant(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupGetsItsInstantWhileTablesKeepComing(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b, done := c.toBackUp(t), make(chan error, 1)
+		defer b.Client.Close()
+		for _, m := range c.Machines() {
+			m.SetDelay(5 * time.Millisecond)
+		}
+		go func() { _, err := b.Client.BeginBackup(b.ctx, client.BackupRequest{Snapshot: "all"}); done <- err }()
+		for i, next := 0, must.Get(b.Client.Table(b.ctx, "empty")); len(done) == 0; i++ {
+			if next.Name = fmt.Sprint("next", i); i == 30 {
+				c.Fatalf("the backup is still waiting")
+			}
+			b.must(b.Client.CreateTable(b.ctx, next))
+		}
+		b.must(<-done, b.Client.DeleteSnapshot(b.ctx, "all"))
+	})
+}
