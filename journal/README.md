@@ -157,6 +157,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | Its window was [replaced](download-window.md). |
 | [download-window](download-window.md) | What a download asks for at once, and links that lose packets | |
 | [column-types](column-types.md) | The forms of `date`, `uuid`, `json` and `bytes` | |
+| [backups](backups.md) | Backing up a whole cluster in parts, and restoring it in one step | |
 | [load-declarations](load-declarations.md) | What the user declares to `load`, and why no rule can tell it | |
 | [load-order](load-order.md), [load-guessing](load-guessing.md) | The order in which `load` writes a file, and how much it guesses | |
 

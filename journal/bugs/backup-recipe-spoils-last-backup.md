@@ -10,6 +10,6 @@ A second run under the same name did that too, and exited with 0. With an empty 
 **Fix.** Each backup has a folder of its own, which gets its name once it is whole and synced. The script stops at the first failure and keeps the snapshot, so the next run goes on with the same instant.
 The restore creates the table from its definition before it deletes anything, which also makes one recipe serve whether or not the table exists.
 
-**Test.** `e2e.TestTheManualsBackupOutlastsLaterRunsThatFail` runs the text of the manual.
+**Test.** `e2e.TestTheReleasedScriptsStillBackUpAndRestore` runs the recipes, which [commands](../backups.md) have since replaced.
 
 **Cost.** Operators have to copy the recipes again, and to delete old folders.
