@@ -242,3 +242,19 @@ func TestChangesSpanAChangeOfColumnsThatTheyDoNotShow(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeIsRecoveredFromACopyThatNeverHeardOfAChange(t *testing.T) {
+	Run(t, Options{Storage: 5}, func(c *Cluster) {
+		n := c.newNotes()
+		defer n.client.Close()
+		time.Sleep(10 * time.Second) // for its ranges to split and move
+		c.AwaitWhole()
+		c.Clients.Rest(true)
+		time.Sleep(5 * time.Second)
+		c.loseForGood(c.holdersOf("notes")[:2])
+		time.Sleep(outageTime)
+		n.alter(client.TableChange{Drop: dropMemo.Drop, Add: addMemo.Add})
+		c.recoverAll(func() {})
+		n.mustHold(n.export(""), laterNote)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -182,10 +183,11 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	}
 }
 
-// sameTables reports whether two views have the same tables. Counting is
+// sameTables reports whether two views have the same tables and columns. Counting is
 // enough, because a table only ever goes on from hidden, named or closing to a later one of those, or to purged.
 func sameTables(a, b *meta.View) bool {
-	return len(a.Recoveries) == len(b.Recoveries) && a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Tables) == len(b.Tables) && len(a.Closing) == len(b.Closing)
+	return len(a.Recoveries) == len(b.Recoveries) && a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Closing) == len(b.Closing) &&
+		slices.EqualFunc(a.Tables, b.Tables, func(x, y meta.Table) bool { return x.Revision() == y.Revision() })
 }
 
 // leave handles the news that this store is no longer a member. It does not return.
