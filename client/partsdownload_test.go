@@ -102,3 +102,25 @@ func TestAPartThatIsAlwaysWrongIsNeverTaken(t *testing.T) {
 	})
 	must.Equal(t, "the outcome", fmt.Sprint(right, " ", err), "2 part 2 of export e does not match its SHA-256")
 }
+
+func TestAListOfPartsIsRenewedForASlowReader(t *testing.T) {
+	fakecluster.Simulate(t, func(t *testing.T) {
+		const count = 100
+		cluster, listings := fakecluster.New(t, 1), 0
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
+			var page client.PartsPage
+			listings++
+			for i, _ := strconv.Atoi(r.URL.Query().Get("after")); i < count; i++ {
+				page.Parts = append(page.Parts, client.Part{Name: strconv.Itoa(i + 1)})
+			}
+			_ = json.NewEncoder(w).Encode(page)
+		})
+		seen := 0
+		for p, err := range cluster.Client(t, client.Config{}).Parts(t.Context(), "e") {
+			seen++
+			must.Equal(t, "the next part", []any{p.Name, err}, []any{strconv.Itoa(seen), nil})
+			time.Sleep(time.Second)
+		}
+		must.Equal(t, "parts, and whether they were listed again", []any{seen, listings > 2}, []any{count, true})
+	})
+}

@@ -55,6 +55,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [schedules](schedules.md) | One scheduled instant for all partners | |
 | [measured-exports](measured-exports.md) | Exports whose size the write path does not know, and slices that share one scan | |
 | [changes](changes.md) | Net changes, from the history's buckets or from a partner's own copy | |
+| [s3-endpoint](s3-endpoint.md) | S3 for the usual data tools, and signed manifests | |
 | [several-tables](several-tables.md) | Several tables at one instant for a partner, and waiting for a snapshot | |
 | [changing-keys](changing-keys.md), [deliveries](deliveries.md) | Which exports a change to a key ends, which clock an expiry trusts, and where it is recorded who took what | |
 | [admission](admission.md) | Admitting exports by a forecast | |
@@ -156,6 +157,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [parquet](parquet.md) | Writing Parquet as the rows arrive, and going on after a kill | |
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | Its window was [replaced](download-window.md). |
 | [download-window](download-window.md) | What a download asks for at once, and links that lose packets | |
+| [pulling-parts](pulling-parts.md) | Fetching Parquet parts in spans, and shards | |
 | [column-types](column-types.md) | The forms of `date`, `uuid`, `json` and `bytes` | |
 | [backups](backups.md) | Backing up a whole cluster in parts, and restoring it in one step | |
 | [load-declarations](load-declarations.md) | What the user declares to `load`, and why no rule can tell it | |
