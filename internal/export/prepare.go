@@ -160,9 +160,19 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 		return err
 	}
 	sections, done, bytes := layout.JoinSections(recipe.Keys), 0, int64(0)
-	ask := func(ctx context.Context, req piece.Request) (got piece.Result, err error) {
+	var wide atomic.Bool // it asks for several sections at once, since each takes a sort or much reading
+	window := func() int {
+		if wide.Load() {
+			return int(m.window.Load())
+		}
+		return 0
+	}
+	ask := func(ctx context.Context, rest []piece.Request) (runs []piece.Run, err error) {
 		rank := m.rank.Load()
 		ctx = wait.WithRank(ctx, *cmp.Or(rank, new(wait.Rank)))
+		if window() > 0 {
+			rest = rest[:1]
+		}
 		err = s.persist(ctx, m, func(round int) (err error) {
 			if rank != nil && m.window.Load() == 0 {
 				leave, err := s.preparer.following.Enter(ctx)
@@ -171,17 +181,21 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 				}
 				defer leave()
 			}
-			req.Round = round
-			got, err = s.supplier.Measure(ctx, req)
+			var brief bool
+			if runs, brief, err = s.supplier.Measure(ctx, round, rest...); !brief {
+				wide.Store(true)
+			}
 			return err
 		})
-		return got, err
+		return runs, err
 	}
-	err = pace.InOrder(ctx, sources, func() int { return int(m.window.Load()) }, ask, func(got piece.Result) error {
-		for _, run := range got.Measured {
-			bytes += run.Totals.In[base.NDJSON].Bytes
-		}
-		sections.Add(got.Measured)
+	rests := make([][]piece.Request, len(sources))
+	for i := range sources {
+		rests[i] = sources[i:]
+	}
+	err = pace.InOrder(ctx, rests, window, ask, func(runs []piece.Run) error {
+		sections.Add(runs)
+		bytes += piece.TextBytes(runs)
 		done++
 		m.rank.Store(new(wait.RankOf(bytes / int64(done) * int64(len(sources)))))
 		m.percent.Store(int32(min(99, 100*done/len(sources))))

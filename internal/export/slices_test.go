@@ -76,6 +76,23 @@ func TestRowsThatVotersSentForSlicesAreNotFetchedAgainForAWholeCopy(t *testing.T
 	}
 }
 
+func TestASmallSliceAsksEachHomeOnceForAllOfItsSections(t *testing.T) {
+	t.Parallel()
+	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 3, Rows: 3000, RowsPerPiece: 25, CacheBytes: 1 << 30})
+	asked := func() (requests int64) {
+		for _, n := range c.Nodes[1:] {
+			requests += n.Asked.Swap(0)
+		}
+		return requests
+	}
+	prepare(t, c, share(0, 20))
+	asked()
+	wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, share(1, 20))), share(1, 20))
+	if requests := asked(); requests >= int64(len(c.Sections))/2 { // it takes five, unless a node seems silent for a moment
+		t.Errorf("measuring and gathering %d sections took %d requests", len(c.Sections), requests)
+	}
+}
+
 func TestAConditionOnTheKeyScansOnlyItsPieces(t *testing.T) {
 	t.Parallel()
 	c := exporttest.Start(t, standard)

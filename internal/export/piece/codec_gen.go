@@ -281,6 +281,124 @@ func (z Entitlement) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Further) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.RowSize)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Measured)))
+	for za0001 := range z.Measured {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Measured[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured", za0001, "Start")
+			return
+		}
+		o, err = z.Measured[za0001].Totals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured", za0001, "Totals")
+			return
+		}
+		o = msgp.AppendBool(o, z.Measured[za0001].Cut)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Further) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RowSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured")
+			return
+		}
+		if cap(z.Measured) >= int(zb0002) {
+			z.Measured = (z.Measured)[:zb0002]
+		} else {
+			z.Measured = make([]Run, zb0002)
+		}
+		for za0001 := range z.Measured {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Measured", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Measured[za0001].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured", za0001, "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Measured[za0001].Totals.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured", za0001, "Totals")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Measured[za0001].Cut, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measured", za0001, "Cut")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Further) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Measured {
+		s += 1 + z.Measured[za0001].Start.Msgsize() + z.Measured[za0001].Totals.Msgsize() + msgp.BoolSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -492,8 +610,8 @@ func (z *Part) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
@@ -559,6 +677,14 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Rank)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Further)))
+	for za0001 := range z.Further {
+		o, err = z.Further[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Further", za0001)
+			return
+		}
+	}
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -785,6 +911,27 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Further")
+			return
+		}
+		if cap(z.Further) >= int(zb0005) {
+			z.Further = (z.Further)[:zb0005]
+		} else {
+			z.Further = make([]base.Span, zb0005)
+		}
+		for za0001 := range z.Further {
+			bts, err = z.Further[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Further", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Revision.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Revision")
@@ -815,15 +962,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 3 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Since.Msgsize() + msgp.Int64Size + z.Part.Msgsize() + msgp.Uint8Size + z.Revision.Msgsize() + msgp.BoolSize
+	s = 3 + z.TS.Msgsize() + z.Format.Msgsize() + z.Span.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Want.Size.Msgsize() + msgp.IntSize + msgp.Uint64Size + z.From.Msgsize() + z.Offer.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + z.Done.Size.Msgsize() + msgp.BoolSize + z.Recipe.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Since.Msgsize() + msgp.Int64Size + z.Part.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Further {
+		s += z.Further[za0001].Msgsize()
+	}
+	s += z.Revision.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.Failure)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
@@ -893,6 +1044,28 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Encoded")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Further)))
+	for za0005 := range z.Further {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt(o, z.Further[za0005].RowSize)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Further[za0005].Measured)))
+		for za0006 := range z.Further[za0005].Measured {
+			// array header, size 3
+			o = append(o, 0x93)
+			o, err = z.Further[za0005].Measured[za0006].Start.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Further", za0005, "Measured", za0006, "Start")
+				return
+			}
+			o, err = z.Further[za0005].Measured[za0006].Totals.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Further", za0005, "Measured", za0006, "Totals")
+				return
+			}
+			o = msgp.AppendBool(o, z.Further[za0005].Measured[za0006].Cut)
+		}
 	}
 	return
 }
@@ -1172,6 +1345,100 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Further")
+			return
+		}
+		if cap(z.Further) >= int(zb0009) {
+			z.Further = (z.Further)[:zb0009]
+		} else {
+			z.Further = make([]Further, zb0009)
+		}
+		for za0005 := range z.Further {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Further", za0005)
+				return
+			}
+			for zb0010 > 0 {
+				z.Further[za0005].RowSize, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Further", za0005, "RowSize")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Further", za0005, "Measured")
+					return
+				}
+				if cap(z.Further[za0005].Measured) >= int(zb0011) {
+					z.Further[za0005].Measured = (z.Further[za0005].Measured)[:zb0011]
+				} else {
+					z.Further[za0005].Measured = make([]Run, zb0011)
+				}
+				for za0006 := range z.Further[za0005].Measured {
+					var zb0012 uint32
+					zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Further", za0005, "Measured", za0006)
+						return
+					}
+					for zb0012 > 0 {
+						bts, err = z.Further[za0005].Measured[za0006].Start.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Further", za0005, "Measured", za0006, "Start")
+							return
+						}
+						if zb0012--; zb0012 == 0 {
+							break
+						}
+						bts, err = z.Further[za0005].Measured[za0006].Totals.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Further", za0005, "Measured", za0006, "Totals")
+							return
+						}
+						if zb0012--; zb0012 == 0 {
+							break
+						}
+						z.Further[za0005].Measured[za0006].Cut, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Further", za0005, "Measured", za0006, "Cut")
+							return
+						}
+						if zb0012--; zb0012 == 0 {
+							break
+						}
+						for ; zb0012 > 0; zb0012-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1202,7 +1469,13 @@ func (z *Result) Msgsize() (s int) {
 	for za0004 := range z.Measured {
 		s += 1 + z.Measured[za0004].Start.Msgsize() + z.Measured[za0004].Totals.Msgsize() + msgp.BoolSize
 	}
-	s += z.Encoded.Msgsize()
+	s += z.Encoded.Msgsize() + msgp.ArrayHeaderSize
+	for za0005 := range z.Further {
+		s += 1 + msgp.IntSize + msgp.ArrayHeaderSize
+		for za0006 := range z.Further[za0005].Measured {
+			s += 1 + z.Further[za0005].Measured[za0006].Start.Msgsize() + z.Further[za0005].Measured[za0006].Totals.Msgsize() + msgp.BoolSize
+		}
+	}
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace digest.Hash with:digestBytes
 //msgp:shim Entitlement as:uint64 using:uint64/Entitlement
-//msgp:vartuple Request Offer Change Result Contents Tally Tag Run Part Encoded
+//msgp:vartuple Request Offer Change Result Contents Tally Tag Run Further Part Encoded
 
 // Entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
 // The zero value allows none, so that client is never sent patches.
@@ -52,6 +52,9 @@ type Request struct {
 	Part Part
 
 	Rank uint8 // the asker's [wait.Rank]
+
+	// Further has spans of later sections with the same home, which answers for as many of them as take little work.
+	Further []base.Span
 
 	// Revision is that of the columns by which Want was counted. Unconverted says that the instant has later ones.
 	// A replica that is asked for stored rows then gives their tally by Revision.
@@ -147,6 +150,14 @@ type Result struct {
 	Measured []Run
 
 	Encoded Encoded // answers a request for a part
+
+	Further []Further // for the first of the request's further spans
+}
+
+// Further answers for one more span, in full. Its stored rows follow those of the span before it.
+type Further struct {
+	RowSize  int
+	Measured []Run
 }
 
 // Run is consecutive rows of a measured export.
@@ -199,3 +210,11 @@ func (r Request) Rest() base.Span { return base.Span{Start: r.From, End: r.Span.
 
 // Size is about how many bytes a change takes in a message.
 func (c Change) Size() int64 { return int64(len(c.Key) + len(c.Text) + 12) }
+
+// TextBytes returns the length of some runs as NDJSON.
+func TextBytes(runs []Run) (bytes int64) {
+	for _, run := range runs {
+		bytes += run.Totals.In[base.NDJSON].Bytes
+	}
+	return bytes
+}

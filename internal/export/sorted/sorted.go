@@ -18,9 +18,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -176,31 +174,6 @@ func appendBin(dst, bin []byte, compress bool) []byte {
 		}
 	}
 	return append(dst, bin...)
-}
-
-// AllKeys has every sort key.
-var AllKeys = []base.Span{{End: base.Key(bytes.Repeat([]byte{0xff}, maxKeyBytes+1))}}
-
-// Find returns the stretches of a copy's frames that have all its rows with a sort key in some spans, which are in order, and a number from one up to another.
-func Find(directory []byte, spans []base.Span, from, to int64) (found patch.Layout) {
-	least, rest := cut(directory)
-	for at := int64(0); len(rest) > 0; {
-		for len(spans) > 0 && string(spans[0].End) <= string(least) {
-			spans = spans[1:]
-		}
-		if len(spans) == 0 {
-			break
-		}
-		word := func(i int) int64 { return int64(binary.LittleEndian.Uint32(rest[4*i:])) }
-		bin, numbered := patch.Stretch{Start: at, End: at + word(0)}, word(1) < to && word(2) >= from
-		start := string(spans[0].Start[:min(len(spans[0].Start), maxKeyBytes)])
-		reached := start <= string(least)
-		if least, rest = cut(rest[4*entryWords:]); numbered && (reached || len(rest) == 0 || start < string(least)) {
-			found = found.Append(bin)
-		}
-		at = bin.End
-	}
-	return found
 }
 
 // cut splits off the bytes that follow their length. It trusts b.

@@ -31,7 +31,7 @@ func build(t *testing.T, keys []string) *piece.Buffer {
 // lookUp returns the rows in a span, and how many were read for them.
 func lookUp(t *testing.T, from *piece.Buffer, span base.Span, first, end int) (rows []string, read int) {
 	var frames piece.Frames
-	for _, s := range Find(from.Index, []base.Span{span}, int64(first), int64(end)) {
+	for _, s := range ReadDirectory(from.Index).Find([]base.Span{span}, int64(first), int64(end)) {
 		frames = append(frames, from.Frames[s.Start:s.End]...)
 	}
 	err := new(Reader).Read(frames, func(row schema.Row) (bool, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -27,15 +28,52 @@ type measurementID struct {
 	from   base.Key
 }
 
-// derive answers a request for a recipe's rows in a part of one section. It appends them to b as stored rows, or else measures them.
-func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
+// furtherBytes is how much of a recipe's rows an answer may have, and still go on to a further section.
+// A small slice has a few kilobytes in each, which take far less time than a request does.
+const furtherBytes = 2 << 20
+
+var errNotSorted = errors.New("the section has yet to be sorted")
+
+// derive answers a request for a recipe's rows in some sections. It appends them to b as stored rows, or else measures them.
+func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	var core place // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
+	defer core.leave()
+	res, err := s.deriveIn(ctx, req, &core, true, b)
+	for last, measured := res, int64(0); err == nil && last.End == req.Span.End && len(res.Further) < len(req.Further); {
+		if measured += piece.TextBytes(last.Measured); measured+int64(len(b.Rows)) > furtherBytes {
+			break
+		}
+		had := len(b.Rows)
+		req.Span = req.Further[len(res.Further)]
+		req.From = req.Span.Start
+		if last, _ = s.deriveIn(ctx, req, &core, false, b); last.End == req.Span.End {
+			res.Further = append(res.Further, piece.Further{RowSize: len(b.Rows) - had, Measured: last.Measured})
+		} else {
+			b.Rows = b.Rows[:had] // the asker gets any error when it asks again
+		}
+	}
+	res.RowSum = piece.IndexSum(0, b.Rows)
+	return res, err
+}
+
+// deriveIn is [Supplier.derive] for a part of one section.
+func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place, maySort bool, b *piece.Buffer) (res piece.Result, err error) {
 	id := measurementID{req.TS, req.Recipe, req.From}
 	if known, ok := s.measurements.Get(id); ok && req.Measure {
 		return known, nil
 	}
-	recipe, batches, err := s.batchesOf(ctx, req)
+	listing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if !maySort {
+		giveUp() // it holds a core, so it takes only a list of pieces that is known
+	}
+	recipe, batches, err := s.batchesOf(listing, req)
 	if err != nil {
 		return res, err
+	}
+	unsorted := func(b batch) bool { return !s.cache.Has(copyID{req.TS, b.Span, recipe.orderName}.request()) }
+	if !maySort && slices.ContainsFunc(batches, unsorted) {
+		return res, errNotSorted
 	}
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
 	take := func(row schema.Row) error {
@@ -54,19 +92,19 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		}
 	}
 	res.End = req.Span.End
-	defer s.sortAhead(ctx, req.TS, recipe, batches)()
-	var core place // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
-	defer core.leave()
+	if maySort {
+		defer s.sortAhead(ctx, req.TS, recipe, batches)()
+	}
 	for _, batch := range batches {
 		if res.Msgsize() > meta.PageBytes {
 			res.End = batch.Span.Start
 			break
 		}
-		if err := s.sift(ctx, req, recipe, batch, &core, expect, take); err != nil {
+		if err := s.sift(ctx, req, recipe, batch, core, expect, take); err != nil {
 			return piece.Result{}, err
 		}
 	}
-	if res.RowSum = piece.IndexSum(0, b.Rows); req.Measure {
+	if req.Measure {
 		s.measurements.Add(id, res)
 	}
 	return res, measuring.Finish(ctx)

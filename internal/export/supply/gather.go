@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -18,19 +19,47 @@ import (
 
 // A measured export's rows come from the homes of the table's sections. This file asks those, and derive.go answers.
 
-// gatherWindow is how many sections are asked at once for one piece, or for one list of pieces.
+// gatherWindow is how many requests are made at once for one piece, or for one list of pieces.
 func gatherWindow() int { return 8 }
 
-// Measure returns the runs that a recipe's rows make in one section. The request is one of [Supplier.Sources].
-func (s *Supplier) Measure(ctx context.Context, req piece.Request) (all piece.Result, _ error) {
-	for req.Measure = true; req.From < req.Span.End; {
+// sectionsAtOnce bounds the consecutive sections of which a home is asked for its own in one request.
+const sectionsAtOnce = 128
+
+// Measure returns the runs that a recipe's rows make in the first of some [Supplier.Sources].
+// The node may learn those of later ones in the same answer. brief says that this happened, now or before.
+func (s *Supplier) Measure(ctx context.Context, round int, sources ...piece.Request) (runs []piece.Run, brief bool, _ error) {
+	req := sources[0]
+	if known, ok := s.measurements.Get(measurementID{req.TS, req.Recipe, req.From}); ok && known.End == req.Span.End {
+		return known.Measured, true, nil
+	}
+	for _, i := range s.byHome(sources[:min(len(sources), sectionsAtOnce)])[0][1:] {
+		req.Further = append(req.Further, sources[i].Span)
+	}
+	for req.Measure, req.Round = true, round; req.From < req.Span.End; {
 		got, err := s.askSection(ctx, req)
 		if err != nil {
-			return piece.Result{}, err
+			return nil, false, err
 		}
-		all.Measured, req.From = append(all.Measured, got.Measured...), got.End
+		for i, further := range got.Further {
+			s.measurements.Add(measurementID{req.TS, req.Recipe, req.Further[i].Start}, piece.Result{End: req.Further[i].End, Measured: further.Measured})
+		}
+		runs, brief, req.From = append(runs, got.Measured...), len(got.Further) > 0, got.End
 	}
-	return all, nil
+	return runs, brief, nil
+}
+
+// byHome groups the indexes of some sources by their sections' homes. The groups and their members are in order.
+func (s *Supplier) byHome(sources []piece.Request) (groups [][]int) {
+	var homes []base.NodeID
+	for i := range sources {
+		home := s.sectionHome(sources[i].Span).ID
+		if group := slices.Index(homes, home); group >= 0 {
+			groups[group] = append(groups[group], i)
+		} else {
+			homes, groups = append(homes, home), append(groups, []int{i})
+		}
+	}
+	return groups
 }
 
 // measuredPieces lists the pieces of one section of a measured export.
@@ -45,8 +74,12 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 		return nil, err
 	}
 	pieces := layout.JoinPieces(section.Span)
-	err = pace.InOrder(ctx, sources, gatherWindow, s.Measure, func(got piece.Result) error {
-		pieces.Add(got.Measured)
+	measure := func(ctx context.Context, source piece.Request) ([]piece.Run, error) {
+		runs, _, err := s.Measure(ctx, 0, source)
+		return runs, err
+	}
+	err = pace.InOrder(ctx, sources, gatherWindow, measure, func(runs []piece.Run) error {
+		pieces.Add(runs)
 		return nil
 	})
 	return pieces.Extents(), err
@@ -77,19 +110,55 @@ func (s *Supplier) gather(ctx context.Context, req piece.Request, take func(rows
 	if err != nil {
 		return err
 	}
-	ask := func(ctx context.Context, part piece.Request) (derived, error) {
-		part.Span = overlap(part.Span, req.Span)
-		part.From, part.Want, part.Round = part.Span.Start, req.Want, req.Round
-		return s.askSection(ctx, part)
-	}
-	room := req.MaxRowBytes()
-	return pace.InOrder(ctx, sources, gatherWindow, ask, func(got derived) error {
-		if room -= int64(len(got.rows)); room < 0 {
-			return errSurplus
+	var room atomic.Int64
+	room.Store(req.MaxRowBytes())
+	step := int64(len(sources)) * piece.MaxBytes / max(req.Want.Size.Bytes, 1)
+	for some := range slices.Chunk(sources, int(min(max(step, int64(gatherWindow())), sectionsAtOnce))) {
+		if err := s.gatherFrom(ctx, req, some, &room, take); err != nil {
+			return err
 		}
-		defer giveBack(got.rows)
-		return take(got.rows)
+	}
+	return nil
+}
+
+// gatherFrom is [Supplier.gather] for some of the sources. It takes their rows' length from room.
+func (s *Supplier) gatherFrom(ctx context.Context, req piece.Request, sources []piece.Request, room *atomic.Int64, take func(rows []byte) error) error {
+	rows := make([][]byte, len(sources))
+	ask := func(ctx context.Context, group []int) (answers [][]byte, _ error) {
+		var spans []base.Span
+		for _, i := range group {
+			spans = append(spans, overlap(sources[i].Span, req.Span))
+		}
+		for len(group) > 0 {
+			part := sources[group[0]]
+			part.Span, part.From, part.Further, part.Want, part.Round = spans[0], spans[0].Start, spans[1:], req.Want, req.Round
+			got, err := s.askSection(ctx, part)
+			if err != nil {
+				return nil, err
+			} else if room.Add(-int64(len(got.rows))) < 0 {
+				return nil, errSurplus
+			}
+			rest := got.rows
+			for i, further := range slices.Backward(got.Further) {
+				rest, rows[group[1+i]] = rest[:len(rest)-further.RowSize], rest[len(rest)-further.RowSize:]
+			}
+			rows[group[0]], answers = rest, append(answers, got.rows)
+			group, spans = group[1+len(got.Further):], spans[1+len(got.Further):]
+		}
+		return answers, nil
+	}
+	var answers [][]byte
+	err := pace.InOrder(ctx, s.byHome(sources), gatherWindow, ask, func(more [][]byte) error {
+		answers = append(answers, more...)
+		return nil
 	})
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = take(rows[i])
+	}
+	for _, answer := range answers {
+		giveBack(answer)
+	}
+	return err
 }
 
 // derived is the answer of a section's home.

@@ -82,7 +82,7 @@ func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buf
 	bins := new(piece.Buffer)
 	defer bins.Recycle()
 	found, err := s.cache.Select(ctx, at.request(), nil, bins, func(directory []byte) (patch.Layout, error) {
-		return sorted.Find(directory, sorted.AllKeys, at.first, at.end), core.enter(ctx, s.renderer.Cores())
+		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), core.enter(ctx, s.renderer.Cores())
 	})
 	if !found || err != nil {
 		return piece.Result{}, err

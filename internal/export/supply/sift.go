@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -83,19 +84,21 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 	id := copyID{req.TS, from.Span, recipe.orderName}
 	known, _ := s.directories.Get(id)
 	pick := func(directory []byte) (patch.Layout, error) {
-		if known == nil && len(directory) <= keptDirectoryBytes {
-			s.directories.Add(id, directory)
+		if !bytes.Equal(directory, known.Encoded) {
+			if known = sorted.ReadDirectory(directory); len(directory) <= keptDirectoryBytes {
+				s.directories.Add(id, known)
+			}
 		}
-		return sorted.Find(directory, spans, first, end), core.enter(ctx, s.renderer.Cores())
+		return known.Find(spans, first, end), core.enter(ctx, s.renderer.Cores())
 	}
 	for made := false; !made; {
-		if found, err := s.cache.Select(ctx, id.request(), known, b, pick); found || err != nil {
+		if found, err := s.cache.Select(ctx, id.request(), known.Encoded, b, pick); found || err != nil {
 			return err
 		}
 		core.leave()
 		err := s.sort(ctx, req.TS, recipe, from, func(whole *piece.Buffer) { // which the cache may have no room for
 			made, b.Frames = true, piece.SpareFrames.Grow(b.Frames[:0], 0)
-			for _, bins := range sorted.Find(whole.Index, spans, first, end) {
+			for _, bins := range sorted.ReadDirectory(whole.Index).Find(spans, first, end) {
 				b.Frames = append(b.Frames, whole.Frames[bins.Start:bins.End]...)
 			}
 		})

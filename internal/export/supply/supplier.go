@@ -29,6 +29,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -97,7 +98,7 @@ type Supplier struct {
 	sorting           sortingLanes
 	encoding, holding *wait.Line // of parts
 	descriptions      *lru.Cache[partID, piece.Encoded]
-	directories       *lru.Cache[copyID, []byte]
+	directories       *lru.Cache[copyID, sorted.Directory]
 	places            *lru.Cache[pieceAt, placeInCopy]
 	measurements      *lru.Cache[measurementID, piece.Result]
 }
@@ -120,7 +121,7 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
-	directories, err := lru.New[copyID, []byte](cfg.Memory.Count(keptDirectories))
+	directories, err := lru.New[copyID, sorted.Directory](cfg.Memory.Count(keptDirectories))
 	if err != nil {
 		return nil, err
 	}
