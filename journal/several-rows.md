@@ -67,7 +67,7 @@ The host's speed drifted by 60% between series, so each is given against its own
 | And rows copied into blocks | 168 to 174; 0.28 | 476 to 491; 0.68 | 2.8; 2.5 |
 | Plain HTTP to any node, with both changes | 202 to 268; 0.24 | 482 to 537; 0.52 | 2.5; 2.2 |
 
-The same 50 rows, named by their keys, cost 4.6 of the Go client's point reads. In a page's profile, Pebble and the copying were a sixth. We had expected them to be most of it.
+The same 50 rows, named by their keys, cost 4.6 of the Go client's point reads. In a page's profile, Pebble and the copying were a sixth.
 
 | | Result |
 |---|---|

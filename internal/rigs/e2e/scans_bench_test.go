@@ -62,7 +62,9 @@ func BenchmarkScans(b *testing.B) {
 	} {
 		b.Run(mix.name, func(b *testing.B) { k.report(b, mix.calls) })
 	}
-	b.Run("beside-scans", func(b *testing.B) { k.reportSlowing(b, []pacedCall{get, put, transfer}, pacedCall{"scan", 400, scan.do}) })
+	b.Run("beside-scans", func(b *testing.B) {
+		k.reportSlowing(b, []pacedCall{get, put, transfer}, pacedCall{"scan", 400, scan.do})
+	})
 }
 
 func newBank(b *testing.B) *bank {
