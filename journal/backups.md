@@ -38,6 +38,8 @@ These options lost on paper, and were not built.
 - **That starved it.** While about 20 tables were created each second, 5 of 6 backups had no instant after 15 s. Changes to the set of tables now wait up to 2 s for such a pin, and 6 of 6 took 0.4 to 0.7 s.
 - **Two shards could finish together with different keys,** and leave the manifest of one beside the keys of the other. This was found by reading. Both now take the keys from the plan on disk.
 
+Later, 2 of the same 100 seeds failed by a fault of the test. Its clients took the 409 for deleting a table that the backup held for an undocumented answer. They now repeat such a deletion, which must succeed once the backup has ended.
+
 Grants are known only as they are now. If a column was dropped and added again after the instant, a grant on the new one would show a partner the old one's values after a restore.
 So the call refuses a snapshot if a table that has such a grant has changed since, and the command takes another. With `--name`, the operator must choose another.
 

@@ -30,7 +30,7 @@ func (w *workload) admins() []func(context.Context, *rand.Rand) {
 func (w *workload) keepChanging(ctx context.Context, rng *rand.Rand, create, remove request, maxRest time.Duration) {
 	change := func(r request, repeat bool) {
 		creates := r.method == http.MethodPost
-		if tries := w.persist(w.finish, r); len(tries) > 0 {
+		if tries := w.persistPastBackup(w.finish, r); len(tries) > 0 {
 			w.record.Add(history.Event{Change: &history.Change{Name: remove.path, Creates: creates, Secret: r.path == "/v1/keys", Repeat: repeat, Tries: tries}})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
@@ -33,6 +34,8 @@ type caller struct {
 
 	mu    sync.Mutex
 	nodes []string
+
+	backupEnd atomic.Int64 // by the record's clock; zero if no backup has begun
 }
 
 func newCaller(urls []string, key string, record *history.Recorder) *caller {
@@ -143,7 +146,7 @@ func (c *caller) rounds(ctx context.Context) func(yield func(string, time.Durati
 // insist repeats a request until its answer is final or ctx ends. The span covers all tries.
 func (c *caller) insist(ctx context.Context, r request) (call history.Call) {
 	start := c.record.Now()
-	if tries := c.persist(ctx, r); len(tries) > 0 {
+	if tries := c.persistPastBackup(ctx, r); len(tries) > 0 {
 		if call = tries[len(tries)-1]; r.pins {
 			c.record.Add(history.Event{Pin: tries})
 		}

@@ -116,7 +116,9 @@ func TestShardsBackUpAndRestoreThroughTheLossOfANode(t *testing.T) {
 			victim.Start()
 			c.AwaitWhole()
 		}
+		end := c.Clients.BackingUp()
 		shared(func(s client.Shard) error { return b.take("n", s) })
+		end()
 		b.wantNothingHeld()
 		b.writeLater()
 		shared(func(s client.Shard) error { return b.restore(ownTables, s) })
@@ -263,5 +265,17 @@ func TestABackupGetsItsInstantWhileTablesKeepComing(t *testing.T) {
 			b.must(b.Client.CreateTable(b.ctx, next))
 		}
 		b.must(<-done, b.Client.DeleteSnapshot(b.ctx, "all"))
+	})
+}
+
+func TestTablesCanBeDeletedOnceALongBackupHasEnded(t *testing.T) {
+	needLongTests(t)
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		b, end := c.toBackUp(t), c.Clients.BackingUp()
+		defer b.Client.Close()
+		b.must(b.take("n", client.Shard{I: 1, N: 2}))
+		time.Sleep(2 * time.Minute) // in which the clients begin to delete tables
+		b.must(b.take("n", client.Shard{I: 2, N: 2}))
+		end()
 	})
 }
