@@ -30,7 +30,7 @@ type Router struct {
 	Map     *Map
 	Outages Outages
 	// OnRound, if set, is told how long a leader took to answer a transaction's first command, which waits for Raft and for no other transaction.
-	OnRound func(leader base.NodeID, took time.Duration)
+	OnRound func(leader base.NodeID, of base.RangeID, took time.Duration)
 
 	reserver *reserver
 	host     *replica.Host
@@ -59,7 +59,8 @@ type call struct {
 	harmless bool
 	timed    bool // for [Router.OnRound]
 
-	asked   base.NodeID // on the last try, or on the one that was answered
+	asked   base.NodeID  // on the last try, or on the one that was answered
+	rangeID base.RangeID // as of the last try
 	guesses int
 }
 
@@ -77,7 +78,7 @@ func (c *call) method() transport.Method {
 // pick returns the node to ask next: the leader, unless that was just tried, or else each replica in turn.
 func (r *Router) pick(c *call) base.NodeID {
 	entry, ok := r.Map.Find(c.Key)
-	c.Generation, c.Era = entry.Descriptor.Generation, entry.Descriptor.Era()
+	c.rangeID, c.Generation, c.Era = entry.Descriptor.ID, entry.Descriptor.Generation, entry.Descriptor.Era()
 	switch {
 	case !ok:
 		c.asked = 0
@@ -96,7 +97,7 @@ func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 	began := time.Now()
 	learn := func(resp response) {
 		if c.timed && resp.Status == answered && r.OnRound != nil {
-			r.OnRound(node, time.Since(began))
+			r.OnRound(node, c.rangeID, time.Since(began))
 		}
 		if resp.Hint != nil {
 			r.Map.Update(*resp.Hint)

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A window starts at usualWindow, which a healthy leader does not fill, and is never cut below minWindow.
+	// In a small cluster, a window starts at usualWindow, which a healthy leader does not fill, and is never cut below minWindow.
 	// Quick rounds raise it only to maxWindow, because the sharers of a hot key cost each other time that rounds do not show.
 	minWindow, usualWindow, maxWindow = 32, 256, 512
 	// A leader's rounds may take up to longestRound, so one that is merely slow is not held back.
@@ -21,7 +21,17 @@ const (
 	silentPeriods = 3
 	// silentWindow leaves most of a node's calls to the leaders that answer.
 	silentWindow = 2048
+	// A leader gets the sum of all nodes' windows. So beyond what its quick rounds have earned, they share usualInAll and silentInAll.
+	usualInAll, silentInAll = 2048, 8192
 )
+
+// sizes are the least, the usual and the silent window of one node.
+type sizes struct{ least, usual, silent int }
+
+func sizesAmong(nodes int) sizes {
+	usual := min(max(usualInAll/nodes, minWindow/2), usualWindow)
+	return sizes{least: usual * minWindow / usualWindow, usual: usual, silent: min(max(silentInAll/nodes, 2*minWindow), silentWindow)}
+}
 
 // window is an adaptive limit on the transactions that one node has under way at one leader. As in TCP Vegas, it shrinks while
 // rounds take longer than their target and grows otherwise, so it settles where the leader is busy but its queue is short.
@@ -39,12 +49,12 @@ type window struct {
 	baseBegan time.Duration
 }
 
-func newWindow(now time.Duration) window {
-	return window{limit: usualWindow, began: now, period: minPeriod, heard: now, baseBegan: now, quickest: [2]time.Duration{longestRound, longestRound}}
+func newWindow(now time.Duration, limit int) window {
+	return window{limit: limit, began: now, period: minPeriod, heard: now, baseBegan: now, quickest: [2]time.Duration{longestRound, longestRound}}
 }
 
 // answered takes in a Raft round that has just ended.
-func (w *window) answered(now, round time.Duration, overloaded bool) {
+func (w *window) answered(now, round time.Duration, overloaded bool, size sizes) {
 	if now-w.baseBegan > baseSpan {
 		w.baseBegan, w.quickest = now, [2]time.Duration{round, w.quickest[0]}
 	}
@@ -65,15 +75,15 @@ func (w *window) answered(now, round time.Duration, overloaded bool) {
 		step = min(math.Pow(headroom, 0.25), 1.5)
 	}
 	// Room that nobody has asked for is untried, and would let a flood in all at once.
-	w.limit = max(minWindow, min(int(math.Round(float64(w.limit)*step)), max(usualWindow, 2*w.demand), max(w.limit, maxWindow)))
+	w.limit = max(size.least, min(int(math.Round(float64(w.limit)*step)), max(size.usual, 2*w.demand), max(w.limit, maxWindow)))
 	w.began, w.period = now, min(max(mean, minPeriod), longestRound)
 	w.total, w.rounds, w.demand = 0, 0, 0
 }
 
 // widenIfSilent is for a window that is full. An overloaded leader answers slowly, but one that has died or hung does
 // not answer at all. Its transactions are let through to find the next leader, so a failover is waited for and not refused.
-func (w *window) widenIfSilent(now time.Duration) {
+func (w *window) widenIfSilent(now time.Duration, size sizes) {
 	if now-w.heard > silentPeriods*w.period {
-		w.limit, w.heard = min(2*w.limit, silentWindow), now
+		w.limit, w.heard = max(w.limit, min(2*w.limit, size.silent)), now
 	}
 }

@@ -17,7 +17,7 @@ const (
 	longQueue = 512
 	// A queue that has refused one is a standing queue, which only adds delay. It is kept as short as its window until calmAfter after the refused are due back.
 	calmAfter = 2 * time.Second
-	// A range is crowded once it has minWindow transactions, and one in crowdedShare of those that count against leaders.
+	// A range is crowded once it has minWindow transactions or half of a usual window, and one in crowdedShare of those that count against leaders.
 	crowdedShare = 4
 )
 
@@ -29,6 +29,7 @@ type Writes struct {
 	origin time.Time
 
 	mu        sync.Mutex
+	size      sizes
 	lanes     map[base.NodeID][]*lane
 	needing   map[base.RangeID]int // the transactions that run or wait
 	ordinary  int                  // how many of those count against leaders
@@ -68,32 +69,51 @@ type Turn struct {
 
 // NewWrites returns a Writes with nothing under way.
 func NewWrites() *Writes {
-	return &Writes{origin: time.Now(), lanes: map[base.NodeID][]*lane{}, needing: map[base.RangeID]int{}}
+	return &Writes{origin: time.Now(), size: sizesAmong(1), lanes: map[base.NodeID][]*lane{}, needing: map[base.RangeID]int{}}
+}
+
+// ShareLeaders says how many nodes coordinate transactions.
+func (w *Writes) ShareLeaders(nodes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.size = sizesAmong(max(nodes, 1))
 }
 
 func (w *Writes) now() time.Duration { return time.Since(w.origin) }
 
+// lane returns a target's lane, or nil.
+func (w *Writes) lane(at Target) *lane {
+	for _, l := range w.lanes[at.Leader] {
+		if l.Target == at {
+			return l
+		}
+	}
+	return nil
+}
+
 // join puts a transaction in the lane of a target, unless it is there.
 func (w *Writes) join(t *Turn, at Target, now time.Duration) {
-	i := slices.IndexFunc(w.lanes[at.Leader], func(l *lane) bool { return l.Target == at })
-	if i < 0 {
-		i, w.lanes[at.Leader] = len(w.lanes[at.Leader]), append(w.lanes[at.Leader], &lane{window: newWindow(now), Target: at})
+	l := w.lane(at)
+	if l == nil {
+		l = &lane{window: newWindow(now, w.size.usual), Target: at}
+		w.lanes[at.Leader] = append(w.lanes[at.Leader], l)
 	}
-	if l := w.lanes[at.Leader][i]; !slices.Contains(t.lanes, l) {
+	if !slices.Contains(t.lanes, l) {
 		t.lanes = append(t.lanes, l)
 	}
 }
 
 // swamped reports whether a leader's rounds have been so slow that its window is cut.
 func (w *Writes) swamped(leader base.NodeID) bool {
-	return slices.ContainsFunc(w.lanes[leader], func(l *lane) bool { return l.Range == 0 && l.limit < usualWindow })
+	l := w.lane(Target{Leader: leader})
+	return l != nil && l.limit < w.size.usual
 }
 
 // assign gives a transaction the lane of its most crowded range, or else those of its leaders.
 // A range's lane hears only from its own leader, so it does not stand for another that is swamped.
 func (w *Writes) assign(t *Turn, now time.Duration) {
 	most := slices.MaxFunc(t.targets, func(a, b Target) int { return w.needing[a.Range] - w.needing[b.Range] })
-	if w.needing[most.Range] >= max(minWindow, w.ordinary/crowdedShare) {
+	if w.needing[most.Range] >= max(min(minWindow, w.size.usual/2), w.ordinary/crowdedShare) {
 		w.join(t, most, now)
 		for _, at := range t.targets {
 			if at.Leader != most.Leader && w.swamped(at.Leader) {
@@ -126,14 +146,14 @@ func (w *Writes) count(t *Turn, change int) {
 	}
 }
 
-// Answered says how long a leader took over a Raft round.
-func (w *Writes) Answered(node base.NodeID, round time.Duration) {
+// Answered says how long a leader took over a Raft round. One lane hears of it, or the quick rounds of a leader's other ranges would widen a crowded one's window.
+func (w *Writes) Answered(node base.NodeID, of base.RangeID, round time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
-	for _, l := range w.lanes[node] {
+	if l := cmp.Or(w.lane(Target{node, of}), w.lane(Target{Leader: node})); l != nil {
 		l.demand = max(l.demand, l.running+len(l.queue))
-		l.answered(now, round, now < l.overloadedUntil)
+		l.answered(now, round, now < l.overloadedUntil, w.size)
 		l.admitWaiting(now)
 	}
 }
@@ -248,7 +268,7 @@ func (w *Writes) watch() {
 		if len(l.queue) == 0 {
 			continue
 		}
-		l.widenIfSilent(now)
+		l.widenIfSilent(now, w.size)
 		l.admitWaiting(now)
 		if w.refuseIf(l, func(t *Turn) bool { return now-t.arrived > MaxTurnWait }) {
 			l.overloadedUntil = now + calmAfter

@@ -86,7 +86,7 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 		for _, node := range nodes {
 			round := m.occupy(node, time.Second/capacity)
 			time.Sleep(round)
-			m.Answered(node, round)
+			m.Answered(node, spread(id, node)[0].Range, round)
 		}
 		turn.Leave(true)
 		m.mu.Lock()
@@ -263,10 +263,10 @@ func TestACrowdedRangeDoesNotHideThatAnotherLeaderIsSwamped(t *testing.T) {
 				time.Sleep(time.Second)
 				continue
 			}
-			m.Answered(1, m.delay)
+			m.Answered(1, 7, m.delay)
 			round := m.occupy(2, 10*time.Second/capacity)
 			time.Sleep(round)
-			m.Answered(2, round)
+			m.Answered(2, spread(id, 2)[0].Range, round)
 			turn.Leave(true)
 			m.mu.Lock()
 			if m.steady() {

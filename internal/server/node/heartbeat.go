@@ -140,7 +140,9 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		n.book.Learn(b.Catalog.Nodes)
 		n.members.Store(new(n.roster().With(b.Catalog.Nodes)))
 		wait.Signal(n.unsaved)
-		n.meta.ShareOracle(len(meta.StorageNode.Among(b.Catalog.Nodes)))
+		coordinators := len(meta.StorageNode.Among(b.Catalog.Nodes))
+		n.meta.ShareOracle(coordinators)
+		m.writes.ShareLeaders(coordinators)
 	}
 	if view := n.briefing.view.Load(); view != nil && view.IsSlow(m.host.Node) {
 		n.governor.NoteTraffic() // or it would stop measuring once it leads nothing, and seem to have recovered
