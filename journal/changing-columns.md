@@ -39,8 +39,29 @@ Making changes only between pins would have let a stuck range hold up a change. 
 ## What else had to change
 
 - **Repeats.** A transaction commits, a column that it names is dropped, and its repeat no longer parses. A 400 would say that nothing was written. So the node reads just the keys, and asks the ranges to record the refusal, which they do only if there is no outcome.
+  At first it did so for any bad request to a table that had dropped a column. A program that was deployed just before its new column would then have been refused for minutes afterwards, so the request must now suit some earlier revision.
 - **Grants.** A name can be one column in a snapshot and another today. A grant therefore keeps the ceilings between which it had each dropped column, and the meta group those at which each name was added. Both outlast a load that replaces the table.
 - **Snapshots.** One that is taken during conversion keeps unconverted totals for good, so a client without `Prefer: respond-async` would get 429 for ever. Its first refusal makes the catalog keep an export of its own, whose measurement later requests share.
 - **Backfills.** Unconverted totals do not count a new column, so filling it could make a segment of any size. A segment that has grown by its own limit is converted at once.
 - **The limit on a row** counted nulls, so an added column could have kept a full row from being put again, or restored. The nulls that end a row no longer count.
 
+## Figures
+
+    go test ./internal/rigs/e2e -run '^$' -bench 'Alter$' -benchtime 1x -v
+
+Three nodes and the load share 8 cores. The table has 500,000 rows, or 128 MB, and takes 2,000 reads and 2,000 adds a second on skewed keys. Every machine was shared with other work, so the latencies are rough.
+
+A change was answered in 0.01 to 0.03 s in eight of ten tries, and in 0.32 s in two, alike with 12 ranges and with 2,000. Nodes have since been made to report a change at once, and to begin converting at once.
+Before that, two of eight exports of a small table that came straight after a change got 429.
+
+| Bytes in a step | Charged for each KiB | Runs | Adding: time; read p99 | Dropping: time; read p99 | Read p99 before |
+|--:|---|--:|---|---|---|
+| 128 KiB | 12 µs | 1, with twice the rows | 10 s; 1.4 ms | Not finished | 0.4 ms |
+| 32 KiB | 12 µs | 2 | 7 and 38 s; 1.2 and 1.3 ms | 16 and 12 s; 0.9 and 2.8 ms | 0.5 and 0.9 ms |
+| The same, on another machine | | 3 | 5 to 13 s; 1.9 to 4.4 ms | 12, 12 and 41 s; 4.9, 5.6 and 44 ms | 1.0 to 3.0 ms |
+| **32 KiB** | **35 µs, and 70 to erase** | 1 | 14 s; 1.4 ms | 27 s; 2.2 ms | 0.7 ms |
+
+The run with 44 ms had lost a quarter of its CPU to its host. The first charge was a guess, which left out each step's Raft round: the nodes' CPU time showed about 40 µs to count a KiB on three replicas, and 70 to 100 to erase it.
+Smaller steps gained less than expected. Median latencies barely move, but the p99 of reads still doubles while totals are counted, and triples while values are erased. The cause was not found.
+
+For a table that has never changed, applying a put of four rows takes 5.57 µs before and 5.60 µs after, at best of seven runs, with medians of 6.6 and 6.9 and the same allocations. A command is three bytes longer.

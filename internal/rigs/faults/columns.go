@@ -23,8 +23,8 @@ const changingRows = 16
 // changingTable is the clients of that table.
 type changingTable struct {
 	*workload
-	name     string
-	revision atomic.Int64 // of the last change that was sent
+	name           string
+	revision, made atomic.Int64 // of the last change that was sent, and of the last that was answered
 }
 
 // changingClients creates and fills the table, and returns its clients.
@@ -35,7 +35,7 @@ func (w *workload) changingClients() ([]func(context.Context, *rand.Rand), error
 		rows = append(rows, t.put(id, 0))
 	}
 	_, created := t.must(t.finish, request{method: http.MethodPost, path: "/v1/tables", body: fmt.Appendf(nil, `{"name":%q,%s}`, t.name, history.ChangingColumns)})
-	if !created || !t.transact(rows, nil).OK() {
+	if !created || !t.transact(rows, 0, nil).OK() {
 		return nil, errors.New("the cluster does not take the table whose columns change")
 	}
 	t.must(t.finish, request{method: http.MethodPost, path: t.path() + "/split", body: fmt.Appendf(nil, `{"keys":[{"id":%d}]}`, changingRows/2)})
@@ -54,6 +54,7 @@ func (t *changingTable) alterer(ctx context.Context, rng *rand.Rand) {
 		e := history.ColumnEvent{Revision: int(t.revision.Add(1))}
 		e.Call, ok = t.must(t.finish, request{method: http.MethodPatch, path: t.path(), body: history.ChangeTo(e.Revision), header: t.idempotent(t.serial.Add(1))})
 		t.note(e)
+		t.made.Add(1)
 	}
 }
 
@@ -76,12 +77,12 @@ func (t *changingTable) writer(ctx context.Context, rng *rand.Rand) {
 			names = slices.DeleteFunc(names, func(name string) bool { return name == "id" })
 			writes[0].Put, writes[0].AddTo = nil, names[rng.IntN(len(names))]
 		}
-		t.transact(writes, func() bool { return rng.IntN(4) == 0 && sleep(ctx, between(rng, 0, 4*time.Second)) })
+		t.transact(writes, revision, func() bool { return rng.IntN(4) == 0 && sleep(ctx, between(rng, 0, 4*time.Second)) })
 	}
 }
 
 // transact sends a transaction until it is settled, and once more if again, which may be nil, says so.
-func (t *changingTable) transact(writes []history.CellWrite, again func() bool) history.Call {
+func (t *changingTable) transact(writes []history.CellWrite, revision int, again func() bool) history.Call {
 	var ops []string
 	for _, w := range writes {
 		if w.Put != nil {
@@ -99,9 +100,15 @@ func (t *changingTable) transact(writes []history.CellWrite, again func() bool) 
 		call := t.insist(t.finish, r)
 		return &history.Attempt{Call: call, TS: answer.TS}
 	}
+	early := t.made.Load() < int64(revision)
 	first := send()
+	// A refusal for columns that are yet to come settles nothing, since a copy that was held up may suit them.
+	for began := first.Start; early && first.Status == http.StatusBadRequest && sleep(t.finish, t.pause); first.Start = began {
+		early = t.made.Load() < int64(revision)
+		first = send()
+	}
 	e := history.ColumnEvent{Call: first.Call, TS: first.TS, Writes: writes}
-	if first.Status != http.StatusBadRequest && again != nil && again() { // a bad request may be a good one by then
+	if again != nil && again() {
 		e.Repeat = send()
 	}
 	t.note(e)

@@ -62,7 +62,7 @@ func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]
 	return parseOps(body, open, false)
 }
 
-// ParseOpKeys is [ParseOps] that gives each operation as the deletion of its row, whatever else it names.
+// ParseOpKeys is [ParseOps] for operations that may suit only earlier columns of their tables. It gives each as the deletion of its row.
 func ParseOpKeys(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
 	return parseOps(body, open, true)
 }
@@ -236,8 +236,25 @@ func (raw *rawOp) text(field int) ([]byte, error) {
 }
 
 func (raw *rawOp) parseKey(t *meta.OpenTable) (txn.Op, error) {
+	if len(t.Predecessors) == 0 { // whose columns may have been any
+		if err := raw.checkEverSuited(*t); err != nil {
+			return txn.Op{}, err
+		}
+	}
 	primaryKey, err := t.Schema.RoutingKey(slices.Concat(raw[rowField], raw[keyField]))
 	return txn.Op{Kind: txn.Delete, Table: t.Schema, Key: base.RowKey(t.ID, primaryKey)}, err
+}
+
+// checkEverSuited tries the table as it is, and as it was before each drop. Only a drop makes a good operation bad.
+func (raw *rawOp) checkEverSuited(t meta.OpenTable) error {
+	for {
+		_, err := raw.parse(&t)
+		drop := t.Schema.LastDrop(t.Schema.Revision())
+		if err == nil || drop == 0 {
+			return err
+		}
+		t.Schema = t.Schema.At(drop - 1)
+	}
 }
 
 func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
