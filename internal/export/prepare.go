@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ const (
 	measuringWindow = 32
 	// followingCalls bounds the requests of the other measurements, which mostly read what those have sorted.
 	followingCalls = 32
+	// keptInstants bounds those that a node remembers as sorted. The first measurement of any other asks for many sections at once.
+	keptInstants = 64
 	// quietRounds is how often a measurement fails before that is logged.
 	quietRounds = 8
 )
@@ -34,7 +37,8 @@ type preparer struct {
 	mu        sync.Mutex
 	running   map[meta.PartsID]*preparing
 	following *wait.Line
-	changed   chan struct{} // has a token if there is a new view
+	sorted    []layout.Instant // the last of which it has finished a measurement
+	changed   chan struct{}    // has a token if there is a new view
 	ended     sync.WaitGroup
 }
 
@@ -161,6 +165,10 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 	}
 	sections, done, bytes := layout.JoinSections(recipe.Keys), 0, int64(0)
 	var wide atomic.Bool // it asks for several sections at once, since each takes a sort or much reading
+	p, at := &s.preparer, layout.Instant{TS: m.TS, Table: m.Table}
+	p.mu.Lock()
+	wide.Store(!slices.Contains(p.sorted, at))
+	p.mu.Unlock()
 	window := func() int {
 		if wide.Load() {
 			return int(m.window.Load())
@@ -204,6 +212,11 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 	if err != nil {
 		return err
 	}
+	p.mu.Lock()
+	if !slices.Contains(p.sorted, at) {
+		p.sorted = base.KeepLast(p.sorted, keptInstants, at)
+	}
+	p.mu.Unlock()
 	result := &meta.Measurement{TS: m.TS, Recipe: m.Recipe, Sections: sections.Extents()}
 	return s.persist(ctx, m, func(int) error { return s.source.ReportMeasurement(ctx, result) })
 }
