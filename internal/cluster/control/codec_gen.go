@@ -14,20 +14,20 @@ import (
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Silences == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x4000
 	}
 	if z.Outages == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x10000
 	}
 	if z.Shared == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -68,6 +68,17 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		// string "Edits"
+		o = append(o, 0xa5, 0x45, 0x64, 0x69, 0x74, 0x73)
+		if z.Edits == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Edits.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Edits")
+				return
+			}
+		}
 		// string "Outline"
 		o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x6c, 0x69, 0x6e, 0x65)
 		if z.Outline == nil {
@@ -79,6 +90,9 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		// string "Edition"
+		o = append(o, 0xa7, 0x45, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Edition))
 		// string "Progress"
 		o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
 		if z.Progress == nil {
@@ -120,7 +134,7 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Silences"
 			o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Silences)))
@@ -145,7 +159,7 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Outages"
 			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 			if z.Outages == nil {
@@ -177,7 +191,7 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Shared"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint32(o, z.Shared)
@@ -251,6 +265,23 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Edits":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Edits = nil
+			} else {
+				if z.Edits == nil {
+					z.Edits = new(Edits)
+				}
+				bts, err = z.Edits.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Edits")
+					return
+				}
+			}
 		case "Outline":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -267,6 +298,16 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Outline")
 					return
 				}
+			}
+		case "Edition":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Edition")
+					return
+				}
+				z.Edition = EditionID(zb0002)
 			}
 		case "Progress":
 			if msgp.IsNil(bts) {
@@ -298,16 +339,16 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0002) {
-				z.Ranges = (z.Ranges)[:zb0002]
+			if cap(z.Ranges) >= int(zb0003) {
+				z.Ranges = (z.Ranges)[:zb0003]
 			} else {
-				z.Ranges = make([]meta.Range, zb0002)
+				z.Ranges = make([]meta.Range, zb0003)
 			}
 			for za0001 := range z.Ranges {
 				bts, err = z.Ranges[za0001].UnmarshalMsg(bts)
@@ -317,16 +358,16 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Down":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Down")
 				return
 			}
-			if cap(z.Down) >= int(zb0003) {
-				z.Down = (z.Down)[:zb0003]
+			if cap(z.Down) >= int(zb0004) {
+				z.Down = (z.Down)[:zb0004]
 			} else {
-				z.Down = make([]base.NodeID, zb0003)
+				z.Down = make([]base.NodeID, zb0004)
 			}
 			for za0002 := range z.Down {
 				bts, err = z.Down[za0002].UnmarshalMsg(bts)
@@ -336,31 +377,31 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Silences":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Silences")
 				return
 			}
-			if cap(z.Silences) >= int(zb0004) {
-				z.Silences = (z.Silences)[:zb0004]
+			if cap(z.Silences) >= int(zb0005) {
+				z.Silences = (z.Silences)[:zb0005]
 			} else {
-				z.Silences = make([]Silence, zb0004)
+				z.Silences = make([]Silence, zb0005)
 			}
 			for za0003 := range z.Silences {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Silences", za0003)
 					return
 				}
-				for zb0005 > 0 {
+				for zb0006 > 0 {
 					bts, err = z.Silences[za0003].Node.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Silences", za0003, "Node")
 						return
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0006--; zb0006 == 0 {
 						break
 					}
 					z.Silences[za0003].For, bts, err = msgp.ReadDurationBytes(bts)
@@ -368,10 +409,10 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Silences", za0003, "For")
 						return
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0006--; zb0006 == 0 {
 						break
 					}
-					for ; zb0005 > 0; zb0005-- {
+					for ; zb0006 > 0; zb0006-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -381,16 +422,16 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Full":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Full")
 				return
 			}
-			if cap(z.Full) >= int(zb0006) {
-				z.Full = (z.Full)[:zb0006]
+			if cap(z.Full) >= int(zb0007) {
+				z.Full = (z.Full)[:zb0007]
 			} else {
-				z.Full = make([]base.NodeID, zb0006)
+				z.Full = make([]base.NodeID, zb0007)
 			}
 			for za0004 := range z.Full {
 				bts, err = z.Full[za0004].UnmarshalMsg(bts)
@@ -410,14 +451,14 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Outages == nil {
 					z.Outages = new(OutageList)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Outages")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Outages")
@@ -431,16 +472,16 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Ranges":
-						var zb0008 uint32
-						zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Outages", "Ranges")
 							return
 						}
-						if cap(z.Outages.Ranges) >= int(zb0008) {
-							z.Outages.Ranges = (z.Outages.Ranges)[:zb0008]
+						if cap(z.Outages.Ranges) >= int(zb0009) {
+							z.Outages.Ranges = (z.Outages.Ranges)[:zb0009]
 						} else {
-							z.Outages.Ranges = make([]base.RangeID, zb0008)
+							z.Outages.Ranges = make([]base.RangeID, zb0009)
 						}
 						for za0005 := range z.Outages.Ranges {
 							bts, err = z.Outages.Ranges[za0005].UnmarshalMsg(bts)
@@ -459,16 +500,16 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Marks":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marks")
 				return
 			}
-			if cap(z.Marks) >= int(zb0009) {
-				z.Marks = (z.Marks)[:zb0009]
+			if cap(z.Marks) >= int(zb0010) {
+				z.Marks = (z.Marks)[:zb0010]
 			} else {
-				z.Marks = make([]Mark, zb0009)
+				z.Marks = make([]Mark, zb0010)
 			}
 			for za0006 := range z.Marks {
 				bts, err = z.Marks[za0006].UnmarshalMsg(bts)
@@ -503,13 +544,19 @@ func (z *Briefing) Msgsize() (s int) {
 	} else {
 		s += z.Catalog.Msgsize()
 	}
+	s += 6
+	if z.Edits == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Edits.Msgsize()
+	}
 	s += 8
 	if z.Outline == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Outline.Msgsize()
 	}
-	s += 9
+	s += 8 + msgp.Uint64Size + 9
 	if z.Progress == nil {
 		s += msgp.NilSize
 	} else {
@@ -545,6 +592,302 @@ func (z *Briefing) Msgsize() (s int) {
 		s += z.Marks[za0006].Msgsize()
 	}
 	s += 7 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z EditionID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EditionID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = EditionID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EditionID) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Edits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Rest"
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x73, 0x74)
+	if z.Rest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rest")
+			return
+		}
+	}
+	// string "KeptExports"
+	o = append(o, 0xab, 0x4b, 0x65, 0x70, 0x74, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptExports)))
+	for za0001 := range z.KeptExports {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt(o, z.KeptExports[za0001].From)
+		o = msgp.AppendInt(o, z.KeptExports[za0001].To)
+		o = msgp.AppendInt(o, z.KeptExports[za0001].Count)
+	}
+	// string "KeptKeys"
+	o = append(o, 0xa8, 0x4b, 0x65, 0x70, 0x74, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptKeys)))
+	for za0002 := range z.KeptKeys {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt(o, z.KeptKeys[za0002].From)
+		o = msgp.AppendInt(o, z.KeptKeys[za0002].To)
+		o = msgp.AppendInt(o, z.KeptKeys[za0002].Count)
+	}
+	// string "Exports"
+	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+	for za0003 := range z.Exports {
+		o, err = z.Exports[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exports", za0003)
+			return
+		}
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0004 := range z.Keys {
+		o, err = z.Keys[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0004)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Edits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Rest":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Rest = nil
+			} else {
+				if z.Rest == nil {
+					z.Rest = new(meta.Catalog)
+				}
+				bts, err = z.Rest.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rest")
+					return
+				}
+			}
+		case "KeptExports":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptExports")
+				return
+			}
+			if cap(z.KeptExports) >= int(zb0002) {
+				z.KeptExports = (z.KeptExports)[:zb0002]
+			} else {
+				z.KeptExports = make([]Kept, zb0002)
+			}
+			for za0001 := range z.KeptExports {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptExports", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					z.KeptExports[za0001].From, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptExports", za0001, "From")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.KeptExports[za0001].To, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptExports", za0001, "To")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.KeptExports[za0001].Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptExports", za0001, "Count")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "KeptKeys":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptKeys")
+				return
+			}
+			if cap(z.KeptKeys) >= int(zb0004) {
+				z.KeptKeys = (z.KeptKeys)[:zb0004]
+			} else {
+				z.KeptKeys = make([]Kept, zb0004)
+			}
+			for za0002 := range z.KeptKeys {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptKeys", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					z.KeptKeys[za0002].From, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptKeys", za0002, "From")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					z.KeptKeys[za0002].To, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptKeys", za0002, "To")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					z.KeptKeys[za0002].Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptKeys", za0002, "Count")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Exports":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports")
+				return
+			}
+			if cap(z.Exports) >= int(zb0006) {
+				z.Exports = (z.Exports)[:zb0006]
+			} else {
+				z.Exports = make([]meta.Export, zb0006)
+			}
+			for za0003 := range z.Exports {
+				bts, err = z.Exports[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Exports", za0003)
+					return
+				}
+			}
+		case "Keys":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0007) {
+				z.Keys = (z.Keys)[:zb0007]
+			} else {
+				z.Keys = make([]meta.Key, zb0007)
+			}
+			for za0004 := range z.Keys {
+				bts, err = z.Keys[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0004)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Edits) Msgsize() (s int) {
+	s = 1 + 5
+	if z.Rest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rest.Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize + (len(z.KeptExports) * (15 + msgp.IntSize + msgp.IntSize + msgp.IntSize)) + 9 + msgp.ArrayHeaderSize + (len(z.KeptKeys) * (15 + msgp.IntSize + msgp.IntSize + msgp.IntSize)) + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Exports {
+		s += z.Exports[za0003].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0004 := range z.Keys {
+		s += z.Keys[za0004].Msgsize()
+	}
 	return
 }
 
@@ -617,40 +960,44 @@ func (z *FoundExport) Msgsize() (s int) {
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
-	if z.Parts == nil {
+	if z.Edition == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Outages == 0 {
+	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Unconfirmed == nil {
+	if z.Outages == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Confirmed == nil {
+	if z.Unconfirmed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Deleted == nil {
+	if z.Confirmed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Survey == nil {
+	if z.Deleted == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x10000
 	}
-	if z.Seat == nil {
+	if z.Survey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
+	if z.Seat == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
 	if z.News == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -720,6 +1067,11 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Edition"
+			o = append(o, 0xa7, 0x45, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, uint64(z.Edition))
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Parts"
 			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -727,12 +1079,12 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.Parts[za0001])[:])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Outages"
 			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Outages)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Unconfirmed"
 			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
@@ -744,7 +1096,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Confirmed"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Confirmed)))
@@ -756,7 +1108,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Deleted"
 			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
@@ -775,7 +1127,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Load")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Survey"
 			o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
 			if z.Survey == nil {
@@ -788,7 +1140,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
 			if z.Seat == nil {
@@ -816,7 +1168,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "News"
 			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.News)))
@@ -951,17 +1303,27 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Map")
 				return
 			}
+		case "Edition":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Edition")
+					return
+				}
+				z.Edition = EditionID(zb0003)
+			}
 		case "Parts":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Parts")
 				return
 			}
-			if cap(z.Parts) >= int(zb0003) {
-				z.Parts = (z.Parts)[:zb0003]
+			if cap(z.Parts) >= int(zb0004) {
+				z.Parts = (z.Parts)[:zb0004]
 			} else {
-				z.Parts = make([]PartID, zb0003)
+				z.Parts = make([]PartID, zb0004)
 			}
 			for za0001 := range z.Parts {
 				bts, err = msgp.ReadExactBytes(bts, (z.Parts[za0001])[:])
@@ -977,16 +1339,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Unconfirmed":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unconfirmed")
 				return
 			}
-			if cap(z.Unconfirmed) >= int(zb0004) {
-				z.Unconfirmed = (z.Unconfirmed)[:zb0004]
+			if cap(z.Unconfirmed) >= int(zb0005) {
+				z.Unconfirmed = (z.Unconfirmed)[:zb0005]
 			} else {
-				z.Unconfirmed = make([]base.RangeID, zb0004)
+				z.Unconfirmed = make([]base.RangeID, zb0005)
 			}
 			for za0003 := range z.Unconfirmed {
 				bts, err = z.Unconfirmed[za0003].UnmarshalMsg(bts)
@@ -996,16 +1358,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Confirmed":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Confirmed")
 				return
 			}
-			if cap(z.Confirmed) >= int(zb0005) {
-				z.Confirmed = (z.Confirmed)[:zb0005]
+			if cap(z.Confirmed) >= int(zb0006) {
+				z.Confirmed = (z.Confirmed)[:zb0006]
 			} else {
-				z.Confirmed = make([]base.RangeID, zb0005)
+				z.Confirmed = make([]base.RangeID, zb0006)
 			}
 			for za0004 := range z.Confirmed {
 				bts, err = z.Confirmed[za0004].UnmarshalMsg(bts)
@@ -1015,16 +1377,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Deleted":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deleted")
 				return
 			}
-			if cap(z.Deleted) >= int(zb0006) {
-				z.Deleted = (z.Deleted)[:zb0006]
+			if cap(z.Deleted) >= int(zb0007) {
+				z.Deleted = (z.Deleted)[:zb0007]
 			} else {
-				z.Deleted = make([]base.Expulsion, zb0006)
+				z.Deleted = make([]base.Expulsion, zb0007)
 			}
 			for za0005 := range z.Deleted {
 				bts, err = z.Deleted[za0005].UnmarshalMsg(bts)
@@ -1067,14 +1429,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Seat == nil {
 					z.Seat = new(Seat)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Seat")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Seat")
@@ -1109,16 +1471,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Activity":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Activity")
 				return
 			}
-			if cap(z.Activity) >= int(zb0008) {
-				z.Activity = (z.Activity)[:zb0008]
+			if cap(z.Activity) >= int(zb0009) {
+				z.Activity = (z.Activity)[:zb0009]
 			} else {
-				z.Activity = make([]meta.Activity, zb0008)
+				z.Activity = make([]meta.Activity, zb0009)
 			}
 			for za0006 := range z.Activity {
 				bts, err = z.Activity[za0006].UnmarshalMsg(bts)
@@ -1128,16 +1490,16 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "News":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "News")
 				return
 			}
-			if cap(z.News) >= int(zb0009) {
-				z.News = (z.News)[:zb0009]
+			if cap(z.News) >= int(zb0010) {
+				z.News = (z.News)[:zb0010]
 			} else {
-				z.News = make([]meta.Range, zb0009)
+				z.News = make([]meta.Range, zb0010)
 			}
 			for za0007 := range z.News {
 				bts, err = z.News[za0007].UnmarshalMsg(bts)
@@ -1160,7 +1522,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 7 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 7 + z.Timers.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + 1 + 5 + z.Clock.Time.Msgsize() + 7 + msgp.Uint32Size + 8 + msgp.BoolSize + 5 + msgp.TimeSize + 8 + msgp.BoolSize + 7 + z.Timers.Msgsize() + 8 + z.Catalog.Msgsize() + 4 + z.Map.Msgsize() + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (16 * (msgp.ByteSize))) + 8 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
 	for za0003 := range z.Unconfirmed {
 		s += z.Unconfirmed[za0003].Msgsize()
 	}
@@ -1249,6 +1611,68 @@ func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Held) Msgsize() (s int) {
 	s = 1 + z.Export.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Kept) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.From)
+	o = msgp.AppendInt(o, z.To)
+	o = msgp.AppendInt(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Kept) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Kept) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 

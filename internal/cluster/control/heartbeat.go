@@ -8,7 +8,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 const (
@@ -180,23 +179,18 @@ func (l *Leader) markOf(node base.NodeID) Mark {
 // catalogFor adds to a briefing whatever brings a node's catalog up to date: nothing, the exports' progress, or the catalog itself.
 // It returns a copy of the catalog, which may lack the latest progress. All briefings share that copy, so nobody may change it.
 func (l *Leader) catalogFor(m *meta.Machine, hb *Heartbeat, b *Briefing) *meta.Catalog {
-	if l.catalog == nil || !m.OnlyProgressSince(l.catalog.Version) {
-		encoded := statemachine.Encode(nil, &m.Catalog)
-		l.catalog, l.parts = new(meta.Catalog), cutIntoParts(encoded)
-		_, _ = l.catalog.UnmarshalMsg(encoded) // it has just been encoded
+	if l.editions.catalog == nil || !m.OnlyProgressSince(l.editions.catalog.Version) {
+		l.editions.publish(&m.Catalog)
 	}
 	has := hb.Catalog
-	switch {
-	case m.OnlyProgressSince(has):
-	case l.parts == nil:
-		b.Catalog, has = l.catalog, l.catalog.Version
-	default:
-		b.Outline, has = outline(l.parts, hb.Parts), l.catalog.Version
+	if !m.OnlyProgressSince(has) {
+		l.editions.brief(hb, b)
+		has = l.editions.catalog.Version
 	}
 	if has != m.Catalog.Version {
 		b.Progress = m.ProgressSince(has)
 	}
-	return l.catalog
+	return l.editions.catalog
 }
 
 // record stores what a heartbeat reports. The caller holds l.mu.

@@ -47,13 +47,12 @@ type Config struct {
 // Leader leads the meta group for one Raft term.
 type Leader struct {
 	Config
-	ctx     context.Context // ends with the term
-	replica *replica.Replica
-	machine *meta.Machine // only for Window and Revoked; see inspect
-	began   time.Time     // for measuring other nodes' silence, which must not count a suspension of this machine
-	stopped atomic.Bool   // the replica has stopped, so what was read from it may be incomplete
-	catalog *meta.Catalog // the last copy, which briefings share; only within inspect
-	parts   []part        // of that copy, if it is large; likewise
+	ctx      context.Context // ends with the term
+	replica  *replica.Replica
+	machine  *meta.Machine // only for Window and Revoked; see inspect
+	began    time.Time     // for measuring other nodes' silence, which must not count a suspension of this machine
+	stopped  atomic.Bool   // the replica has stopped, so what was read from it may be incomplete
+	editions editions      // only within inspect
 
 	defining atomic.Int64 // the size of the tables, keys and schedules that are being proposed
 

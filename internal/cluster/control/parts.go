@@ -81,23 +81,37 @@ func outline(parts []part, has []PartID) *Outline {
 	return o
 }
 
-// Assembly is the parts of a large catalog that a node has been sent.
+// Assembly is the last catalog that a node has been sent, and the parts of a large one.
 type Assembly struct {
-	texts map[PartID][]byte
-	ids   []PartID
+	texts   map[PartID][]byte
+	ids     []PartID
+	catalog *meta.Catalog
+	edition EditionID
 }
+
+// Edition returns what to put in [Heartbeat.Edition].
+func (a *Assembly) Edition() EditionID { return a.edition }
 
 // Has returns what to put in [Heartbeat.Parts].
 func (a *Assembly) Has() []PartID { return a.ids }
 
-// Complete sets the Catalog of a briefing that has an [Outline], once all of its parts have arrived. It reports whether any are yet to come.
-func (a *Assembly) Complete(b *Briefing) (incomplete bool, _ error) {
-	if b.Catalog != nil {
+// Complete sets the Catalog of a briefing that has [Edits], or an [Outline] whose parts have all arrived. It reports whether any are yet to come.
+func (a *Assembly) Complete(b *Briefing) (incomplete bool, err error) {
+	switch {
+	case b.Catalog != nil:
 		*a = Assembly{}
+	case b.Edits != nil:
+		b.Catalog = b.Edits.on(a.catalog)
+	case b.Outline != nil:
+		incomplete, err = a.assemble(b)
 	}
-	if b.Outline == nil {
-		return false, nil
+	if b.Catalog != nil {
+		a.catalog, a.edition = b.Catalog, b.Edition
 	}
+	return incomplete, err
+}
+
+func (a *Assembly) assemble(b *Briefing) (incomplete bool, _ error) {
 	arrived := map[PartID][]byte{}
 	for _, text := range b.Outline.Texts {
 		arrived[idOf(text)] = text

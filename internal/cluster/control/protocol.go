@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Led Held Mark Silence TableName
+//msgp:vartuple Led Held Mark Silence TableName Kept
 
 // Request is a question for the meta leader. Exactly one field is set. All are safe to repeat.
 type Request struct {
@@ -114,8 +114,9 @@ type Heartbeat struct {
 	// These are the versions of the catalog and the range map that the node has.
 	Catalog meta.CatalogVersion
 	Map     meta.MapVersion
-	Parts   []PartID `msg:",omitempty"` // those that it has of a large catalog
-	Outages uint64   `msg:",omitempty"` // the hash of its [OutageList]
+	Edition EditionID `msg:",omitempty"` // of the catalog in its [Assembly]
+	Parts   []PartID  `msg:",omitempty"` // those that it has of a large catalog
+	Outages uint64    `msg:",omitempty"` // the hash of its [OutageList]
 
 	Unconfirmed []base.RangeID   `msg:",omitempty"` // its replicas that do not count yet
 	Confirmed   []base.RangeID   `msg:",omitempty"` // the others, while its catalog has a pending revocation
@@ -184,9 +185,11 @@ type Briefing struct {
 	Clock  base.Time
 	Losses uint32          // goes with Clock
 	Walls  meta.WallClocks // likewise
-	// None of these is set if the node has the latest catalog. An Outline stands in for a large Catalog, and Progress applies after either.
+	// None of these is set if the node has the latest catalog. Edits or an Outline may stand in for the Catalog, and Progress applies after any.
 	Catalog  *meta.Catalog
+	Edits    *Edits
 	Outline  *Outline
+	Edition  EditionID
 	Progress *meta.Progress
 
 	Map      meta.MapVersion
@@ -209,6 +212,21 @@ type OutageList struct {
 
 // PartID is the hash of a part of an encoded catalog.
 type PartID [16]byte
+
+// EditionID names one copy of the catalog. It is random, since versions can come again after the meta group has been rolled back.
+type EditionID uint64
+
+// Edits describe a catalog by the edition that a heartbeat named.
+type Edits struct {
+	Rest *meta.Catalog // without exports and keys
+	// The other records fill the gaps between those that are kept.
+	KeptExports, KeptKeys []Kept
+	Exports               []meta.Export
+	Keys                  []meta.Key
+}
+
+// Kept is a run of records that have not changed, with its place in the earlier list and in the later.
+type Kept struct{ From, To, Count int }
 
 // Outline describes a catalog that is too large for one briefing. See [Assembly].
 type Outline struct {

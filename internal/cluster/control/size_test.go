@@ -30,7 +30,7 @@ type follower struct {
 // catchUp returns how many briefings it takes. None may be large.
 func (f *follower) catchUp(r *leaderRig) (briefings int) {
 	for incomplete := true; incomplete; briefings++ {
-		hb := &Heartbeat{Cluster: "c", Node: 1, Parts: f.Has(), Load: meta.Load{DiskBytes: 1 << 40, DiskFree: 1 << 40}}
+		hb := &Heartbeat{Cluster: "c", Node: 1, Edition: f.Edition(), Parts: f.Has(), Load: meta.Load{DiskBytes: 1 << 40, DiskFree: 1 << 40}}
 		if f.view != nil {
 			hb.Catalog = f.view.Version
 		}

@@ -83,7 +83,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	hb.Seat, hb.Outages, hb.Unconfirmed = n.reportedSeat(), m.router.Outages.Hash(), m.host.Unconfirmed()
-	hb.Parts, hb.News, hb.Timers = x.catalog.Has(), x.news.page(hb.Survey), n.timers.report(sent)
+	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.timers.report(sent)
 	old := n.briefing.view.Load()
 	if old != nil {
 		hb.Catalog, hb.Deleted, hb.Confirmed = old.Version, m.deletedReplicas(old.Expelled), m.hearers(old)
