@@ -64,6 +64,9 @@ func describeSigned(m client.Manifest, shard client.Shard) string {
 	}
 	text := fmt.Sprintf("%s: OK, %s rows in %d of %d parts at snapshot %s (%s), signed for the key %q",
 		m.Table, count(rows), len(parts), len(m.Parts), m.SnapshotTS, wallTime(m.SnapshotTime), m.Owner)
+	if m.Since != "" {
+		text += fmt.Sprintf(", with only the changes since %q", m.Since)
+	}
 	var conditions []string
 	for _, c := range m.Where {
 		conditions = append(conditions, describeCondition(c))
