@@ -83,6 +83,11 @@ type RestoreRequest struct {
 	// Replace lets tables exist. Such a table keeps its definition, which must have the same key and be able to take the rows.
 	Replace      bool     `json:"replace,omitempty"`
 	LeaseSeconds *float64 `json:"lease_s,omitempty"` // the default is an hour
+	// Snapshot and SnapshotTS are the backup's. If one of its columns has been dropped and added again, and they do not show
+	// that this was before the backup, the request fails with [ConditionFailed] unless it has ReviveColumns.
+	Snapshot      string    `json:"snapshot,omitempty"`
+	SnapshotTS    Timestamp `json:"snapshot_ts,string,omitzero"`
+	ReviveColumns bool      `json:"revive_columns,omitempty"`
 }
 
 // Restore is some loads that are renewed, abandoned and finished together.

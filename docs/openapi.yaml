@@ -490,6 +490,9 @@ paths:
                 id: {type: string, description: "Stands for the rows, as a hash of the backup does. The same id gets the loads that are under way, and another id ends those of its tables."}
                 tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
                 replace: {type: boolean, default: false, description: "Whether tables may exist. Such a table keeps its definition, which must have the same key and be able to take the rows."}
+                snapshot: {type: string, description: The backup's.}
+                snapshot_ts: {type: string, description: The backup's.}
+                revive_columns: {type: boolean, default: false, description: "Without it, a column that was dropped and added again gives 409 `condition_failed`, unless this cluster took the backup after the drop."}
                 lease_s: {type: number, minimum: 1, default: 3600}
       responses:
         "200":

@@ -43,6 +43,9 @@ Later, 2 of the same 100 seeds failed by a fault of the test. Its clients took t
 Grants are known only as they are now. If a column was dropped and added again after the instant, a grant on the new one would show a partner the old one's values after a restore.
 So the call refuses a snapshot if a table that has such a grant has changed since, and the command takes another. With `--name`, the operator must choose another.
 
+That missed the same leak through `--replace`, which matched columns by name alone. Leaving such a column null would keep a backup from undoing a mistaken drop, so the restore is refused until it has `--revive-columns`.
+Only the cluster that took a backup can tell that a drop came before it. Any other asks for the flag if it has ever dropped a column of that name.
+
 ## Measurements
 
 `go test ./internal/rigs/e2e -run xx -bench 'BenchmarkBackup$' -benchtime 1x`, three times. Three storage nodes, an export node and the command shared eight cores of a busy machine, with no live load. CPU is in seconds for each GB of NDJSON.

@@ -494,9 +494,9 @@ func (z *BeginLoad) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
 	// string "Tables"
 	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
@@ -524,6 +524,19 @@ func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Lease"
 	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
 	o = msgp.AppendDuration(o, z.Lease)
+	// string "Snapshot"
+	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o = msgp.AppendString(o, z.Snapshot)
+	// string "SnapshotTS"
+	o = append(o, 0xaa, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x54, 0x53)
+	o, err = z.SnapshotTS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SnapshotTS")
+		return
+	}
+	// string "ReviveColumns"
+	o = append(o, 0xad, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
+	o = msgp.AppendBool(o, z.ReviveColumns)
 	return
 }
 
@@ -598,6 +611,24 @@ func (z *BeginRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lease")
 				return
 			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "SnapshotTS":
+			bts, err = z.SnapshotTS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SnapshotTS")
+				return
+			}
+		case "ReviveColumns":
+			z.ReviveColumns, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReviveColumns")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -616,7 +647,7 @@ func (z *BeginRestore) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Random) + 3 + z.TS.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize
+	s += 7 + msgp.StringPrefixSize + len(z.Random) + 3 + z.TS.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.SnapshotTS.Msgsize() + 14 + msgp.BoolSize
 	return
 }
 
@@ -1652,9 +1683,9 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ColumnHistory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "At"
-	o = append(o, 0x82, 0xa2, 0x41, 0x74)
+	o = append(o, 0x83, 0xa2, 0x41, 0x74)
 	o, err = z.At.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "At")
@@ -1665,6 +1696,13 @@ func (z *ColumnHistory) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Ceiling.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
+	// string "Dropped"
+	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o, err = z.Dropped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
 		return
 	}
 	return
@@ -1700,6 +1738,12 @@ func (z *ColumnHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Ceiling")
 				return
 			}
+		case "Dropped":
+			bts, err = z.Dropped.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1714,7 +1758,7 @@ func (z *ColumnHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ColumnHistory) Msgsize() (s int) {
-	s = 1 + 3 + z.At.Msgsize() + 8 + z.Ceiling.Msgsize()
+	s = 1 + 3 + z.At.Msgsize() + 8 + z.Ceiling.Msgsize() + 8 + z.Dropped.Msgsize()
 	return
 }
 

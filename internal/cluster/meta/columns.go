@@ -21,6 +21,7 @@ type AlterTable struct {
 type ColumnHistory struct {
 	At      base.Time
 	Ceiling base.Timestamp // see [Lineage]
+	Dropped base.Timestamp // the ceiling at its last drop, if any
 }
 
 func columnKey(table, column string) string {
@@ -57,7 +58,11 @@ func (m *Machine) alterTable(c *AlterTable, o *Origin) Result {
 	}
 	m.dropFromGrants(c.Name, c.Change.Drop)
 	for _, name := range namesIn(c.Change) {
-		m.store.Set(columnKey(c.Name, name), statemachine.Encode(nil, &ColumnHistory{m.Now, m.Catalog.Ceiling}))
+		h := ColumnHistory{m.Now, m.Catalog.Ceiling, m.columnHistory(c.Name, name).Dropped}
+		if slices.Contains(c.Change.Drop, name) {
+			h.Dropped = h.Ceiling
+		}
+		m.store.Set(columnKey(c.Name, name), statemachine.Encode(nil, &h))
 	}
 	for i := range m.Catalog.Loads {
 		if l := &m.Catalog.Loads[i]; l.Table.Definition.Name == c.Name && reflect.DeepEqual(m.published(l).Definition, t.Definition) {

@@ -23,6 +23,10 @@ type BeginRestore struct {
 	TS      base.Timestamp // see [BeginLoad]
 	Replace bool
 	Lease   time.Duration
+	// Snapshot and SnapshotTS are the backup's, which may be of another cluster.
+	Snapshot      string
+	SnapshotTS    base.Timestamp
+	ReviveColumns bool
 }
 
 // FinishRestore finishes some different loads, or none. If the cluster was new when they began, it takes the rest too.
@@ -72,7 +76,7 @@ func (m *Machine) loadToRestore(c *BeginRestore, def schema.Definition) (HiddenT
 	l := HiddenTable{ID: NewLoadID(def.Name, c.Random), Table: Table{Definition: def}, Replace: c.Replace, Restore: c.ID}
 	if t := m.table(def.Name); t != nil && c.Replace {
 		l.Table.Definition = t.Definition
-		return l, misfit(def, t.Definition)
+		return l, cmp.Or(misfit(def, t.Definition), m.revival(c, def, t.Definition))
 	}
 	return l, m.obstacleTo(&l)
 }
@@ -87,6 +91,24 @@ func misfit(backup, table schema.Definition) *Result {
 		was := cmp.Or(had[now.Name], &schema.Column{Type: now.Type, Scale: now.Scale, Nullable: true})
 		if was.Type != now.Type || !reflect.DeepEqual(was.Scale, now.Scale) || was.Nullable && !now.Nullable {
 			return new(failure(base.BadRequest, "column %q of table %q cannot take the backup's rows: drop it, or delete the table", now.Name, table.Name))
+		}
+	}
+	return nil
+}
+
+// revival refuses, unless the restore asks for that, to put a dropped column's values into a later column of its name.
+func (m *Machine) revival(c *BeginRestore, backup, table schema.Definition) *Result {
+	if c.ReviveColumns {
+		return nil
+	}
+	var instant base.Timestamp // another cluster's says nothing of which came first
+	if (m.liveSnapshot(c.Snapshot) != nil || m.endOfSnapshot(c.Snapshot) != "") && c.SnapshotTS <= m.Catalog.Ceiling {
+		instant = c.SnapshotTS
+	}
+	had := index(backup.Columns, func(c *schema.Column) string { return c.Name })
+	for _, now := range table.Columns {
+		if had[now.Name] != nil && m.columnHistory(table.Name, now.Name).Dropped > instant {
+			return new(failure(base.ConditionFailed, "column %q of table %q was dropped and added again, so the backup may have the dropped one's values", now.Name, table.Name))
 		}
 	}
 	return nil

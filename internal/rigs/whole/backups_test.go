@@ -231,6 +231,34 @@ func TestABackupHasTheColumnsOfItsInstantAndAReplacedTableKeepsItsOwn(t *testing
 	})
 }
 
+func TestARestoreBringsADroppedColumnBackOnlyIfAsked(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b := c.toBackUp(t)
+		defer b.Client.Close()
+		b.must(b.take("", client.Shard{}), c.Storage[0].Change("PATCH", "/v1/tables/notes", `{"drop_columns":["n"],"add_columns":[{"name":"n","type":"int64"}]}`, nil))
+		wantRefusal := func() {
+			if err := b.restore(ownTables, client.Shard{}); !strings.Contains(fmt.Sprint(err), `column "n" of table "notes" was dropped and added again`) {
+				c.Fatalf("the restore gave %v", err)
+			}
+		}
+		wantRefusal()
+		b.want("", strings.ReplaceAll(b.rows, `"n":0`, `"n":null`))
+
+		reviving := ownTables
+		reviving.ReviveColumns = true
+		b.must(b.restore(reviving, client.Shard{}))
+		b.want("", b.rows)
+		wantRefusal() // although the table has been replaced
+
+		b.Dir += "-after-the-drop"
+		b.must(b.take("", client.Shard{}))
+		b.writeLater()
+		b.must(b.restore(ownTables, client.Shard{}))
+		b.want("", b.rows)
+	})
+}
+
 func TestABackupHasATableThatWasCreatedJustBeforeItsInstant(t *testing.T) {
 	Run(t, Options{Storage: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)

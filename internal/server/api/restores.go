@@ -38,7 +38,10 @@ func (s *server) beginRestore(c *call) error {
 	if err != nil {
 		return err
 	}
-	restore := meta.BeginRestore{ID: meta.RestoreID(req.ID), Random: strings.ToLower(rand.Text()), Replace: req.Replace, Lease: lease}
+	restore := meta.BeginRestore{
+		ID: meta.RestoreID(req.ID), Random: strings.ToLower(rand.Text()), Replace: req.Replace, Lease: lease,
+		Snapshot: req.Snapshot, SnapshotTS: req.SnapshotTS, ReviveColumns: req.ReviveColumns,
+	}
 	var names []string
 	for i, def := range req.Tables {
 		table, err := schema.Compile(def)

@@ -16,6 +16,8 @@ type Choice struct {
 	Tables  []string // nil for all
 	Replace bool
 	NoKeys  bool // leaves out the API keys and the signing key, and does not read their file
+	// ReviveColumns lets a dropped column's values into a later column of its name.
+	ReviveColumns bool
 }
 
 // Restored says what a restore has done.
@@ -109,13 +111,18 @@ func (r *restoring) open() (err error) {
 }
 
 func (r *restoring) begin(ctx context.Context) (err error) {
-	req := client.RestoreRequest{ID: r.backup.sha256, Replace: r.Replace, LeaseSeconds: r.LeaseSeconds}
+	req := client.RestoreRequest{
+		ID: r.backup.sha256, Replace: r.Replace, LeaseSeconds: r.LeaseSeconds,
+		Snapshot: r.backup.Snapshot, SnapshotTS: r.backup.SnapshotTS, ReviveColumns: r.ReviveColumns,
+	}
 	for _, t := range r.backup.Tables {
 		req.Tables = append(req.Tables, t.Definition)
 	}
 	switch r.restore, err = r.Client.BeginRestore(ctx, req); {
 	case client.CodeOf(err) == client.AlreadyExists:
 		return fmt.Errorf("%w: pass --replace, or choose others with --tables", err)
+	case client.CodeOf(err) == client.ConditionFailed:
+		return fmt.Errorf("%w: pass --revive-columns to bring them back, or drop the column and add it after the restore", err)
 	case err != nil:
 		return err
 	case len(r.restore.Loads) != len(req.Tables):
