@@ -22,6 +22,19 @@ import (
 
 var formats = []base.Format{base.NDJSON, base.CSV}
 
+// printed appends the text that a printer makes, in batches of many sizes.
+func (s sample) printed(e *Encoder, f base.Format, text []byte) []byte {
+	e.Reset(s.table)
+	p := e.Printer(f)
+	for i, row := range s.rows {
+		if e.Add(row); i%131 == 0 || i%97 == 0 {
+			text, _ = p.AppendText(text)
+		}
+	}
+	text, _ = p.AppendText(text)
+	return text
+}
+
 func wantSameText(t *testing.T, s sample, e *Encoder) {
 	t.Helper()
 	block := s.block(e)
@@ -33,6 +46,7 @@ func wantSameText(t *testing.T, s sample, e *Encoder) {
 		if got, err := d.AppendText([]byte("before"), block, len(want)); err != nil || string(got) != "before"+string(want) {
 			t.Errorf("%s as %v: got %.300q and the error %v; want %.300q", s.name, f, got, err, want)
 		}
+		must.Equal(t, s.name+": the printer's text", string(s.printed(e, f, nil)), string(want))
 		sums := digest.Summer{Format: f}
 		text := append(must.Get(d.WithWatcher(sums.AddRows).AppendText([]byte("before\n"), block, len(want))), "after\n"...)
 		must.Equal(t, s.name+": the sums of the rows that were watched", fmt.Sprint(sums.Sums(text)), fmt.Sprint(digest.WithChecksum(f, text)))
@@ -56,6 +70,20 @@ func TestBlocksGiveTheTextOfTheirRows(t *testing.T) {
 				wantSameText(t, madeUpSample(fmt.Sprint("column ", i, ", ", size, " bytes, nulls ", nulls), uint64(size), size, column.orNull(nulls)), &e)
 			}
 		}
+	}
+}
+
+func TestNamesOfEveryLength(t *testing.T) {
+	t.Parallel()
+	s := madeUpSample("names", 1, 1<<20, slices.Repeat([]madeUp{flags, amounts.orNull(0.3), identifiers[1], paths, oneOf(schema.String, "a", "", "seven 7")}, 12)...)
+	for shift := range 5 {
+		def := s.table.Definition()
+		def.Columns = slices.Clone(def.Columns)
+		for i := range def.Columns[1:] {
+			def.Columns[i+1].Name = strings.Repeat("n", 4+(i+shift)%60)
+		}
+		s.table = must.Get(schema.Compile(def))
+		wantSameText(t, s, new(Encoder))
 	}
 }
 
@@ -183,6 +211,15 @@ func benchmarkPiece(b *testing.B, s sample) {
 		run("encode-columns", block, func() { s.block(&e) })
 		run("decode-text", frames, func() { must.Get(zstdDecoder.DecodeAll(frames, out)) })
 		run("decode-columns", block, func() { must.Get(d.AppendText(out, block, len(text))) })
+		run("print-rows", text, func() {
+			e.Reset(s.table)
+			lines := out
+			for _, row := range s.rows {
+				e.Add(row)
+				lines = s.table.AppendLine(lines, format, row)
+			}
+		})
+		run("print-columns", text, func() { s.printed(&e, format, out) })
 		run("check", text, func() { digest.WithChecksum(format, text) })
 		run("both", block, func() {
 			sums := digest.Summer{Format: format}

@@ -20,6 +20,11 @@ type Encoder struct {
 	vectors []schema.Vector
 	rows    int
 	packer  packer
+
+	// These are for a [Printer].
+	decoders [2]*Decoder // by format
+	batches  [][2]cells  // by column
+	lines    lineMaker
 }
 
 // packer is the encoder's working memory.
@@ -66,7 +71,7 @@ func (p *packer) steps(values []int64, valuesPerByte int) iter.Seq[[]int64] {
 func (e *Encoder) Reset(table *schema.Table) {
 	if e.rows = 0; e.table != table {
 		e.table, e.columns = table, table.Definition().Columns
-		e.vectors = make([]schema.Vector, len(e.columns))
+		e.vectors, e.batches, e.decoders = make([]schema.Vector, len(e.columns)), make([][2]cells, len(e.columns)), [2]*Decoder{}
 	}
 	for i := range e.vectors {
 		e.vectors[i].Reset()

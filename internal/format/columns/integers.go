@@ -1,7 +1,7 @@
 package columns
 
 import (
-	"slices"
+	"encoding/binary"
 )
 
 // A run of integers, whose count the reader knows, begins with one of these. An empty run takes no bytes at all.
@@ -21,13 +21,15 @@ const dictionaryShare = 4
 
 // integers yields a run a few at a time, so that they are used while they are in the processor's cache.
 type integers struct {
-	planes      [8][]byte // what is left of them; those past the width are zeros
+	planes      [8][]byte // those past the width are zeros
+	taken       int
 	width       int
 	least, step int64
 	isDelta     bool
 	last        int64
 	dictionary  []int64 // nil if there is none
 	batch       []int64
+	split       []byte
 }
 
 func (r *reader) integers(n int) *integers {
@@ -58,9 +60,9 @@ func (r *reader) integers(n int) *integers {
 
 // next returns n more integers. The caller may change them, and they last until the next call.
 func (run *integers) next(n int) []int64 {
-	require(n <= len(run.planes[0]))
-	run.batch = slices.Grow(run.batch[:0], n)
-	values := run.batch[:n]
+	require(n <= run.left())
+	run.batch = resized(run.batch, n)
+	values := run.batch
 	run.offsets(values)
 	switch {
 	case run.isDelta:
@@ -81,34 +83,55 @@ func (run *integers) next(n int) []int64 {
 
 // offsets fills values.
 func (run *integers) offsets(values []int64) {
-	switch p := &run.planes; {
+	switch p, at := &run.planes, run.taken; {
 	case run.width <= 1:
-		joinOne(values, p[0], run.least, run.step)
+		joinOne(values, p[0][at:], run.least, run.step)
 	case run.width == 2:
-		joinTwo(values, p[0], p[1], run.least, run.step)
+		joinTwo(values, p[0][at:], p[1][at:], run.least, run.step)
 	case run.width <= 4:
-		joinFour(values, p[0], p[1], p[2], p[3], run.least, run.step)
+		joinFour(values, p[0][at:], p[1][at:], p[2][at:], p[3][at:], run.least, run.step)
 	default:
-		joinEight(values, p, run.least, run.step)
+		joinEight(values, p, at, run.least, run.step)
 	}
-	run.skip(len(values))
+	run.taken += len(values)
 }
 
-func (run *integers) skip(n int) {
-	for i := range run.planes {
-		run.planes[i] = run.planes[i][n:]
+func (run *integers) left() int { return len(run.planes[0]) - run.taken }
+
+// possible returns all that a run with no dictionary could yield, by their offsets, or nil if those are many.
+func (run *integers) possible() []int64 {
+	if run.isDelta || run.width > 1 || run.left() < labelUses<<(8*run.width) {
+		return nil
 	}
+	values := make([]int64, 1<<(8*run.width))
+	for offset := range values {
+		values[offset] = run.least + run.step*int64(offset)
+	}
+	return values
 }
 
-// nextPlanes is [integers.next] for a run whose integers are just their two lowest planes. For any other it returns nil, and takes nothing.
+// asIndexes makes a run yield indexes into its dictionary, or into what [integers.possible] returns.
+func (run *integers) asIndexes() *integers {
+	if run.dictionary == nil {
+		run.least, run.step = 0, 1
+	}
+	run.dictionary = nil
+	return run
+}
+
+// nextPlanes is [integers.next] for integers below 2^16. It returns the low and high bytes of each.
 func (run *integers) nextPlanes(n int) (low, high []byte) {
 	if run.width > 2 || run.least != 0 || run.step != 1 || run.isDelta || run.dictionary != nil {
-		return nil, nil
+		run.split = resized(run.split, 2*n)
+		for i, v := range run.next(n) {
+			require(uint64(v) < 1<<16)
+			run.split[i], run.split[n+i] = byte(v), byte(v>>8)
+		}
+		return run.split[:n], run.split[n:]
 	}
-	require(n <= len(run.planes[0]))
-	low, high = run.planes[0][:n], run.planes[1][:n]
-	run.skip(n)
-	return low, high
+	require(n <= run.left())
+	run.taken += n
+	return run.planes[0][run.taken-n : run.taken], run.planes[1][run.taken-n : run.taken]
 }
 
 // The loops that join planes are kept apart, so that their variables stay in registers.
@@ -137,11 +160,40 @@ func joinFour(values []int64, a, b, c, d []byte, least, step int64) {
 	}
 }
 
-func joinEight(values []int64, planes *[8][]byte, least, step int64) {
-	joinFour(values, planes[0], planes[1], planes[2], planes[3], least, step)
-	n := len(values)
-	a, b, c, d := planes[4][:n], planes[5][:n], planes[6][:n], planes[7][:n]
-	for i := range values {
-		values[i] += step << 32 * (int64(a[i]) | int64(b[i])<<8 | int64(c[i])<<16 | int64(d[i])<<24)
+func joinEight(values []int64, planes *[8][]byte, at int, least, step int64) {
+	for ; len(values) >= 8; values, at = values[8:], at+8 {
+		load := func(plane int) uint64 { return binary.LittleEndian.Uint64(planes[plane][at : at+8 : at+8]) }
+		a, b, c, d, e, f, g, h := transpose(load(0), load(1), load(2), load(3), load(4), load(5), load(6), load(7))
+		values[0], values[1], values[2], values[3] = least+step*int64(a), least+step*int64(b), least+step*int64(c), least+step*int64(d)
+		values[4], values[5], values[6], values[7] = least+step*int64(e), least+step*int64(f), least+step*int64(g), least+step*int64(h)
 	}
+	for i := range values {
+		var offset int64
+		for j, plane := range planes {
+			offset |= int64(plane[at+i]) << (8 * j)
+		}
+		values[i] = least + step*offset
+	}
+}
+
+// transpose makes byte i of word j into byte j of word i.
+func transpose(a, b, c, d, e, f, g, h uint64) (_, _, _, _, _, _, _, _ uint64) {
+	const bytes, pairs, halves = 0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff
+	swap := func(x, y uint64, shift int, mask uint64) (_, _ uint64) {
+		differ := (x>>shift ^ y) & mask
+		return x ^ differ<<shift, y ^ differ
+	}
+	a, b = swap(a, b, 8, bytes)
+	c, d = swap(c, d, 8, bytes)
+	e, f = swap(e, f, 8, bytes)
+	g, h = swap(g, h, 8, bytes)
+	a, c = swap(a, c, 16, pairs)
+	b, d = swap(b, d, 16, pairs)
+	e, g = swap(e, g, 16, pairs)
+	f, h = swap(f, h, 16, pairs)
+	a, e = swap(a, e, 32, halves)
+	b, f = swap(b, f, 32, halves)
+	c, g = swap(c, g, 32, halves)
+	d, h = swap(d, h, 32, halves)
+	return a, b, c, d, e, f, g, h
 }

@@ -167,12 +167,11 @@ func (p picker) distinctStrings(n int) appendSome {
 	case n > 0 && p.skip(wordStrings):
 		return p.wordedStrings(n)
 	}
-	strings, _ := p.literal(n, noMargins)
+	strings, _ := p.literal(n)
 	return func(dst []byte, picks []int64) []byte {
 		picked := p.newTexts(len(picks), len(strings.data)+strings.sharedLeft)
-		var printed cells
 		for from := 0; len(picks) > 0; from += maxBatchRows {
-			strings.print(&printed, min(maxBatchRows, n-from))
+			printed := strings.next(min(maxBatchRows, n-from))
 			for ; len(picks) > 0 && int(picks[0]) < from+maxBatchRows; picks = picks[1:] {
 				picked.add(printed.at(int(picks[0]) - from))
 			}
@@ -198,7 +197,7 @@ func (p picker) patternedStrings(n int) appendSome {
 }
 
 func (p picker) wordedStrings(n int) appendSome {
-	strings, _ := p.words(n, noMargins)
+	strings, _ := p.words(n)
 	return func(dst []byte, picks []int64) []byte {
 		all := strings.counts.next(n)
 		counts := p.among(all, picks)

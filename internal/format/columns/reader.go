@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 
 	"github.com/klauspost/compress/huff0"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // slack is the room after each run of bytes that a reader makes, for copies that write a little past its end.
-const slack = 64
+const slack = schema.SlotBytes
 
 // Decoding a block takes at most memoryFactor bytes of memory for each byte of its text, plus memoryAllowance.
 // The worst is a table of one-letter strings.
@@ -29,22 +31,26 @@ type reader struct {
 	budget    int // bytes of memory that it may still take
 	zstdRuns  int // that it has read
 
-	byteArena arena[byte]
-	wordArena arena[word]
-	runs      []*integers
-	runsTaken int
-	printed   []cells // by column
-	lineEnds  [maxBatchRows]int
-	wordRoom  wordRoom
-	zeroBytes []byte
-	huffman   huff0.Scratch
+	byteArena    arena[byte]
+	wordArena    arena[word]
+	runs         []*integers
+	runsTaken    int
+	labelArena   arena[label]
+	labelText    []byte
+	batches      []*cells
+	batchesTaken int
+	lines        lineMaker
+	wordEnds     []uint32
+	zeroBytes    []byte
+	huffman      huff0.Scratch
 }
 
 func (r *reader) reset(block []byte, textBytes int) {
 	r.rest, r.textBytes, r.budget = block, textBytes, memoryFactor*textBytes+memoryAllowance
 	r.byteArena.reset()
 	r.wordArena.reset()
-	r.runsTaken = 0
+	r.labelArena.reset()
+	r.runsTaken, r.batchesTaken = 0, 0
 }
 
 func (r *reader) take(n int) (taken []byte) {
@@ -115,12 +121,19 @@ func (r *reader) newBytes(n int) []byte {
 
 // newRun returns an empty run of integers, with the memory of an earlier block's.
 func (r *reader) newRun() *integers {
-	if r.runsTaken++; r.runsTaken > len(r.runs) {
-		r.runs = append(r.runs, new(integers))
-	}
-	run := r.runs[r.runsTaken-1]
+	run := reuse(&r.runs, &r.runsTaken)
 	*run = integers{batch: run.batch}
 	return run
+}
+
+// newCells returns cells with the memory of an earlier block's.
+func (r *reader) newCells() *cells { return reuse(&r.batches, &r.batchesTaken) }
+
+func reuse[T any](kept *[]*T, taken *int) *T {
+	if *taken++; *taken > len(*kept) {
+		*kept = append(*kept, new(T))
+	}
+	return (*kept)[*taken-1]
 }
 
 // zeros returns n bytes that must stay zero.

@@ -63,14 +63,17 @@ func wantNoEmptyBatchOfAPattern(t *testing.T, s sample, block []byte) {
 	r.reset(block[1:], len(s.text(base.NDJSON)))
 	rows := r.count(len(s.rows))
 	for _, c := range NewDecoder(s.table, base.NDJSON).columns {
-		column, ok := r.column(&c, rows, new(cells)).(*nullable)
+		column, ok := r.column(&c, rows).(*nullable)
 		if !ok {
 			continue
 		}
-		if e, ok := column.values.(*escaped); ok {
-			column.values = e.source
+		var values any = column.values
+		if c, ok := values.(*copied); ok {
+			if e, ok := c.strings.(*escaped); ok {
+				values = e.raw
+			}
 		}
-		if _, ok := column.values.(*patterned); !ok {
+		if _, ok := values.(*patterned); !ok {
 			continue
 		}
 		nulls := column.nulls.next(rows)

@@ -11,50 +11,56 @@ const (
 	dictionaryStrings        // a count, so many distinct strings in any other way, and integers: indexes into those
 )
 
-// strings returns the source of a column's n values, which is to print them into out.
-func (r *reader) strings(c *column, n int, out *cells) source {
+// strings returns the source of a column's n values.
+func (r *reader) strings(c *column, n int) source {
 	if n == 0 || !r.skip(dictionaryStrings) {
-		return r.distinct(c, n)
+		run := r.distinct(c, n)
+		if p, ok := run.(*patterned); ok {
+			return p.between(&c.margins)
+		}
+		return &copied{margins: &c.margins, strings: run}
 	}
 	size := r.count(n)
-	r.distinct(c, size).print(out, size)
-	return &dictionary{len(out.data), slices.Clone(out.spans), r.integers(n)}
+	distinct, indexes := r.distinct(c, size).next(size), r.integers(n)
+	if short := r.labels(&copied{margins: &c.margins, strings: &atHand{rest: *distinct}}, size, n); short != nil {
+		return &labels{short, indexes}
+	}
+	return &copied{margins: &c.margins, strings: &dictionary{distinct: distinct, indexes: indexes}}
 }
 
-// distinct returns the source of n strings that are not in a dictionary.
-func (r *reader) distinct(c *column, n int) source {
-	s := &escaped{margins: c.margins, printer: &c.printer}
+// distinct returns n strings that are not in a dictionary, as they stand between a column's margins.
+func (r *reader) distinct(c *column, n int) (run stringRun) {
 	var alphabet []byte // includes all of their bytes
 	switch {
 	case n > 0 && r.skip(patternStrings):
-		s.source, alphabet = r.pattern(n, c.margins)
+		if run, alphabet = r.pattern(n); c.printer.IsPlain(alphabet) {
+			return run // none is empty
+		}
 	case n > 0 && r.skip(wordStrings):
-		words, used := r.words(n, c.margins)
-		if s.source, alphabet = words, used; c.printer.Escapes() {
+		words, used := r.words(n)
+		if run, alphabet = words, used; c.printer.Escapes() {
 			if !c.printer.IsPlain(alphabet) {
 				words.escape(r)
 			}
 			return words
 		}
 	default:
-		s.source, alphabet = r.literal(n, c.margins)
+		run, alphabet = r.literal(n)
 	}
-	if s.plain = c.printer.IsPlain(alphabet); s.plain && c.printer.Quote != "" {
-		return s.source // the quotes tell an empty string from a null
-	}
-	return s
+	return c.escape(run, c.printer.IsPlain(alphabet), r.newCells())
 }
 
-// literal is a source of plain or prefixed strings.
+// literal is a run of plain or prefixed strings.
 type literal struct {
-	margins
 	shared, lengths *integers // shared is nil if they are plain
 	sharedLeft      int
 	data, last      []byte // both padded
+	room            *cells
+	plain           cells
 }
 
-func (r *reader) literal(n int, m margins) (_ *literal, alphabet []byte) {
-	s := &literal{margins: m, last: padded("")}
+func (r *reader) literal(n int) (_ *literal, alphabet []byte) {
+	s := &literal{last: padded(""), room: r.newCells()}
 	if n > 0 && !r.skip(plainStrings) {
 		require(r.skip(prefixedStrings))
 		s.shared, s.sharedLeft = r.integers(n), r.stringBytes()
@@ -68,27 +74,24 @@ func (r *reader) literal(n int, m margins) (_ *literal, alphabet []byte) {
 	return s, s.data
 }
 
-func (s *literal) print(out *cells, n int) {
-	lengths, shared := s.lengths.next(n), []int64(nil)
-	bytes := sum(lengths, len(s.data))
-	if s.shared != nil {
-		shared = s.shared.next(n)
-		kept := sum(shared, s.sharedLeft)
-		bytes, s.sharedLeft = bytes+kept, s.sharedLeft-kept
-	}
-	data, at, rest, last := out.prepare(n, bytes+n*s.len()), 0, s.data, s.last
-	for i, length := range lengths {
-		start := put(data, at, s.left)
-		end := start
-		if shared != nil {
-			require(shared[i] <= int64(len(last)))
-			end = put(data, end, last[:shared[i]])
+func (s *literal) next(n int) *cells {
+	lengths, out := s.lengths.next(n), s.room
+	bytes, rest, at := sum(lengths, len(s.data)), s.data, 0
+	if s.data, out.spans = s.data[bytes:], resized(out.spans, n); s.shared == nil {
+		for i, length := range lengths {
+			out.spans[i], at = span{uint32(at), uint32(at + int(length))}, at+int(length)
 		}
-		end, rest = put(data, end, rest[:length]), rest[length:]
-		last, end = data[start:end], put(data, end, s.right)
-		out.spans[i], at = span{uint32(at), uint32(end)}, end
+		s.plain = cells{rest, out.spans}
+		return &s.plain
 	}
-	if s.data = rest; shared != nil {
-		s.last = slices.Grow(append(s.last[:0], last...), slack)
+	shared, last := s.shared.next(n), s.last
+	kept := sum(shared, s.sharedLeft)
+	data := resized(out.data, bytes+kept+slack)
+	for i, length := range lengths {
+		require(shared[i] <= int64(len(last)))
+		end := put(data, put(data, at, last[:shared[i]]), rest[:length])
+		out.spans[i], last, rest, at = span{uint32(at), uint32(end)}, data[at:end], rest[length:], end
 	}
+	out.data, s.sharedLeft, s.last = data, s.sharedLeft-kept, slices.Grow(append(s.last[:0], last...), slack)
+	return out
 }

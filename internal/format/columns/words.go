@@ -25,21 +25,21 @@ const (
 // word has its length in its last byte, so that one move copies it.
 type word [maxWordBytes + 1]byte
 
-// worded is a source of strings that are made of words.
+// worded is a run of strings that are made of words.
 type worded struct {
-	margins
 	vocabulary      []word
 	long            [][]byte // see [worded.escape]
 	counts, indexes *integers
-	textBytes       int // of the block
-	room            *wordRoom
+	textBytes       int       // of the block
+	ends            *[]uint32 // room for where each of a batch's words ends
+	out             *cells
 }
 
-func (r *reader) words(n int, m margins) (_ *worded, alphabet []byte) {
+func (r *reader) words(n int) (_ *worded, alphabet []byte) {
 	size := r.count(maxWords)
 	r.spend(size * len(word{}))
-	s := &worded{margins: m, vocabulary: r.wordArena.take(size), textBytes: r.textBytes, room: &r.wordRoom}
-	vocabulary, alphabet := r.literal(size, noMargins)
+	s := &worded{vocabulary: r.wordArena.take(size), textBytes: r.textBytes, ends: &r.wordEnds, out: r.newCells()}
+	vocabulary, alphabet := r.literal(size)
 	vocabulary.readWords(s.vocabulary)
 	s.counts = r.integers(n)
 	total := r.count(r.textBytes)
@@ -67,7 +67,7 @@ func (s *worded) escape(r *reader) {
 	}
 }
 
-// readWords is [literal.print] for a whole vocabulary, which has about as many words as a block has rows.
+// readWords is [literal.next] for a whole vocabulary, which has about as many words as a block has rows.
 // It keeps the last word in two registers.
 func (s *literal) readWords(words []word) {
 	lengths, shared := s.lengths.next(len(words)), []int64(nil)
@@ -92,91 +92,62 @@ func (s *literal) readWords(words []word) {
 	}
 }
 
-// print puts all of a batch's words in a row, and then copies out each string. A loop for each string would end where no processor can predict.
-func (s *worded) print(out *cells, n int) {
-	counts, room := s.counts.next(n), s.room
-	total := sum(counts, len(s.indexes.planes[0]))
-	room.text, room.ends = slices.Grow(room.text[:0], slack), slices.Grow(room.ends[:0], total+1)
-	ends := room.ends[:total+1]
+// next puts all of a batch's words in a row. A loop for each string would end where no processor can predict.
+func (s *worded) next(n int) *cells {
+	counts := s.counts.next(n)
+	total := sum(counts, s.indexes.left())
+	*s.ends = resized(*s.ends, total+1)
+	text, ends := s.out.data[:0], *s.ends
 	ends[0] = 0
-	for done := 0; done < total; done += gatheredWords {
-		words := room.gathered[:min(total-done, gatheredWords)]
-		if low, high := s.indexes.nextPlanes(len(words)); low != nil {
-			gatherByPlanes(words, s.vocabulary, low, high)
-		} else {
-			gather(words, s.vocabulary, s.indexes.next(len(words)))
+	low, high := s.indexes.nextPlanes(total)
+	for done := 0; done < total; {
+		text = slices.Grow(text, len(wordRoom{}))
+		some := ends[done+1:][:min(total-done, wordsAtOnce)]
+		count := putWords((*wordRoom)(text[len(text):cap(text)]), uint32(len(text)), some, low[done:], high[done:], s.vocabulary)
+		done += count
+		if text = text[:ends[done]]; count < len(some) {
+			text = append(text, s.long[binary.LittleEndian.Uint16(s.vocabulary[int(low[done])|int(high[done])<<8][:])]...)
+			require(len(text) <= s.textBytes)
+			done++
+			ends[done] = uint32(len(text))
 		}
-		room.text = s.appendWords(room.text, words, ends[done+1:])
 	}
-	data, at, start := out.prepare(n, int(ends[total])+n*s.len()), 0, uint32(0)
-	for i, count := range counts {
-		ends = ends[count:]
-		end := put(data, put(data, at, s.left), room.text[start:ends[0]])
-		data[end] = '"' // which counts if there is a right margin
-		end += len(s.right)
-		out.spans[i], at, start = span{uint32(at), uint32(end)}, end, ends[0]
+	spans, start, words := resized(s.out.spans, n), uint32(0), int64(0)
+	for i, count := range counts[:len(spans)] {
+		words += count
+		spans[i], start = span{start, ends[words]}, ends[words]
 	}
+	*s.out = cells{slices.Grow(text, slack), spans}
+	return s.out
 }
 
-// appendWords notes where each word ends, and leaves room for slack more bytes.
-func (s *worded) appendWords(text []byte, words []word, ends []uint32) []byte {
-	for {
-		text = slices.Grow(text, len(words)*maxWordBytes+slack)
-		end, done := putWords(text, uint32(len(text)), words, ends)
-		if text = text[:end]; done == len(words) {
-			return text
-		}
-		text = append(text, s.long[binary.LittleEndian.Uint16(words[done][:])]...)
-		require(len(text) <= s.textBytes)
-		ends[done], words, ends = uint32(len(text)), words[done+1:], ends[done+1:]
-	}
-}
+// wordRoom holds so many words, and lets a mask bound the place of each.
+const (
+	wordsAtOnce   = 256
+	wordRoomBytes = wordsAtOnce * len(word{})
+)
 
-// wordRoom is where a batch's words are put together.
-type wordRoom struct {
-	gathered [gatheredWords]word
-	text     []byte
-	ends     []uint32 // 0, and then where each word ends in text
-}
+type wordRoom [wordRoomBytes + len(word{})]byte
 
-// gatheredWords are looked up before any is placed. A word's place depends on the length of the one before,
-// so otherwise the processor would wait for each miss of its first cache in turn.
-const gatheredWords = 256
-
-// gather and putWords are kept apart so that their few variables stay in registers.
+// putWords puts a word for each of ends into room, which is at an offset of the text. It stops at a long word, and returns how many it has put.
+// It is kept apart so that its few variables stay in registers.
 //
 //go:noinline
-func gather(words, vocabulary []word, indexes []int64) {
-	for i, index := range indexes[:len(words)] {
-		require(uint64(index) < uint64(len(vocabulary)))
-		words[i] = vocabulary[index]
-	}
-}
-
-//go:noinline
-func gatherByPlanes(words, vocabulary []word, low, high []byte) {
-	low, high = low[:len(words)], high[:len(words)]
-	for i := range words {
-		index := int(low[i]) | int(high[i])<<8
-		require(index < len(vocabulary))
-		words[i] = vocabulary[index]
-	}
-}
-
-// putWords stops at a long word.
-//
-//go:noinline
-func putWords(out []byte, at uint32, words []word, ends []uint32) (end uint32, done int) {
-	ends = ends[:len(words)]
-	for i := range words {
-		w := &words[i]
-		length := uint32(w[maxWordBytes])
+func putWords(room *wordRoom, offset uint32, ends []uint32, low, high []byte, vocabulary []word) int {
+	low, high = low[:len(ends)], high[:len(ends)]
+	at := 0
+	for i := range ends {
+		index := uint(low[i]) | uint(high[i])<<8
+		require(index < uint(len(vocabulary)))
+		w := &vocabulary[index]
+		length := int(w[maxWordBytes])
 		if length > maxWordBytes {
-			return at, i
+			return i
 		}
-		*(*word)(out[at : int(at)+len(w)]) = *w
+		at &= wordRoomBytes - 1
+		*(*word)(room[at : at+len(w) : at+len(w)]) = *w
 		at += length
-		ends[i] = at
+		ends[i] = offset + uint32(at)
 	}
-	return at, len(words)
+	return len(ends)
 }

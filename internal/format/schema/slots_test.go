@@ -22,9 +22,16 @@ func TestSlotsHoldWhatTheStandardLibraryPrints(t *testing.T) {
 		if got, want := string(slot[:slot.putInt(v)]), strconv.FormatInt(v, 10); got != want {
 			t.Fatalf("%s is printed as %s", want, got)
 		}
-		length := []int64{v}
-		PutFloats(Slots{Data: slot[:]}, length, places)
-		if got, want := string(slot[:length[0]]), string(appendFloat(nil, float64(v)/math.Pow10(places))); got != want {
+		if got, want := string(slot[:slot.putDecimal(v, places)]), string(appendDecimal(nil, numberOf(v), places)); got != want {
+			t.Fatalf("%s is printed as %s", want, got)
+		}
+		f := float64(v) / math.Pow10(places)
+		if got, want := string(slot[:(&Printer{kind: kindFloat64}).putNumber(slot, Number{Lo: math.Float64bits(f)})]), string(appendFloat(nil, f)); got != want {
+			t.Fatalf("%s is printed as %s", want, got)
+		}
+		sheet := Sheet{Data: make([]byte, SheetSlack), Ends: []uint32{0}}
+		PutFloats(sheet, new(Margins), []int64{v}, places)
+		if got, want := string(sheet.Data[:sheet.Ends[0]]), string(appendFloat(nil, float64(v)/math.Pow10(places))); got != want {
 			t.Fatalf("%d with %d places is printed as %s, not %s", v, places, got, want)
 		}
 	}

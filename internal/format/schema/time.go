@@ -124,6 +124,20 @@ var (
 	}, 366)
 )
 
+// From 1904 to 2099 every fourth year is a leap year, so those dates take a third of the work of others.
+const daysTo1904, usualYears, daysIn4Years = 695_421, 196, 1461
+
+var (
+	yearTexts = textTable(func(t *[256][4]byte, n int) { copy(t[n][:], strconv.Itoa(1904+n)) }, usualYears)
+	// cycleTexts has the month and day, and in its last byte which of the four years it is.
+	cycleTexts = textTable(func(t *[2048][8]byte, n int) {
+		var date [dateRoom]byte
+		putDate(&date, uint32(daysTo1904+n))
+		t[n] = [8]byte(date[4:])
+		t[n][7] = date[3] - '4'
+	}, daysIn4Years)
+)
+
 func textTable[T any](fill func(*T, int), entries int) (table T) {
 	for n := range entries {
 		fill(&table, n)
@@ -134,7 +148,12 @@ func textTable[T any](fill func(*T, int), entries int) (table T) {
 func putTimestamp(out *[timestampBytes]byte, micros int64) {
 	seconds, fraction := uint64(micros-minMicros)/1e6, uint32(uint64(micros-minMicros)%1e6)
 	days, ofDay := uint32(seconds/86400), uint32(seconds%86400)
-	putDate((*[dateRoom]byte)(out[:]), days)
+	if usual := days - daysTo1904; usual < usualYears/4*daysIn4Years {
+		day := &cycleTexts[usual%daysIn4Years%2048]
+		*(*[4]byte)(out[:]), *(*[8]byte)(out[4:]) = yearTexts[byte(usual/daysIn4Years*4)+day[7]], *day
+	} else {
+		putDate((*[dateRoom]byte)(out[:]), days)
+	}
 	*(*[8]byte)(out[10:]) = minuteTexts[ofDay/60%2048]
 	*(*[2]byte)(out[17:]), out[19] = twoDigitText(ofDay%60), '.'
 	*(*[4]byte)(out[20:]) = threeDigits[fraction/1000%1024]

@@ -11,10 +11,23 @@ type Vector struct {
 	Low  []int64
 	High []int64 // a decimal's or a UUID's high half, less the sign of the low
 	Text []byte
+
+	flags flags // of all of the strings together
 }
 
 // Reset empties v, and keeps its memory.
-func (v *Vector) Reset() { *v = Vector{v.Nulls[:0], v.Low[:0], v.High[:0], v.Text[:0]} }
+func (v *Vector) Reset() { *v = Vector{v.Nulls[:0], v.Low[:0], v.High[:0], v.Text[:0], 0} }
+
+// AllPlain reports whether each of a vector's strings needs only Quote around it.
+func (p *Printer) AllPlain(v *Vector) bool {
+	switch {
+	case p.kind == kindBytes:
+		return false
+	case p.json:
+		return p.kind == kindJSON || v.flags&needsEscape == 0
+	}
+	return v.flags&needsQuotes == 0
+}
 
 // Scatter adds each of a row's cells to its column's vector.
 func (t *Table) Scatter(vectors []Vector, row Row) {
@@ -33,8 +46,9 @@ func (t *Table) Scatter(vectors []Vector, row Row) {
 		switch c.kind {
 		case kindString, kindJSON, kindBytes:
 			var text []byte
-			text, _, row = readString(row)
-			v.Text = appendShort(v.Text, text)
+			var f flags
+			text, f, row = readString(row)
+			v.Text, v.flags = appendShort(v.Text, text), v.flags|f
 			low = int64(len(v.Text))
 		case kindDecimal:
 			var n Number
