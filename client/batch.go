@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
@@ -103,7 +104,9 @@ func (b *batch) receive(_ http.Header, body *watchedBody) error {
 		if !f.mayHave(e.Tag) || !f.mayBe(e.Shape) {
 			return fmt.Errorf("a piece of %d bytes came with the unexpected columns %s, or shape %s", f.Bytes, e.Tag, e.Shape)
 		}
-		f.digest, f.packed.shape = e.Digest.String(), e.Shape
+		if f.textHash, f.packed.shape = e.TextHash, e.Shape; e.TextHash == (digest.Hash{}) {
+			f.digest = e.Digest.String()
+		}
 		if err := f.packed.receive(e.Tag, io.LimitReader(buffered, e.Tag.Bytes)); !f.packed.isWhole() {
 			return err
 		}

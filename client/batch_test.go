@@ -54,7 +54,13 @@ func newColumnsTest(t *testing.T, pieces, pieceBytes int) *columnsTest {
 		}
 		frames := piece.Frames(nil).Append(len(text), func(dst []byte) []byte { return encoder.AppendBlock(dst, func(int) {}) })
 		name, tag := fmt.Sprint(offset), piece.Tag{Bytes: int64(len(frames)), Sum: frames.Sum(0)}
-		d.entries[name], d.frames[name] = piece.Entry{Offset: offset, Tag: tag, Digest: digest.OfPiece(base.NDJSON, text)}, frames
+		entry := piece.Entry{Offset: offset, Tag: tag, Digest: digest.OfPiece(base.NDJSON, text)}
+		if len(d.entries)%2 == 0 { // the others stand for pieces that have been edited
+			var hasher digest.TextHasher
+			hasher.Add(text)
+			entry.TextHash = hasher.Sum(schema.Checksum(text))
+		}
+		d.entries[name], d.frames[name] = entry, frames
 		offset, d.packed = offset+int64(len(text)), d.packed+tag.Bytes
 	}
 	d.client = d.Client(t, client.Config{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -110,6 +116,7 @@ func (d *columnsTest) answer(header http.Header, r *http.Request) (body []byte) 
 	if name := r.URL.Query().Get("offset"); name != "" {
 		header.Set(piece.ColumnsHeader, d.entries[name].Tag.String())
 		header.Set(digest.Header, d.entries[name].Digest.String())
+		header.Set(digest.TextHashHeader, d.entries[name].TextHash.String())
 		end := must.Get(strconv.Atoi(cmp.Or(r.Header.Get(piece.ColumnsEndHeader), fmt.Sprint(len(d.frames[name])))))
 		return slices.Clone(d.frames[name][must.Get(piece.ParseProgress(r.Header.Get(piece.AcceptColumnsHeader))).Bytes:end])
 	}

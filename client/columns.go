@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -119,11 +118,11 @@ func (f *fetch) unpack(ctx context.Context) {
 	}
 	f.shape = f.packed.shape
 	f.makeRoom()
-	blocks, sums := f.columns, &digest.Summer{Format: f.format}
+	blocks, check := f.columns, f.newCheck()
 	if !f.shape.Patched() {
-		blocks = blocks.WithWatcher(sums.AddRows)
+		blocks = blocks.WithWatcher(check.AddRows)
 	}
 	if text, err := frameCodec.AppendText(*f.data, *f.packed.frames, f.length(), blocks); err == nil {
-		*f.data, f.sums = text, sums
+		*f.data, f.check = text, check
 	}
 }

@@ -56,7 +56,7 @@ type DownloadOptions struct {
 }
 
 // Download writes an export's bytes to w, in order. Each write is one piece, which is a run of whole rows that
-// has been checked against its length, checksum and digest. A nil error means that the whole export was checked too.
+// has been checked against its length, its checksum and a 128-bit hash. A nil error means that the whole export was checked too.
 //
 // Pieces come from the nodes that hold them, several at once, as compressed columns if the export has its Schema.
 // Dropped links and dead or slow nodes cost only time. However slow w is, the export does not go idle.

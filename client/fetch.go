@@ -89,15 +89,16 @@ type fetch struct {
 	assignment *assignment
 	turn       baseTurn
 	checksum   uint64
-	digest     string // as the last answer gave it; a node of the first release gives none
+	digest     string      // as the last answer gave it; a node of the first release gives none
+	textHash   digest.Hash // likewise; zero if there is none
 	done       chan error
 	took       time.Duration // the last request for it
 
-	data   *[]byte        // the bytes so far; from pieceBuffers, unless it has no room yet
-	shape  patch.Shape    // if it is not zero, those are of a stack of patches, not of the piece
-	packed packed         // the bytes so far, if they come as columns
-	frames *[]byte        // from wireBuffers: f.data as zstd, if that is wanted and came in one answer
-	sums   *digest.Summer // has seen some of the piece while that was decoded, unless it is nil
+	data   *[]byte       // the bytes so far; from pieceBuffers, unless it has no room yet
+	shape  patch.Shape   // if it is not zero, those are of a stack of patches, not of the piece
+	packed packed        // the bytes so far, if they come as columns
+	frames *[]byte       // from wireBuffers: f.data as zstd, if that is wanted and came in one answer
+	check  *digest.Check // has seen some of the piece while that was decoded, unless it is nil
 	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
 	// as its own text, which also makes the node check its cache.
 	unpatched bool
@@ -246,7 +247,7 @@ func (f *fetch) takesPatches() bool {
 // restart discards what has arrived, so that the piece is fetched from its start.
 func (f *fetch) restart() {
 	*f.data, f.shape, f.unpatched = (*f.data)[:0], patch.Shape{}, f.unpatched || f.shape.Patched()
-	f.frames, f.sums = nil, nil
+	f.frames, f.check, f.textHash = nil, nil, digest.Hash{}
 }
 
 // finish applies any patches, and reports whether f.data is then the piece.
@@ -260,12 +261,15 @@ func (f *fetch) finish() (ok bool) {
 			return false
 		}
 	}
-	checksum, hash := cmp.Or(f.sums, &digest.Summer{Format: f.format}).Sums(*piece)
-	if int64(len(*piece)) != f.Bytes || checksum != f.checksum || f.digest != "" && hash.String() != f.digest {
+	if int64(len(*piece)) != f.Bytes || !cmp.Or(f.check, f.newCheck()).Passes(*piece) {
 		return false
 	}
 	f.data, piece = piece, f.data
 	return true
+}
+
+func (f *fetch) newCheck() *digest.Check {
+	return &digest.Check{Rows: digest.Summer{Format: f.format}, Checksum: f.checksum, Digest: f.digest, TextHash: f.textHash}
 }
 
 // attempt makes one request about the piece to n, and hands the answer to receive.
@@ -292,6 +296,7 @@ func (f *fetch) attempt(
 			return fail
 		}
 		f.digest = cmp.Or(resp.Header.Get(digest.Header), f.digest)
+		f.textHash = cmp.Or(digest.Parse(resp.Header.Get(digest.TextHashHeader)), f.textHash)
 		n.noteAnswer()
 		body.ReadCloser = resp.Body
 		f.link.addBodies(1)

@@ -1167,6 +1167,7 @@ components:
         Content-Disposition: {required: true, schema: {type: string}}
         Tidemark-Checksum: {required: true, description: Of the whole export's text., schema: {$ref: "#/components/schemas/Checksum"}}
         Tidemark-Piece-Digest: {description: "Of the whole piece, if the answer lies within one. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+        Tidemark-Piece-Hash: {description: "Of that piece's text and checksum, if the node has it. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
         Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches, as http.md describes.", schema: {type: string}}
         Tidemark-Columns: {description: "LENGTH-TAG. The body is frames of columns, as http.md describes.", schema: {type: string}}
         Tidemark-Resume-Token: {description: On a page that is not the last., schema: {type: string}}

@@ -36,7 +36,7 @@ func (f *File) SendBatch(ctx context.Context, client Client, offsets []int64, ke
 		}
 		if got, ok := s.supplier.Cached(f.request(p, as)); ok {
 			members, frameBytes = append(members, member{got, p.end - p.start}), frameBytes+got.Holds.Tag.Bytes
-			entries = append(entries, piece.Entry{Offset: offset, Tag: got.Holds.Tag, Digest: got.Holds.Digest, Shape: got.Holds.Shape})
+			entries = append(entries, piece.Entry{Offset: offset, Tag: got.Holds.Tag, Digest: got.Holds.Digest, TextHash: got.Holds.TextHash, Shape: got.Holds.Shape})
 		}
 	}
 	if len(members) > 0 { // otherwise the pieces that the client is about to ask for come first

@@ -19,9 +19,9 @@ import (
 // eagerClient takes all that it is sent.
 type eagerClient struct{ bytes.Buffer }
 
-func (*eagerClient) Delivered() uint64          { return 0 }
-func (*eagerClient) Interrupt()                 {}
-func (*eagerClient) AnnounceDigest(digest.Hash) {}
+func (*eagerClient) Delivered() uint64               { return 0 }
+func (*eagerClient) Interrupt()                      {}
+func (*eagerClient) AnnounceDigest(_, _ digest.Hash) {}
 
 // stalledClient takes nothing until it is let go.
 type stalledClient struct {
@@ -44,9 +44,9 @@ func (c *stalledClient) Write(p []byte) (int, error) {
 		return 0, io.ErrClosedPipe
 	}
 }
-func (c *stalledClient) Delivered() uint64        { return c.delivered.Load() }
-func (c *stalledClient) Interrupt()               { close(c.interrupted) }
-func (*stalledClient) AnnounceDigest(digest.Hash) {}
+func (c *stalledClient) Delivered() uint64             { return c.delivered.Load() }
+func (c *stalledClient) Interrupt()                    { close(c.interrupted) }
+func (*stalledClient) AnnounceDigest(_, _ digest.Hash) {}
 
 // stall starts a download, and returns once it is blocked on its client.
 func stall(t *testing.T, f *export.File) (*stalledClient, <-chan error) {

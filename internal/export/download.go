@@ -24,8 +24,8 @@ type Client interface {
 	Delivered() uint64
 	// Interrupt makes a blocked Write fail, and all later ones.
 	Interrupt()
-	// AnnounceDigest is called before the first Write if all of the bytes lie in one piece, with that piece's digest.
-	AnnounceDigest(piece digest.Hash)
+	// AnnounceDigest is called before the first Write if all of the bytes lie in one piece, with that piece's digest and any text hash.
+	AnnounceDigest(piece, textHash digest.Hash)
 }
 
 // Send writes the bytes from start up to end to a client, as zstd frames if compress is set.
@@ -215,7 +215,7 @@ func (d *download) onClientTime(ctx context.Context, write func() error) error {
 		return err
 	}
 	if !d.begun && d.reader.digest != nil {
-		d.client.AnnounceDigest(*d.reader.digest)
+		d.client.AnnounceDigest(*d.reader.digest, d.reader.textHash)
 	}
 	d.begun = true
 	return d.watch.onClientTime(write)

@@ -31,8 +31,9 @@ type reader struct {
 	verbatim bool // the piece may still be sent straight from its file, so it is left in the cache
 
 	// digest is that of the first piece, once it has arrived, if that piece holds all of the reader's bytes.
-	digest  *digest.Hash
-	arrived bool
+	digest   *digest.Hash
+	textHash digest.Hash // goes with it
+	arrived  bool
 
 	mu      sync.Mutex // held by next, even while it waits
 	fetches []*fetch   // consecutive pieces, from the one that holds offset
@@ -134,7 +135,7 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 		}
 		if current.err == nil && !r.arrived {
 			if r.arrived = true; r.only != nil || r.end <= current.end.Load() {
-				r.digest = &current.Holds.Digest
+				r.digest, r.textHash = &current.Holds.Digest, current.Holds.TextHash
 			}
 		}
 		if current.err == nil || insisting {

@@ -58,6 +58,9 @@ func newEntry(req piece.Request, res piece.Result, b *piece.Buffer, old *Entry, 
 	if index.Len() > 0 {
 		e.depth++
 	}
+	if e.holds.Digest == old.holds.Digest {
+		e.holds.TextHash = old.holds.TextHash
+	}
 	if req.Offer.Room > 0 {
 		stack := patch.Shape{Base: old.holds.Shape.Base, Total: old.holds.Shape.Total + res.Holds.Shape.Total, Sum: e.index.Sum}
 		if e.layout = slices.Clone(old.layout).Append(frames); stack.Patched() {

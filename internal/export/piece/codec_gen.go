@@ -64,8 +64,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Contents) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shape.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shape")
@@ -85,6 +85,11 @@ func (z *Contents) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Tag.Bytes)
 	o = msgp.AppendUint32(o, z.Tag.Sum)
+	o, err = (*digestBytes)(&z.TextHash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TextHash")
+		return
+	}
 	return
 }
 
@@ -155,6 +160,14 @@ func (z *Contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*digestBytes)(&z.TextHash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TextHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -169,7 +182,7 @@ func (z *Contents) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Contents) Msgsize() (s int) {
-	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize() + (*digestBytes)(&z.Digest).Msgsize() + 1 + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + z.Shape.Msgsize() + z.Oldest.Msgsize() + (*digestBytes)(&z.Digest).Msgsize() + 1 + msgp.Int64Size + msgp.Uint32Size + (*digestBytes)(&z.TextHash).Msgsize()
 	return
 }
 

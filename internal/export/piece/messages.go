@@ -173,6 +173,8 @@ type Contents struct {
 	Oldest base.Timestamp // the earliest instant that they have rows of
 	Digest digest.Hash    // of the piece that they stand for; its home sets this
 	Tag    Tag            // its home sets this too
+	// TextHash is that of the piece, or zero unless one node has made all of its text at once.
+	TextHash digest.Hash
 }
 
 // Tag tells one run of frames from another of the same piece, so that a client can go on from any byte of it.

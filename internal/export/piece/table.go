@@ -2,7 +2,6 @@ package piece
 
 import (
 	"bufio"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 // The table is text, with a line for each entry and then an empty line:
 //
 //	offset tag digest [shape]
+//	offset tag #text-hash
 const (
 	BatchParameter = "pieces" // holds up to MaxBatch offsets in ascending order, with commas between them
 	MaxBatch       = 64
@@ -23,14 +23,19 @@ const (
 
 // Entry describes one piece of a batch.
 type Entry struct {
-	Offset int64
-	Tag    Tag
-	Digest digest.Hash
-	Shape  patch.Shape // zero unless the frames are a stack of patches
+	Offset   int64
+	Tag      Tag
+	Digest   digest.Hash // is not sent if there is a text hash
+	TextHash digest.Hash // zero if the node has none
+	Shape    patch.Shape // zero unless the frames are a stack of patches
 }
 
 func (e Entry) appendLine(dst []byte) []byte {
-	if dst = fmt.Appendf(dst, "%d %s %s", e.Offset, e.Tag, e.Digest); e.Shape.Patched() {
+	check := e.Digest.String()
+	if e.TextHash != (digest.Hash{}) {
+		check = "#" + e.TextHash.String()
+	}
+	if dst = fmt.Appendf(dst, "%d %s %s", e.Offset, e.Tag, check); e.Shape.Patched() {
 		dst = fmt.Appendf(dst, " %s", e.Shape)
 	}
 	return append(dst, '\n')
@@ -70,9 +75,10 @@ func parseEntry(line string) (e Entry, ok bool) {
 	copy(fields[:], strings.Fields(line))
 	e.Offset, _ = strconv.ParseInt(fields[0], 10, 64)
 	e.Tag, _ = ParseTag(fields[1])
-	hash, _ := hex.DecodeString(fields[2])
-	copy(e.Digest[:], hash)
-	if fields[3] != "" {
+	if hash, ok := strings.CutPrefix(fields[2], "#"); ok {
+		e.TextHash = digest.Parse(hash)
+	}
+	if e.Digest = digest.Parse(fields[2]); fields[3] != "" {
 		e.Shape, _ = patch.ParseShape(fields[3])
 	}
 	return e, e.Offset >= 0 && e.Tag.Bytes > 0 && string(e.appendLine(nil)) == line

@@ -25,44 +25,84 @@ var spareEncoders = sync.Pool{New: func() any { return new(columns.Encoder) }}
 // renderColumns is [job.render] for a piece that is wanted as columns. Each row's text is still made, for the totals and the index.
 // Only samples of it are kept, since megabytes of text would push the columns out of the processor's cache.
 func (r *job) renderColumns(ctx context.Context, span base.Span) error {
-	encoder := spareEncoders.Get().(*columns.Encoder)
-	defer spareEncoders.Put(encoder)
-	encoder.Reset(r.table)
-	textBytes, paced, middle := 0, 0, int(min(r.req.Want.Size.Bytes, columnBlockBytes)/2)
-	count := func() error {
-		bytes := textBytes - paced
-		if paced = textBytes; r.done.Size.Bytes > r.req.Want.Size.Bytes {
-			return errSurplus
+	b := openBlock{job: r, encoder: spareEncoders.Get().(*columns.Encoder)}
+	defer spareEncoders.Put(b.encoder)
+	b.begin()
+	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
+		b.encoder.Add(row)
+		b.keys = append(b.keys, r.keyOf(row)...)
+		b.keyEnds, b.storedBytes = append(b.keyEnds, len(b.keys)), b.storedBytes+len(row)
+		if len(b.keyEnds) < b.batchRows && b.storedBytes < giveWayBytes {
+			return nil
 		}
-		return r.pacer.Wait(ctx, pace.Formatting, bytes)
-	}
-	endBlock := func() error {
-		if err := count(); err != nil {
+		if err := b.noteBatch(ctx); err != nil || b.textBytes < columnBlockBytes {
 			return err
 		}
-		err := r.endColumns(ctx, textBytes, r.text, encoder.AppendBlock)
-		encoder.Reset(r.table)
-		r.text, textBytes, paced = r.text[:0], 0, 0
-		return err
-	}
-	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
-		sampled := len(r.text)
-		r.addRow(row)
-		if textBytes += len(r.text) - sampled; sampled >= BlockBytes || sampled >= sampleBytes && textBytes < middle {
-			r.text = r.text[:sampled]
-		}
-		switch encoder.Add(row); {
-		case textBytes >= columnBlockBytes:
-			return endBlock()
-		case textBytes-paced >= piece.SliceBytes:
-			return count()
-		}
-		return nil
+		return b.end(ctx)
 	})
-	if err != nil || textBytes == 0 {
+	if err == nil {
+		err = b.noteBatch(ctx)
+	}
+	if err != nil || b.textBytes == 0 {
 		return err
 	}
-	return endBlock()
+	return b.end(ctx)
+}
+
+// openBlock is a block of columns that still takes rows.
+type openBlock struct {
+	*job
+	encoder          *columns.Encoder
+	printer          *columns.Printer
+	textBytes, paced int
+
+	// These are of the batch, which is the rows that have no text yet.
+	keys                   []byte
+	keyEnds                []int
+	storedBytes, batchRows int
+}
+
+func (b *openBlock) begin() {
+	b.encoder.Reset(b.table)
+	b.printer, b.text, b.textBytes, b.paced = b.encoder.Printer(b.req.Format), b.text[:0], 0, 0
+}
+
+// noteBatch adds the batch to the index and the totals.
+func (b *openBlock) noteBatch(ctx context.Context) error {
+	sampled := len(b.text)
+	text, ends := b.printer.AppendText(b.text)
+	start, keyStart := sampled, 0
+	for i, end := range ends {
+		b.noteRow(b.keys[keyStart:b.keyEnds[i]], text[start:end])
+		start, keyStart = end, b.keyEnds[i]
+	}
+	b.hasher.Add(text[sampled:])
+	b.text, b.textBytes = text, b.textBytes+len(text)-sampled
+	if sampled >= BlockBytes || sampled >= sampleBytes && int64(b.textBytes) < min(b.req.Want.Size.Bytes, columnBlockBytes)/2 {
+		b.text = text[:sampled]
+	}
+	b.keys, b.keyEnds, b.storedBytes, b.batchRows = b.keys[:0], b.keyEnds[:0], 0, columns.BatchRows(len(ends), len(text)-sampled)
+	if b.textBytes-b.paced < piece.SliceBytes {
+		return nil
+	}
+	return b.pace(ctx)
+}
+
+func (b *openBlock) pace(ctx context.Context) error {
+	bytes := b.textBytes - b.paced
+	if b.paced = b.textBytes; b.done.Size.Bytes > b.req.Want.Size.Bytes {
+		return errSurplus
+	}
+	return b.pacer.Wait(ctx, pace.Formatting, bytes)
+}
+
+// end packs the block, and begins another.
+func (b *openBlock) end(ctx context.Context) error {
+	if err := b.pace(ctx); err != nil {
+		return err
+	}
+	defer b.begin()
+	return b.endColumns(ctx, b.textBytes, b.text, b.encoder.AppendBlock)
 }
 
 // appendBlock appends one block of columns, as [columns.Encoder.AppendBlock] does.

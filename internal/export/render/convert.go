@@ -58,5 +58,6 @@ func (r *job) convert(ctx context.Context, block []byte, keys *indexCursor) erro
 		r.noteRow(key, rest[:n])
 		rest = rest[n:]
 	}
+	r.hasher.Add(text)
 	return r.endColumns(ctx, len(text), text, func(dst []byte, _ func(int)) []byte { return append(dst, block...) })
 }

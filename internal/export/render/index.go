@@ -29,7 +29,7 @@ func appendEntry(index, key, text []byte, size base.Size, compared bool) []byte 
 	head, hash := len(index), digest.OfRow(text)
 	if index = append(append(binary.AppendUvarint(index, uint64(len(key))<<1), key...), hash[:]...); compared {
 		index[head] |= 1
-		index = binary.LittleEndian.AppendUint32(index, delta.RowHash(text))
+		index = binary.LittleEndian.AppendUint32(index, delta.RowHashFrom(text, hash))
 	}
 	index = binary.AppendUvarint(index, uint64(size.Bytes))
 	index = binary.LittleEndian.AppendUint32(index, uint32(size.Checksum))

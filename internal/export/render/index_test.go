@@ -5,6 +5,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/delta"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -47,4 +49,14 @@ func BenchmarkPassIndex(b *testing.B) {
 		c.close()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rows, "ns/row")
+}
+
+func TestTheHashForComparingIsTheClients(t *testing.T) {
+	var text []byte
+	for n := range 3000 {
+		if got, want := delta.RowHashFrom(text, digest.OfRow(text)), delta.RowHash(text); got != want {
+			t.Fatalf("%d bytes give %x, not %x", n, got, want)
+		}
+		text = append(text, byte(n*n))
+	}
 }

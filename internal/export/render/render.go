@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -133,6 +134,7 @@ type job struct {
 	done       piece.Tally // of the rows so far
 	text       []byte      // the text of the rows that have not been compressed yet
 	compressed int64       // bytes
+	hasher     digest.TextHasher
 }
 
 func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) {
@@ -155,7 +157,7 @@ func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) 
 	if rewind(); r.req.Stored {
 		return r.copyRows(ctx)
 	}
-	r.done, r.text, r.compressed = piece.Tally{}, r.text[:0], 0
+	r.done, r.text, r.compressed, r.hasher = piece.Tally{}, r.text[:0], 0, digest.TextHasher{}
 	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
 	err = r.render(ctx, rows.Span(), BlockBytes)
 	return r.finish(piece.Result{}, rows.Span().End), err
@@ -190,6 +192,9 @@ func (r *job) borrowText() (giveBack func()) {
 
 func (r *job) finish(res piece.Result, end base.Key) piece.Result {
 	res.End, res.Tally, res.Holds = end, r.done, piece.PlainContents(r.req.TS, r.compressed)
+	if !res.Edited {
+		res.Holds.TextHash = r.hasher.Sum(r.done.Size.Checksum)
+	}
 	return res
 }
 
@@ -218,7 +223,7 @@ func (r *job) addRow(row schema.Row) {
 
 // noteRow adds a row to the index and the totals.
 func (r *job) noteRow(key, text []byte) {
-	size := base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}
+	size := base.Size{Bytes: int64(len(text)), Checksum: digest.RowChecksum(r.req.Format, text)}
 	r.out.Index = appendEntry(r.out.Index, key, text, size, r.req.Columns)
 	r.done.Add(piece.Tally{Rows: 1, Size: size})
 	if r.done.Size.Bytes%giveWayBytes < size.Bytes {
@@ -236,6 +241,7 @@ func (r *job) endBlock(ctx context.Context) error {
 	if r.done.Size.Bytes > r.req.Want.Size.Bytes {
 		return errSurplus
 	}
+	r.hasher.Add(r.text)
 	start := len(r.out.Frames)
 	err := r.compress(ctx, r.text)
 	r.out.Index, r.text = markBlockEnd(r.out.Index, len(r.out.Frames)-start), r.text[:0]

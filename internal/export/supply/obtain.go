@@ -121,7 +121,9 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 		whole.Tally.Add(part.Tally)
 		whole.Holds = piece.PlainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
 		whole.Edited, whole.Edits = part.Edited, part.Edits // an edit is the only part
-		renderers = append(renderers, node)
+		if renderers = append(renderers, node); len(renderers) == 1 {
+			whole.Holds.TextHash = part.Holds.TextHash
+		}
 		req.From, req.Done, req.Offer = part.End, whole.Tally, piece.Offer{}
 	}
 	if whole.Tally != req.Want || !whole.Edited && whole.Holds.Shape.Total != req.Want.Size.Bytes {

@@ -12,6 +12,7 @@
 package delta
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/zeebo/xxh3"
@@ -61,6 +62,15 @@ type Question struct {
 
 // RowHash returns the hash by which a row's text is compared.
 func RowHash(text []byte) uint32 { return uint32(xxh3.Hash(text)) }
+
+// RowHashFrom is [RowHash] for a row whose XXH3-128 hash is known. For a long text, XXH3 defines the shorter hash as the low half of that.
+func RowHashFrom(text []byte, hash [16]byte) uint32 {
+	const longestShortText = 240
+	if len(text) <= longestShortText {
+		return RowHash(text)
+	}
+	return binary.BigEndian.Uint32(hash[12:])
+}
 
 // rows is some text, divided into rows.
 type rows struct {

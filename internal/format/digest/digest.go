@@ -75,11 +75,15 @@ func (s *Summer) add(row []byte) {
 	hash, into := xxh3.Hash128(row), s.rows.next()
 	binary.BigEndian.PutUint64(into[:], hash.Hi)
 	binary.BigEndian.PutUint64(into[8:], hash.Lo)
-	if s.summed += len(row); s.Format == base.NDJSON {
-		s.checksum += uint64(schema.LineCRC(row)) // a row is one line
-	} else {
-		s.checksum += schema.Checksum(row)
+	s.summed, s.checksum = s.summed+len(row), s.checksum+RowChecksum(s.Format, row)
+}
+
+// RowChecksum is [schema.Checksum] for one row.
+func RowChecksum(format base.Format, row []byte) uint64 {
+	if format == base.NDJSON {
+		return uint64(schema.LineCRC(row)) // a row is one line
 	}
+	return schema.Checksum(row)
 }
 
 // Builder makes a piece's digest from the hashes of its rows. Its zero value is ready.

@@ -69,8 +69,11 @@ func (b *downloadBody) Write(p []byte) (int, error) {
 	return n, b.control.Flush()
 }
 
-func (b *downloadBody) AnnounceDigest(piece digest.Hash) {
+func (b *downloadBody) AnnounceDigest(piece, textHash digest.Hash) {
 	b.w.Header().Set(digest.Header, piece.String())
+	if textHash != (digest.Hash{}) {
+		b.w.Header().Set(digest.TextHashHeader, textHash.String())
+	}
 }
 
 var spareWindows = sync.Pool{New: func() any { return new([governor.MaxWrite]byte) }}

@@ -2,9 +2,11 @@ package api
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,11 +14,14 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
@@ -116,6 +121,19 @@ func TestAnAnswerWithinOnePieceGivesItsDigest(t *testing.T) {
 		n.do("GET", whole, "", "Accept-Encoding", "zstd", "Tidemark-Accept-Patches", "0").want(200).wantHeader(digest.Header, want)
 		n.do("GET", e.URL, "", "Range", fmt.Sprint("bytes=", end-1, "-", end-1)).want(206).wantHeader(digest.Header, want)
 		n.do("GET", e.URL, "", "Range", fmt.Sprint("bytes=", end-1, "-", end)).want(206).wantHeader(digest.Header, "")
+	}
+}
+
+func TestARenderedPieceComesWithItsTextHash(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for _, format := range []base.Format{base.NDJSON, base.CSV} {
+		e := n.export(format.String())
+		p := decoded[struct{ Pieces []client.Piece }](n.do("GET", "/v1/exports/"+e.ID+"/pieces", "").want(200)).Pieces[1]
+		hashed := slices.Concat(n.data.File(format)[p.Offset:][:p.Bytes], must.Get(hex.DecodeString(p.Checksum)))
+		whole, want := fmt.Sprint(e.URL, "?offset=", p.Offset, "&length=", p.Bytes), fmt.Sprintf("%x", xxh3.Hash128(hashed).Bytes())
+		n.do("GET", whole, "").want(200).wantHeader(digest.TextHashHeader, want)
+		n.do("GET", whole, "", "Accept-Encoding", "zstd", "Tidemark-Accept-Columns", "0").want(200).wantHeader(digest.TextHashHeader, want)
 	}
 }
 
