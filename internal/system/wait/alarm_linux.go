@@ -33,12 +33,16 @@ func (a Alarm) Sleep(d time.Duration) {
 }
 
 func (a Alarm) ring(after time.Duration) error {
-	if err := unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil); err != nil {
+	raw, err := a.file.SyscallConn()
+	if err != nil {
 		return err
 	}
-	var expirations [8]byte
-	_, err := a.file.Read(expirations[:])
-	return err
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
+	if err := unix.TimerfdSettime(a.fd, 0, &spec, nil); err != nil {
+		return err
+	}
+	// Setting the timer again clears it, so it need not be read. Unlike a read, these calls do not wake Go's monitor thread: see package rawconn.
+	return raw.Read(func(uintptr) bool { return unix.TimerfdGettime(a.fd, &spec) != nil || spec.Value.Nano() == 0 })
 }
 
 // Close frees the timer. The alarm must not be used again.
