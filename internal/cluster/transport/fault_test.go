@@ -106,9 +106,8 @@ func TestPingsMeasureAndThenStop(t *testing.T) {
 			t.Errorf("a round trip of %v to %s", rtt, addr)
 		}
 	})
-	a.mustEcho(t, b.addr, "")
 	// This comes first, because a process that is held up looks idle.
-	eventually(t, "five round trips are measured", func() bool { return samples.Load() >= 5 })
+	eventually(t, "five round trips are measured", func() bool { a.mustEcho(t, b.addr, ""); return samples.Load() >= 5 })
 	var writes uint64
 	eventually(t, "the connection is idle", func() bool {
 		before := writes

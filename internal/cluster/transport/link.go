@@ -115,15 +115,20 @@ func (l *link) flushFor(m Method) {
 // flush writes what is queued, or has the writer do so if that could take long. It reports whether there was anything.
 func (l *link) flush() bool {
 	l.mu.Lock()
-	size := l.queue.size()
-	mine := size > 0 && size <= mostFlushBytes && l.takeTurnLocked()
+	queued := l.queue.size() > 0
+	l.writeAndUnlock(queued)
+	return queued
+}
+
+func (l *link) writeAndUnlock(wanted bool) {
+	large := l.queue.size() > mostFlushBytes
+	mine := wanted && !large && l.takeTurnLocked()
 	l.mu.Unlock()
 	if mine {
 		l.writeBatch()
-	} else if size > mostFlushBytes {
+	} else if wanted && large {
 		wait.Signal(l.wake)
 	}
-	return size > 0
 }
 
 // run serves the link's connection until it closes.

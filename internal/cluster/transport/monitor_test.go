@@ -9,6 +9,7 @@ func TestLiveness(t *testing.T) {
 	var (
 		traffic  = observation{inUse: true, heard: true, reading: true}
 		answered = observation{heard: true, reading: true}
+		pinged   = observation{pinged: true, heard: true, reading: true}
 		silence  = observation{reading: true}
 		waiting  = observation{inUse: true, reading: true}
 		busy     = observation{inUse: true}
@@ -22,11 +23,13 @@ func TestLiveness(t *testing.T) {
 		pings, diesAt int
 	}{
 		"an unused link is left alone":       {[]phase{{silence, 100}}, 0, 0},
-		"pings stop after the traffic":       {[]phase{{traffic, 1}, {answered, 30}, {silence, 100}}, 30, 0},
-		"a second of silence is the end":     {[]phase{{traffic, 1}, {silence, 100}}, 11, 11},
+		"pings stop after the traffic":       {[]phase{{traffic, 1}, {answered, 30}, {silence, 100}}, 7, 0},
+		"a second of silence is the end":     {[]phase{{traffic, 1}, {waiting, 100}}, 11, 11},
+		"with no call, it follows a ping":    {[]phase{{traffic, 1}, {silence, 100}}, 12, 15},
+		"an answer stands for a ping":        {[]phase{{traffic, 1}, {silence, 3}, {pinged, 1}, {silence, 4}}, 1, 0},
 		"a byte starts the count again":      {[]phase{{traffic, 1}, {waiting, 9}, {traffic, 1}, {waiting, 100}}, 21, 21},
 		"our own busy reader is no silence":  {[]phase{{traffic, 1}, {busy, 100}}, 101, 0},
-		"silence is seen through when idle":  {[]phase{{traffic, 1}, {answered, 25}, {silence, 100}}, 36, 36},
+		"silence is seen through when idle":  {[]phase{{traffic, 1}, {answered, 25}, {silence, 100}}, 17, 40},
 		"idle time does not count as silent": {[]phase{{silence, 50}, {waiting, 100}}, 11, 61},
 	} {
 		var v liveness
