@@ -15,7 +15,7 @@ import (
 
 // These are variables for the sake of tests.
 var (
-	// sortBytes is how much memory the rows of one run take. One run is sorted while the next is gathered.
+	// sortBytes is how much memory the rows of one run take. One run is written while the next is gathered and sorted.
 	sortBytes = 64 << 20
 	// mergeWidth is how many runs are merged into a longer one, so that no part has to be read from very many.
 	mergeWidth = 128
@@ -40,13 +40,13 @@ func (s *sorter) add(ctx context.Context, b block) error {
 	if s.held < sortBytes {
 		return nil
 	}
+	rows, order := s.rows, inKeyOrder(s.rows)
 	if err := s.writing.Wait(); err != nil {
 		return err
 	}
-	rows := s.rows
 	s.rows, s.held = make([]row, 0, len(rows)), 0
 	s.writing.Go(func() error {
-		if err := s.keep(rows, newRunOnDisk); err != nil {
+		if err := s.keep(rows, order, newRunOnDisk); err != nil {
 			return err
 		}
 		return s.mergeRuns(ctx)
@@ -55,11 +55,10 @@ func (s *sorter) add(ctx context.Context, b block) error {
 }
 
 // keep adds some rows to the last run if they come after its own, and otherwise to a new one.
-func (s *sorter) keep(rows []row, newRun func() (*run, error)) error {
+func (s *sorter) keep(rows []row, order []rank, newRun func() (*run, error)) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	order := inKeyOrder(rows)
 	if len(s.runs) == 0 || bytes.Compare(rows[order[0].index].key, s.runs[len(s.runs)-1].last) <= 0 {
 		r, err := newRun()
 		if err != nil {
@@ -129,7 +128,7 @@ func (s *sorter) finish() (marks []mark, _ error) {
 	if err := s.writing.Wait(); err != nil {
 		return nil, err
 	}
-	err := s.keep(s.rows, newRunInMemory)
+	err := s.keep(s.rows, inKeyOrder(s.rows), newRunInMemory)
 	s.rows = nil
 	for _, r := range s.runs {
 		marks = append(marks, r.marks...)
