@@ -92,7 +92,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | Decisions in a table's range, by [verdicts](verdicts.md) |
 | [pending-deletions](pending-deletions.md) | Deletions wait for every range, so that reads need not ask the meta leader | |
 | [changing-columns](changing-columns.md) | Adding and dropping columns without rewriting rows | |
-| [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | |
+| [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | Transactions on hidden tables, by [bulk-ingest](bulk-ingest.md) |
+| [bulk-ingest](bulk-ingest.md) | Loading a table from sorted files, without the log | |
 | [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
 | [lease-timers](lease-timers.md) | Using the count of a node that ran through an outage, and a clock that leaps | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each read](confirming-reads.md) |
