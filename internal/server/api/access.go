@@ -170,7 +170,7 @@ const mostTries = 4
 func (s *server) onCurrentTables(c *call, work func() error) error {
 	c.retries = true
 	for try := 1; ; try++ {
-		seen := c.view.Edition
+		seen := c.view
 		err := work()
 		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest && !errors.Is(err, base.ErrColumnsChanged) {
 			return err
@@ -178,11 +178,16 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 		if err := s.refresh(c); err != nil {
 			return err // the refusal may be that of a table which has gone
 		}
-		if c.view.Edition == seen || try == mostTries {
+		if try == mostTries && !slices.EqualFunc(seen.Tables, c.view.Tables, sameTable) { // the refusal may no longer be true
+			return base.Errorf(base.Unavailable, "the tables keep changing: send the request again")
+		}
+		if c.view.Edition == seen.Edition || try == mostTries {
 			return err
 		}
 	}
 }
+
+func sameTable(a, b meta.Table) bool { return a.ID == b.ID && a.Revision() == b.Revision() }
 
 // findExport returns any export that ever existed. If it is active, this node's view has it.
 // It asks the meta leader, since a node that was frozen with its clocks cannot tell how old its view is.

@@ -74,9 +74,12 @@ func (f *fakeCluster) Ranges(base.TableID) []meta.Range { return f.data.Ranges()
 
 func (f *fakeCluster) RangeCount(base.TableID) int { return len(f.data.Ranges()) }
 
+// firstRemoteTable is the lowest id of the tables whose reads always wait for another node.
+const firstRemoteTable = 1000
+
 func (f *fakeCluster) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
 	row, version, leader := f.find(key)
-	if leader != f.Self() {
+	if leader != f.Self() || key.Table() >= firstRemoteTable {
 		f.pause(ctx)
 	}
 	return row, version, leader, nil

@@ -88,3 +88,16 @@ func TestAKeyThatLosesATableDuringAReadGetsNoRow(t *testing.T) {
 	})
 	n.do("GET", "/v1/tables/ledger/row?id=30", "").wantError(403, base.Forbidden, "ledger")
 }
+
+func TestATableThatKeepsBeingReplacedIsNotCalledMissing(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	atEveryWait := func(change func(*meta.Catalog)) {
+		n.cluster.set(func() { n.cluster.hold = func(context.Context) { n.data.Change(change) } })
+	}
+	n.data.Change(func(c *meta.Catalog) { c.Tables[0].ID = firstRemoteTable })
+	atEveryWait(func(*meta.Catalog) {})
+	n.do("GET", "/v1/tables/nope/row?id=30", "").wantError(404, base.TableNotFound, "nope")
+	atEveryWait(func(c *meta.Catalog) { c.Tables[0].ID++ })
+	n.do("GET", "/v1/tables/ledger/row?id=30", "").wantError(503, base.Unavailable, "keep changing")
+}
