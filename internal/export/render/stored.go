@@ -18,7 +18,7 @@ var errBadRows = errors.New("the rows from a replica are cut short")
 
 // copyRows answers a request with stored rows.
 func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
-	r.out.Rows = piece.SpareFrames.Grow(r.out.Rows, 0)
+	r.out.Rows = piece.SpareFrames.Grow(r.out.Rows, min(r.req.Want.Size.Bytes, piece.MaxBytes/2))
 	paced := 0
 	count := func() error {
 		bytes := len(r.out.Rows) - paced

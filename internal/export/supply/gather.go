@@ -91,7 +91,7 @@ func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *pie
 	if err != nil {
 		return piece.Result{}, 0, err
 	}
-	rows := piece.SpareFrames.Grow(nil, 0)
+	rows := piece.SpareFrames.Grow(nil, min(req.Want.Size.Bytes, piece.MaxBytes/2))
 	defer func() { piece.SpareFrames.Put(rows) }()
 	err = s.gather(ctx, req, func(more []byte) error {
 		rows = append(rows, more...)

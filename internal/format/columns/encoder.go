@@ -71,7 +71,8 @@ func (p *packer) steps(values []int64, valuesPerByte int) iter.Seq[[]int64] {
 func (e *Encoder) Reset(table *schema.Table) {
 	if e.rows = 0; e.table != table {
 		e.table, e.columns = table, table.Definition().Columns
-		e.vectors, e.batches, e.decoders = make([]schema.Vector, len(e.columns)), make([][2]cells, len(e.columns)), [2]*Decoder{}
+		e.vectors = slices.Grow(e.vectors[:0], len(e.columns))[:len(e.columns)] // each slice has a table of its own, mostly with like columns
+		e.batches, e.decoders = make([][2]cells, len(e.columns)), [2]*Decoder{}
 	}
 	for i := range e.vectors {
 		e.vectors[i].Reset()
