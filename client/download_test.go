@@ -233,6 +233,21 @@ func newDownloadFromOneHome(t *testing.T, pieces, pieceBytes int) *downloadTest 
 	return d
 }
 
+func TestAHomeThatIsBusyWithOtherExportsIsNotLeftForAStorageNode(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		d := newDownloadFromOneHome(t, 200, 500)
+		var asked [2]atomic.Int64
+		d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if asked[node].Add(1) > 100 {
+				time.Sleep(8 * time.Second)
+			}
+			serve(w, r)
+		})
+		d.mustRun(client.DownloadOptions{})
+		must.Equal(t, "requests to the node that is no home", asked[1].Load(), 0)
+	})
+}
+
 func TestPiecesGoBackToAHomeThatHasRecovered(t *testing.T) {
 	t.Parallel()
 	d := newDownloadFromOneHome(t, 4, 5000)

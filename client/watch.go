@@ -10,6 +10,10 @@ import (
 	"time"
 )
 
+// makingTime is how long a node may take to begin an answer before that counts as slow. It is then probably waiting for a core,
+// and any other node would only wait for it in turn. A node whose disk is stuck is left by its peers after as long.
+const makingTime = 12 * time.Second
+
 // limits is how long one attempt may take over what.
 type limits struct {
 	upload time.Duration // to send the request, before any other time counts
@@ -60,7 +64,7 @@ func (c *Client) distrustIdle(cause error) {
 // receiving the request: on a thin uplink, probes wait behind that.
 func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, body *watched, l limits) {
 	n, start := body.node, body.asked.Add(l.upload)
-	heard := start
+	heard, begun := start, start
 	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -80,13 +84,19 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, body 
 				cancel(errSilent)
 			}
 		}
-		switch waited := (time.Since(start) - slowFactor*f.linkTime(body.received.Load())) / time.Duration(1+f.others); {
+		if body.received.Load() == 0 && time.Since(start) < makingTime {
+			begun = time.Now()
+		}
+		since := func(t time.Time) time.Duration {
+			return (time.Since(t) - slowFactor*f.linkTime(body.received.Load())) / time.Duration(1+f.others)
+		}
+		switch waited := since(start); {
 		case l.absent != nil && waited > slowFloor && f.client.nodes.usable(l.absent):
 			cancel(errMoved)
 		case f.limiter != nil:
 		case f.assignment.move(waited):
 			cancel(errMoved)
-		case waited > l.slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
+		case since(begun) > l.slow && f.client.nodes.hasOther(append(f.pace.slowNodes(), n)):
 			cancel(errSlow)
 		}
 	}
