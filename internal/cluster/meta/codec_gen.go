@@ -14845,8 +14845,8 @@ func (z *Verdict) Msgsize() (s int) {
 func (z *Verdicts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -14872,6 +14872,13 @@ func (z *Verdicts) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Newest.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		// string "NewestCommit"
+		o = append(o, 0xac, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
+		o, err = z.NewestCommit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NewestCommit")
 			return
 		}
 		// string "Highest"
@@ -14935,6 +14942,12 @@ func (z *Verdicts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Newest")
 				return
 			}
+		case "NewestCommit":
+			bts, err = z.NewestCommit.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewestCommit")
+				return
+			}
 		case "Highest":
 			bts, err = z.Highest.UnmarshalMsg(bts)
 			if err != nil {
@@ -14967,7 +14980,7 @@ func (z *Verdicts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdicts) Msgsize() (s int) {
-	s = 1 + 8 + z.Horizon.Msgsize() + 7 + z.Oldest.Msgsize() + 7 + z.Newest.Msgsize() + 8 + z.Highest.Msgsize() + 10 + z.Forgotten.Msgsize() + 5 + z.Aged.Msgsize()
+	s = 1 + 8 + z.Horizon.Msgsize() + 7 + z.Oldest.Msgsize() + 7 + z.Newest.Msgsize() + 13 + z.NewestCommit.Msgsize() + 8 + z.Highest.Msgsize() + 10 + z.Forgotten.Msgsize() + 5 + z.Aged.Msgsize()
 	return
 }
 

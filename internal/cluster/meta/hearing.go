@@ -84,7 +84,10 @@ func (m *Machine) hear(term uint64, h *Hearing) Result {
 func (m *Machine) Inquire(attempts []ranges.TxnID) ranges.Findings {
 	f := ranges.Findings{Verdicts: make([]ranges.Verdict, len(attempts)), Highest: m.Verdicts.Highest, Forgotten: m.Verdicts.Forgotten}
 	for i, id := range attempts {
-		ts, _ := m.verdictOn(id)
+		ts, committed := m.commits[id]
+		if !committed && id.Began <= m.Verdicts.NewestCommit { // an abort is answered like no verdict, so it is worth no read of the store
+			ts, _ = m.verdictOn(id)
+		}
 		f.Verdicts[i] = ranges.Verdict{Txn: id, TS: ts}
 	}
 	return f

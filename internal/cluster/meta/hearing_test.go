@@ -54,6 +54,13 @@ func TestACommitIsKeptUntilItIsFinishedOrSwept(t *testing.T) {
 	must.Equal(t, "after a sweep", []any{r.plead(13, pleaFor(1)), r.Inquire(nil).Forgotten}, []any{Ruling{TooOld: true}, base.Timestamp(11)})
 }
 
+func TestAnAbortSendsNoInquiryToTheStore(t *testing.T) {
+	r, aborted, open := newRig(t), pleaFor(1).Txn, pleaFor(2).Txn
+	r.plead(10, Plea{Txn: aborted})
+	r.Machine.store = nil
+	must.Equal(t, "the verdicts", r.Inquire([]ranges.TxnID{aborted, open}).Verdicts, []ranges.Verdict{{Txn: aborted}, {Txn: open}})
+}
+
 // BenchmarkHearing times one commit, with its end, in batches of four.
 func BenchmarkHearing(b *testing.B) {
 	m := must.Get(Open(statemachine.Encode(nil, &State{}), nil))

@@ -22,15 +22,20 @@ type Verdicts struct {
 	Horizon base.Time // those from before it are forgotten
 	Oldest  base.Time // of those in the store, or zero
 	Newest  base.Time `msg:",omitempty"` // likewise
+	// NewestCommit is Newest without the aborts.
+	NewestCommit base.Time `msg:",omitempty"`
 
 	Highest   base.Timestamp `msg:",omitempty"` // of all commits
 	Forgotten base.Timestamp `msg:",omitempty"` // the highest of those that have been dropped
 	Aged      base.Timestamp `msg:",omitempty"` // see [Machine.storeOldCommits]
 }
 
-func (v *Verdicts) note(began base.Time) {
-	if began != 0 {
+func (v *Verdicts) note(stored Verdict) {
+	if began := stored.Began; began != 0 {
 		v.Oldest, v.Newest = min(cmp.Or(v.Oldest, began), began), max(v.Newest, began)
+	}
+	if stored.TS != 0 {
+		v.NewestCommit = max(v.NewestCommit, stored.Began)
 	}
 }
 
@@ -48,13 +53,13 @@ func (m *Machine) judge(v Verdict) Result {
 		return failure(base.NotFound, "the attempt is too old to have a verdict")
 	default:
 		m.store.Set(key, statemachine.Encode(nil, &v))
-		m.Verdicts.note(v.Began)
+		m.Verdicts.note(v)
 	}
 	return Result{TS: v.TS}
 }
 
 func (m *Machine) forgetVerdicts(horizon base.Time) {
-	m.Verdicts.Horizon, m.Verdicts.Oldest, m.Verdicts.Newest = max(m.Verdicts.Horizon, horizon), 0, 0
+	m.Verdicts.Horizon, m.Verdicts.Oldest, m.Verdicts.Newest, m.Verdicts.NewestCommit = max(m.Verdicts.Horizon, horizon), 0, 0, 0
 	var keys []string
 	m.store.Scan(verdictSpace, verdictSpace+"\xff", func(key, _ []byte) bool {
 		keys = append(keys, string(key))
@@ -66,7 +71,7 @@ func (m *Machine) forgetVerdicts(horizon base.Time) {
 			m.store.Delete(key)
 			m.Verdicts.Forgotten = max(m.Verdicts.Forgotten, v.TS)
 		} else {
-			m.Verdicts.note(v.Began)
+			m.Verdicts.note(v)
 		}
 	}
 }

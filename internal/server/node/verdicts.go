@@ -44,8 +44,9 @@ func (m *member) Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timesta
 	return resp.Result.TS, err
 }
 
-// inquireEvery is the least time between two inquiries for one range.
-const inquireEvery = time.Millisecond
+// A range's inquiries are at least inquireEvery apart, and timePerRival for each attempt that they name.
+// So they take a bounded share of its leader's time, and of the meta leader's, however many holders it has.
+const inquireEvery, timePerRival = time.Millisecond, 10 * time.Microsecond
 
 // inquirers has the replicas for which [member.inquire] is running. An entry changes only while its replica applies nothing.
 type inquirers struct{ sync.Map }
@@ -61,7 +62,7 @@ func (m *member) noteWaiter(r *replica.Replica) {
 func (m *member) inquire(r *replica.Replica) {
 	life, done := m.node.life, make(chan struct{}, 1)
 	for rivals := m.rivalsIn(r); rivals != nil && life.Err() == nil; rivals = m.rivalsIn(r) {
-		next := time.Now().Add(inquireEvery)
+		next := time.Now().Add(max(inquireEvery, time.Duration(len(rivals))*timePerRival))
 		if findings, err := m.node.meta.Inquire(life, rivals); err == nil {
 			command := &ranges.Command{Key: r.Descriptor().Span.Start, Findings: findings}
 			r.Preview(statemachine.Encode(nil, command), func([]byte, error) { wait.Signal(done) })

@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -58,5 +59,27 @@ func TestWritesDoNotPileUpBehindAHolderThatStays(t *testing.T) {
 		if r.expect(OK, commit(n, base.Timestamp(n))); len(r.prepared) > mostUnapplied+2 {
 			t.Fatalf("%d attempts are kept", len(r.prepared))
 		}
+	}
+}
+
+// BenchmarkFindings times findings on all of a key's undecided holders, behind which as many commits wait.
+func BenchmarkFindings(b *testing.B) {
+	for _, rivals := range []uint64{100, 10_000} {
+		b.Run(fmt.Sprint(rivals), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				r, findings := newRig(b), &Findings{Highest: base.Timestamp(2 * rivals)}
+				r.write(1, put(1, 0))
+				for n := uint64(1); n <= 2*rivals; n++ {
+					if r.prepareJudged(n, add(1, 1)); n > rivals {
+						r.preview(n, base.Timestamp(n))
+					} else {
+						findings.Verdicts = append(findings.Verdicts, Verdict{Txn: attempt(n)})
+					}
+				}
+				b.StartTimer()
+				must.Equal(b, "they are previewed", r.previewFindings(findings), true)
+			}
+		})
 	}
 }
