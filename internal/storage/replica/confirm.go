@@ -126,37 +126,59 @@ func (r *Replica) InOffice(term uint64, generation uint32) bool {
 
 // Confirm returns once a replica has applied every command that was answered before the call, or has stopped leading.
 func (cf *Confirmer) Confirm(ctx context.Context, r *Replica) (Confirmation, error) {
-	confirmed, troubled := make(chan Confirmation, 1), make(chan struct{}, 1)
-	// Every poll stays open, so an answer counts however late it comes.
-	newPoll := func(term uint64) *poll {
-		p := cf.newPoll(r.descriptor.Load(), Leadership{r.host.Node, term}, func(c Confirmation, ok bool) {
-			if !ok {
-				wait.Signal(troubled)
-				return
-			}
-			select {
-			case confirmed <- c:
-			default:
-			}
-		})
-		p.patient = true
-		return p
-	}
+	own := cf.newCanvass(r)
 	if o := r.office.Load(); o != nil && r.Progress() >= o.needs {
-		newPoll(o.term).askQuickest()
+		own.poll(o.term).askQuickest()
 		select {
-		case c := <-confirmed:
+		case c := <-own.confirmed:
 			return c, nil
 		case <-ctx.Done():
 			return Confirmation{}, ctx.Err()
-		case <-troubled:
+		case <-own.troubled:
 		}
 	}
-	return r.insist(ctx, newPoll, confirmed)
+	shared := r.insisters.join(r.host.ctx, cf.newCanvass(r).insist)
+	defer r.insisters.leave(shared)
+	select {
+	case c := <-own.confirmed:
+		return c, nil
+	case <-ctx.Done():
+		return Confirmation{}, ctx.Err()
+	case <-shared.done:
+		return shared.confirmation, shared.err
+	}
+}
+
+// canvass is some polls that all stay open, so that an answer counts however late it comes.
+type canvass struct {
+	confirmer *Confirmer
+	replica   *Replica
+	confirmed chan Confirmation
+	troubled  chan struct{}
+}
+
+func (cf *Confirmer) newCanvass(r *Replica) canvass {
+	return canvass{cf, r, make(chan Confirmation, 1), make(chan struct{}, 1)}
+}
+
+func (cv canvass) poll(term uint64) *poll {
+	p := cv.confirmer.newPoll(cv.replica.descriptor.Load(), Leadership{cv.replica.host.Node, term}, func(c Confirmation, ok bool) {
+		if !ok {
+			wait.Signal(cv.troubled)
+			return
+		}
+		select {
+		case cv.confirmed <- c:
+		default:
+		}
+	})
+	p.patient = true
+	return p
 }
 
 // insist asks every voter again and again. It keeps the group awake, so that a leader with no majority steps down.
-func (r *Replica) insist(ctx context.Context, newPoll func(term uint64) *poll, confirmed <-chan Confirmation) (Confirmation, error) {
+func (cv canvass) insist(ctx context.Context) (Confirmation, error) {
+	r := cv.replica
 	var began *office
 	applied := make(chan struct{}, 1)
 	for pause := leastRetry; ; pause = min(2*pause, mostRetry) {
@@ -176,15 +198,15 @@ func (r *Replica) insist(ctx context.Context, newPoll func(term uint64) *poll, c
 			return Confirmation{}, ErrNotLeader
 		}
 		if r.Progress() >= began.needs {
-			newPoll(began.term).askAll()
+			cv.poll(began.term).askAll()
 		}
 		select {
-		case c := <-confirmed:
+		case c := <-cv.confirmed:
 			return c, nil
 		case <-applied:
 		case <-time.After(pause):
 		case <-ctx.Done():
-			return Confirmation{}, ctx.Err()
+			return Confirmation{}, ErrNotLeader
 		}
 	}
 }
