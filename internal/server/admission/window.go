@@ -10,7 +10,7 @@ const (
 	// Quick rounds raise it only to maxWindow, because the sharers of a hot key cost each other time that rounds do not show.
 	minWindow, usualWindow, maxWindow = 32, 256, 512
 	// A leader's rounds may take up to longestRound, so one that is merely slow is not held back.
-	// Once it is overloaded, they may take only queueingTarget longer than its quickest.
+	// But once they take queueingTarget longer than its quickest, its window stops growing, and if it is overloaded, shrinks.
 	queueingTarget = 200 * time.Millisecond
 	longestRound   = 500 * time.Millisecond
 	// The quickest round is that of the last one or two baseSpans, so a leader that has become slow for another reason is soon judged by that.
@@ -19,18 +19,16 @@ const (
 	minPeriod = 100 * time.Millisecond
 	// A leader is silent once it has given no answer for silentPeriods.
 	silentPeriods = 3
-	// silentWindow leaves most of a node's calls to the leaders that answer.
-	silentWindow = 2048
-	// A leader gets the sum of all nodes' windows. So beyond what its quick rounds have earned, they share usualInAll and silentInAll.
-	usualInAll, silentInAll = 2048, 8192
+	// A leader gets the sum of all nodes' windows. So beyond what its quick rounds have earned, they share usualInAll.
+	usualInAll = 1536
 )
 
-// sizes are the least, the usual and the silent window of one node.
-type sizes struct{ least, usual, silent int }
+// sizes are the least and the usual window of one node.
+type sizes struct{ least, usual int }
 
 func sizesAmong(nodes int) sizes {
 	usual := min(max(usualInAll/nodes, minWindow/2), usualWindow)
-	return sizes{least: usual * minWindow / usualWindow, usual: usual, silent: min(max(silentInAll/nodes, 2*minWindow), silentWindow)}
+	return sizes{least: usual * minWindow / usualWindow, usual: usual}
 }
 
 // window is an adaptive limit on the transactions that one node has under way at one leader. As in TCP Vegas, it shrinks while
@@ -64,9 +62,9 @@ func (w *window) answered(now, round time.Duration, overloaded bool, size sizes)
 		return
 	}
 	mean := w.total / time.Duration(w.rounds)
-	target := longestRound
-	if overloaded {
-		target = min(target, min(w.quickest[0], w.quickest[1])+queueingTarget)
+	target := min(longestRound, min(w.quickest[0], w.quickest[1])+queueingTarget)
+	if !overloaded {
+		target = max(target, min(mean, longestRound))
 	}
 	// The roots damp the step, whose effect shows only a round later. Growth is the slower, since a queue is hard to take back.
 	headroom := float64(target) / float64(max(mean, 1))
@@ -80,10 +78,5 @@ func (w *window) answered(now, round time.Duration, overloaded bool, size sizes)
 	w.total, w.rounds, w.demand = 0, 0, 0
 }
 
-// widenIfSilent is for a window that is full. An overloaded leader answers slowly, but one that has died or hung does
-// not answer at all. Its transactions are let through to find the next leader, so a failover is waited for and not refused.
-func (w *window) widenIfSilent(now time.Duration, size sizes) {
-	if now-w.heard > silentPeriods*w.period {
-		w.limit, w.heard = max(w.limit, min(2*w.limit, size.silent)), now
-	}
-}
+// silent is for a window that is full. It reports whether the leader has died, hung or stalled.
+func (w *window) silent(now time.Duration) bool { return now-w.heard > silentPeriods*w.period }

@@ -15,6 +15,11 @@ import (
 const (
 	// After a stall or in a burst, up to longQueue transactions wait for one leader, each for up to MaxTurnWait.
 	longQueue = 512
+	// A failover is waited for and not refused. So up to silentQueue wait for a leader that is silent, and up to longestSilence of that time does not count.
+	// They are not let through, since a leader that is only swamped is silent too.
+	silentQueue, longestSilence = 2048, 5 * time.Second
+	// mostWaiting leaves half of a node's calls to reads.
+	mostWaiting = 4096
 	// A queue that has refused one is a standing queue, which only adds delay. It is kept as short as its window until calmAfter after the refused are due back.
 	calmAfter = 2 * time.Second
 	// A range is crowded once it has minWindow transactions or half of a usual window, and one in crowdedShare of those that count against leaders.
@@ -32,10 +37,12 @@ type Writes struct {
 	size      sizes
 	lanes     map[base.NodeID][]*lane
 	needing   map[base.RangeID]int // the transactions that run or wait
+	all       int                  // of those
 	ordinary  int                  // how many of those count against leaders
 	seniority seniority
 	returns   returns
-	watching  bool // a timer will call watch
+	watching  bool          // a timer will call watch
+	watched   time.Duration // when that was set
 }
 
 // Target is a range, and the node that leads it.
@@ -52,6 +59,8 @@ type lane struct {
 	users           int     // the transactions that count in it, or will once they run
 	queue           []*Turn // oldest first
 	overloadedUntil time.Duration
+	excused         time.Duration // how long its leader has been silent while transactions waited, in all
+	silenced        bool          // some of that was since the queue was last empty
 }
 
 // Turn is one transaction's passage through [Writes].
@@ -64,6 +73,7 @@ type Turn struct {
 	targets        []Target
 	lanes          []*lane
 	since, arrived time.Duration // of its first copy, and of this one
+	excused        time.Duration // of its lane, when it began to wait
 	decided        chan error    // if it had to wait
 }
 
@@ -141,7 +151,7 @@ func (w *Writes) count(t *Turn, change int) {
 			w.lanes[l.Leader] = slices.DeleteFunc(w.lanes[l.Leader], func(o *lane) bool { return o == l })
 		}
 	}
-	if t.lanes[0].Range == 0 {
+	if w.all += change; t.lanes[0].Range == 0 {
 		w.ordinary += change
 	}
 }
@@ -189,9 +199,10 @@ func (w *Writes) arrive(t *Turn) *lane {
 		t.start(now)
 		return nil
 	}
-	t.decided = make(chan error, 1)
+	t.decided, t.excused = make(chan error, 1), l.excused
+	l.silenced = l.silenced && len(l.queue) > 0
 	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].since > t.since }), t)
-	if len(l.queue) > longQueue {
+	if len(l.queue) > longQueue && !l.silenced || len(l.queue) > silentQueue || w.all > mostWaiting {
 		l.overloadedUntil = now + calmAfter
 	}
 	w.shed(l, now)
@@ -253,7 +264,7 @@ func (w *Writes) refuseIf(l *lane, chosen func(*Turn) bool) bool {
 
 func (w *Writes) watchSoon() {
 	if !w.watching {
-		w.watching = true
+		w.watching, w.watched = true, w.now()
 		time.AfterFunc(minPeriod, w.watch)
 	}
 }
@@ -263,14 +274,16 @@ func (w *Writes) watch() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
+	passed := now - w.watched
 	w.watching = false
 	for _, l := range slices.Concat(slices.Collect(maps.Values(w.lanes))...) {
 		if len(l.queue) == 0 {
 			continue
 		}
-		l.widenIfSilent(now, w.size)
-		l.admitWaiting(now)
-		if w.refuseIf(l, func(t *Turn) bool { return now-t.arrived > MaxTurnWait }) {
+		if l.silent(now) {
+			l.excused, l.silenced = l.excused+passed, true
+		}
+		if w.refuseIf(l, func(t *Turn) bool { return now-t.arrived > MaxTurnWait+min(l.excused-t.excused, longestSilence) }) {
 			l.overloadedUntil = now + calmAfter
 		}
 		w.watchSoon()
