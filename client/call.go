@@ -86,6 +86,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		return nil, ended(ctx)
 	}
 	retry := c.newRetrier()
+	retry.budgeted = call.frame.Kind != 0
 	uncertain, redated := false, false
 	var pending error // the last answer that said so
 	callersKey := call.idempotencyKey
@@ -102,6 +103,10 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 			call.table.refreshSoon()
 		}
 		body, f := c.attemptInTurn(ctx, n, call, &retry)
+		if retry.budgeted && (f == nil || f.settles || f.code == RowNotFound) {
+			n.served.Add(1)
+			c.budget.noteServed(retry.needed)
+		}
 		if f == nil {
 			return body, nil
 		}
@@ -144,10 +149,10 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrier) ([]byte, *failure) {
 	call.sent = c.clock.date(call)
 	resp, end, f := c.streamOrDetour(ctx, n, call, retry)
-	defer end()
 	if resp == nil && f == nil {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
+		defer func() { end(ctx.Err() != nil) }()
 		patience := retry.patience(n, call)
 		watchdog := time.AfterFunc(patience, func() {
 			if call.effect == pointRead || call.effect == once {

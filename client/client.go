@@ -70,6 +70,7 @@ type Client struct {
 	retryFor      time.Duration
 	onRetry       func(error, time.Duration)
 	nodes         *nodeSet
+	budget        *budget
 	clock         clusterClock
 	doubts        doubts
 
@@ -90,6 +91,7 @@ func New(cfg Config) (*Client, error) {
 		closeIdle: func() {},
 		retryFor:  cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		onRetry:   cfg.OnRetry,
+		budget:    newBudget(),
 	}
 	if cfg.Key != "" {
 		c.authorization = bearer(cfg.Key)

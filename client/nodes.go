@@ -41,6 +41,7 @@ type node struct {
 	roundTrip atomic.Int64              // of the last probe, in nanoseconds
 	commits   atomic.Int32              // the commits under way that were routed to it
 	committed atomic.Int64              // how many changes it has acknowledged
+	served    atomic.Int64              // how many reads and commits it has given an outcome
 
 	own       atomic.Bool // the cluster gives this address as a node's own, so it is no load balancer's
 	streaming atomic.Bool // a stream is open, or it is too soon to open another
@@ -135,7 +136,8 @@ func (s *nodeSet) learn(raw string) *node {
 }
 
 // pick chooses the node for an attempt: the preferred one if it is up and has not failed this
-// call, else any such node, else one that is up, else a given one, which may have recovered.
+// call, else any such node, else one that is up. If none is, it takes the preferred one or a given one, which may have recovered.
+// The few given nodes must not get the calls of all others just when those are too busy to answer probes.
 func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 	fresh := func(n *node) bool { return !slices.Contains(failed, n) }
 	if preferred != nil && s.usable(preferred) && fresh(preferred) {
@@ -151,7 +153,9 @@ func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 		var rank int
 		switch {
 		case s.usable(n):
-			rank = 3
+			rank = 4
+		case n == preferred && fresh(n) && n.served.Load() > 0 && !n.foreign.Load():
+			rank = 2
 		case n.given:
 			rank = 1
 		default:

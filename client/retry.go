@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -29,14 +31,22 @@ type retrier struct {
 	failed   []*node   // in this round
 	unusable []*node   // the given nodes whose scheme or certificate cannot work
 	backoff  time.Duration
+	budgeted bool  // it reads or commits rows
+	repeats  int   // that the budget has let through
+	needed   bool  // its last repeat was made for more than impatience
+	served   int64 // by the node of its last attempt, when that began
 }
 
 func (c *Client) newRetrier() retrier { return retrier{client: c, since: time.Now()} }
 
 func (r *retrier) pick(preferred *node) *node {
-	r.picked = time.Now()
-	return r.client.nodes.pick(preferred, r.failed)
+	n := r.client.nodes.pick(preferred, r.failed)
+	r.picked, r.served = time.Now(), n.served.Load()
+	return n
 }
+
+// onlyBusy reports whether the node of the last attempt has served other calls since that began.
+func (r *retrier) onlyBusy(n *node) bool { return r.budgeted && n.served.Load() != r.served }
 
 // stretch doubles a time limit each time that it runs out, so that slow links and nodes get through in the end.
 func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << min(r.silences, 6) }
@@ -46,7 +56,9 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if ctx.Err() != nil {
 		return ended(ctx)
 	}
-	if f.code == "" {
+	// The calls of a busy node would reach it all the same through the others, and cost more.
+	impatient := errors.Is(f.err, errSilent) && r.onlyBusy(n)
+	if r.needed = !impatient; f.code == "" && !impatient {
 		r.client.nodes.suspect(n)
 	}
 	// Seen from behind a proxy, a node's own address may belong to something else. So only
@@ -75,11 +87,17 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if r.client.onRetry != nil {
 		r.client.onRetry(err, wait)
 	}
-	select {
-	case <-time.After(wait):
-		return nil
-	case <-ctx.Done():
+	if r.pause(ctx, wait, f); ctx.Err() != nil {
 		return fmt.Errorf("%w, after: %w", ended(ctx), err)
+	}
+	return nil
+}
+
+// pause also waits for the budget, unless a busy node has given the call a time to come back. Newer calls would pass it otherwise.
+func (r *retrier) pause(ctx context.Context, least time.Duration, f *failure) {
+	if wait.For(ctx, least) == nil && r.budgeted && f.code != Busy {
+		r.client.budget.spend(ctx, r.repeats, r.client.retryFor-time.Since(r.since))
+		r.repeats++
 	}
 }
 

@@ -17,14 +17,20 @@ const txnPath = "/v1/txn"
 // commitRoom bounds the commits that a client has under way at one node, to what its stream or its kept connections carry.
 // The others wait. If each opened a connection instead, then in an overload both ends would spend their CPU on connections and refusals.
 type commitRoom struct {
-	streamed, plain places
-	refused         atomic.Bool   // the address has refused a stream, and granted none since
-	detours         chan struct{} // has a token for each plain request that a stream could have carried
-	usual           atomic.Int64  // how long commits have lately taken, in nanoseconds
+	streamed, plain      places
+	refused              atomic.Bool   // the address has refused a stream, and granted none since
+	detours              chan struct{} // has a token for each plain request that a stream could have carried
+	readLine, commitLine chan struct{} // each has a token while a call looks for room on the stream
+	usual                atomic.Int64  // how long commits have lately taken, in nanoseconds
+	origin               time.Time
+	latest, resumed      atomic.Int64 // when the last commit was answered, and the first since a stall, in nanoseconds after origin
 }
 
 func newCommitRoom() *commitRoom {
-	return &commitRoom{streamed: places{size: stream.MaxCalls - keptForReads}, plain: places{size: idleConnsPerNode}, detours: make(chan struct{}, mostDetours)}
+	return &commitRoom{
+		streamed: places{size: stream.MaxCalls - keptForReads}, plain: places{size: idleConnsPerNode},
+		detours: make(chan struct{}, mostDetours), readLine: make(chan struct{}, 1), commitLine: make(chan struct{}, 1), origin: time.Now(),
+	}
 }
 
 // places are given out in the order in which commits came, except that a range may have only twice as many as are free.
@@ -179,8 +185,20 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	body, f := c.attempt(ctx, n, call, retry)
 	call.settled = f == nil || f.settles
 	call.doubt.land(call.settled || f.uncertain)
-	if usual := n.room.usual.Load(); f == nil {
-		n.room.usual.Store(usual + (int64(time.Since(began))-usual)/16)
+	if f == nil {
+		n.room.noteCommit(began)
 	}
 	return body, f
+}
+
+// longGap is a gap between a node's commits that says nothing of how long the next will take.
+const longGap = time.Second
+
+// noteCommit times a commit from when it was sent, or from the end of a stall that it has waited through.
+func (r *commitRoom) noteCommit(sent time.Time) {
+	now, usual := int64(time.Since(r.origin)), r.usual.Load()
+	if now-r.latest.Swap(now) > int64(longGap) {
+		r.resumed.Store(now)
+	}
+	r.usual.Store(usual + (min(int64(time.Since(sent)), now-r.resumed.Load())-usual)/16)
 }

@@ -123,3 +123,20 @@ func TestRangesThatAreStuckLeavePlacesForOthers(t *testing.T) {
 	}
 	must.Equal(t, "what is left", p.used+len(p.wanted)+len(p.held)+len(p.waiting), 0)
 }
+
+func TestAStallSaysNothingOfHowLongCommitsTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 100 * time.Millisecond
+		room, before := newCommitRoom(), time.Now()
+		time.Sleep(5 * time.Second)
+		for range 100 {
+			room.noteCommit(before)
+		}
+		must.Equal(t, "the usual time after a stall", room.usual.Load(), 0)
+		for range 100 {
+			time.Sleep(each)
+			room.noteCommit(time.Now().Add(-each))
+		}
+		must.Equal(t, "the usual time later", time.Duration(room.usual.Load()).Round(time.Millisecond), each)
+	})
+}

@@ -65,15 +65,25 @@ func newStreamConn(conn io.ReadWriteCloser) *streamConn {
 	return s
 }
 
+func (s *streamConn) hasRoom(kind stream.Kind) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hasRoomLocked(kind)
+}
+
+func (s *streamConn) hasRoomLocked(kind stream.Kind) bool {
+	room := stream.MaxCalls
+	if kind == stream.Commit {
+		room -= keptForReads
+	}
+	return !s.closed && !s.retired && s.silentFor < quietTicks && len(s.pending) < room
+}
+
 // begin sends a call without blocking, unless the stream cannot take it now. done must have room for the one answer that it gets.
 func (s *streamConn) begin(call stream.Frame, done chan<- streamAnswer) (id uint32, ok bool) {
 	size := len(call.Head) + len(call.Body)
-	room := stream.MaxCalls
-	if call.Kind == stream.Commit {
-		room -= keptForReads
-	}
 	s.mu.Lock()
-	if s.closed || s.retired || s.silentFor >= quietTicks || len(s.pending) >= room || size > stream.MaxCallBytes {
+	if !s.hasRoomLocked(call.Kind) || size > stream.MaxCallBytes {
 		s.mu.Unlock()
 		return 0, false
 	}

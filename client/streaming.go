@@ -25,8 +25,14 @@ const (
 	// mostDetours bounds the calls that go around a node's stream while it is opening, full or silent.
 	// If each opened a connection, an overload would outlast its cause.
 	mostDetours = 64
-	// The others try the stream again every detourLook.
-	detourLook = 50 * time.Millisecond
+	// While a node fails its probes, only fewDetours do.
+	fewDetours = 2
+	// One that is given up takes its connection with it, so its place stays empty for redialAfter.
+	redialAfter = 4 * time.Second
+	// For up to busyLimit, a call's node is not probed while it commits others.
+	busyLimit = 5 * time.Second
+	// The first of the others looks for room every detourLook.
+	detourLook = 2 * time.Millisecond
 )
 
 // streamTo returns the stream to a node. If there is none it returns nil, and opens one for later calls.
@@ -90,30 +96,63 @@ func (c *Client) expectsStream(n *node, call *call) bool {
 	return c.useStreams && call.suitsStream() && !n.room.refused.Load() && (n.own.Load() || call.table != nil && call.table.ranges.Load() == nil)
 }
 
-// streamOrDetour is [Client.overStream]. If that sends nothing, it waits until the call may be a plain request, after which the caller must call end.
-func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry *retrier) (resp *http.Response, end func(), _ *failure) {
-	end = func() {}
+// streamOrDetour is [Client.overStream]. If that sends nothing, it waits until the call may be a plain request, after which the caller must tell end whether that was given up.
+func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry *retrier) (resp *http.Response, end func(givenUp bool), _ *failure) {
+	end = func(bool) {}
 	resp, err := c.overStream(ctx, n, call, retry)
 	if resp == nil && err == nil && c.expectsStream(n, call) {
-		limit, look := time.After(retry.patience(n, call)), time.NewTicker(detourLook)
-		defer look.Stop()
-		for resp == nil && err == nil {
-			select {
-			case n.room.detours <- struct{}{}:
-				return nil, func() { <-n.room.detours }, nil
-			case <-look.C:
-				resp, err = c.overStream(ctx, n, call, retry)
-			case <-limit:
-				return nil, end, unsent(n, "has left too many of this client's calls unanswered")
-			case <-ctx.Done():
-				return nil, end, unsent(n, "had no room for the call in time")
+		for limit := time.After(retry.patience(n, call)); resp == nil && err == nil; {
+			switch detour, f := c.awaitRoom(ctx, n, call, limit); {
+			case f != nil:
+				return nil, end, f
+			case detour:
+				return nil, n.room.endDetour, nil
 			}
+			resp, err = c.overStream(ctx, n, call, retry)
 		}
 	}
 	if err != nil {
 		return nil, end, linkFailure(n, err)
 	}
 	return resp, end, nil
+}
+
+// awaitRoom returns once a node's stream has room for a call, or the call has a place among the detours.
+// Only the first in line looks for those. If all did, a backlog would take the CPU that its calls need.
+func (c *Client) awaitRoom(ctx context.Context, n *node, call *call, limit <-chan time.Time) (detour bool, _ *failure) {
+	line := n.room.readLine
+	if call.frame.Kind == stream.Commit {
+		line = n.room.commitLine
+	}
+	var look <-chan time.Time
+	var detours chan<- struct{}
+	for join := line; ; join = nil {
+		select {
+		case join <- struct{}{}:
+			defer func() { <-line }()
+		case <-look:
+		case detours <- struct{}{}:
+			return true, nil
+		case <-limit:
+			return false, unsent(n, "has left too many of this client's calls unanswered")
+		case <-ctx.Done():
+			return false, unsent(n, "had no room for the call in time")
+		}
+		if s := c.streamTo(n); s != nil && s.hasRoom(call.frame.Kind) {
+			return false, nil
+		}
+		if look, detours = time.After(detourLook), nil; n.up.Load() || len(n.room.detours) < fewDetours {
+			detours = n.room.detours
+		}
+	}
+}
+
+func (r *commitRoom) endDetour(givenUp bool) {
+	if free := func() { <-r.detours }; givenUp {
+		time.AfterFunc(redialAfter, free)
+	} else {
+		free()
+	}
 }
 
 // unsent is the failure of an attempt that was never sent, and may go to another node.
@@ -142,7 +181,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 	}
 	patience := retry.patience(n, call)
 	w.timer.Reset(patience)
-	for {
+	for committed := n.committed.Load(); ; {
 		select {
 		case answer := <-w.done:
 			w.timer.Stop()
@@ -150,12 +189,22 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 			call.table.noteAnswer(call.frame.Kind, len(answer.Body))
 			return answer.response()
 		case <-w.timer.C:
+			if call.effect == pointRead && retry.onlyBusy(n) && !c.budget.ample() {
+				retry.served = n.served.Load()
+				w.timer.Reset(patience)
+				continue
+			}
 			if call.effect == pointRead {
 				return nil, errSilent
 			}
+			if latest := n.committed.Load(); latest != committed && time.Since(retry.picked) < busyLimit {
+				committed = latest
+				w.timer.Reset(patience)
+				continue
+			}
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
-			defer cancel(nil) // the timer fires only once
+			defer cancel(nil) // the timer is not set again
 			go c.watch(ctx, cancel, n, call, patience)
 		case <-ctx.Done():
 			if call.frame.Kind == stream.Commit {

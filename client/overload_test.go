@@ -1,0 +1,113 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/stream"
+	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+const outage = 5 * time.Second
+
+// offerReads makes so many reads of a row in the course of an outage, whatever becomes of the earlier ones, and waits for all to succeed.
+func offerReads(t *testing.T, c *client.Client, reads, id int) {
+	var all sync.WaitGroup
+	for range reads {
+		all.Go(func() { readFrom(t, c, id) })
+		time.Sleep(outage / time.Duration(reads))
+	}
+	all.Wait()
+}
+
+func TestAnOutageMultipliesNoLoadAndLeavesNoCallWaiting(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		const reads, id = 3000, 3 * fake.RowsPerRange
+		cluster := fake.New(t, 4)
+		c := cluster.Client(t, client.Config{URLs: []string{cluster.Nodes[0].URL}, RetryFor: time.Minute})
+		offerReads(t, c, 10, id)
+		var refused atomic.Int64
+		end := time.Now().Add(outage)
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if strings.HasSuffix(r.URL.Path, "/row") && time.Now().Before(end) {
+				refused.Add(1)
+				fake.Refuse(w, base.Errorf(base.Unavailable, "not now"))
+			} else {
+				serve(w, r)
+			}
+		})
+		if offerReads(t, c, reads, id); refused.Load() > 4*reads || time.Since(end) > 1500*time.Millisecond {
+			t.Errorf("%d reads were refused %d times, and the last was served %v after the outage", reads, refused.Load(), time.Since(end))
+		}
+	})
+}
+
+func TestTheGivenNodeIsNotSentAllCallsWhenNoNodeIsUp(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		const id = 2 * fake.RowsPerRange
+		cluster := fake.New(t, 3)
+		c := cluster.Client(t, client.Config{URLs: []string{cluster.Nodes[0].URL}})
+		offerReads(t, c, 10, id)
+		var asked atomic.Int64
+		cluster.SetFault(func(node int, _ http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
+			if strings.HasSuffix(r.URL.Path, "/row") {
+				asked.Store(int64(node))
+			}
+			fake.Hang(r)
+		})
+		for _, patience := range []time.Duration{outage, 100 * time.Millisecond} {
+			time.Sleep(outage)
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			_, _ = c.Get(ctx, "ledger", key(id))
+			cancel()
+		}
+		must.Equal(t, "the node that is asked first once all have failed", asked.Load(), 2)
+	})
+}
+
+func TestSlowReadsAreNotAllRepeated(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		const reads = 5000
+		s := startStreaming(t)
+		s.set(func(_ net.Conn, f stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
+			answer := run()
+			time.Sleep(time.Duration(f.ID%2) * 400 * time.Millisecond)
+			reply(answer)
+		})
+		if offerReads(t, s.client, reads, 1); s.calls.Load() > reads*13/10 {
+			t.Errorf("%d reads were sent %d times", reads, s.calls.Load())
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestANodeThatHasStalledIsNotFloodedWithConnections(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		s := startStreaming(t)
+		var plain atomic.Int64
+		end := time.Now().Add(outage)
+		s.set(func(_ net.Conn, _ stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
+			time.Sleep(time.Until(end))
+			reply(run())
+		})
+		s.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if time.Now().Before(end) {
+				plain.Add(1)
+				time.Sleep(time.Until(end))
+			}
+			serve(w, r)
+		})
+		if offerReads(t, s.client, 1000, 1); plain.Load() > 10 {
+			t.Errorf("it was sent %d plain requests, each on a connection of its own", plain.Load())
+		}
+	})
+}
