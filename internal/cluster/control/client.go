@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
+	"github.com/quarrytide/tidemark/internal/system/plug"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -25,6 +26,7 @@ type Client struct {
 	Crew *wait.Crew
 
 	transport  *transport.Transport
+	plug       *plug.Plug      // the transport's
 	candidates func() []string // addresses that may lead, or know who does
 	local      atomic.Pointer[Leader]
 	leader     atomic.Pointer[string] // the address that last answered
@@ -44,7 +46,10 @@ type Client struct {
 
 // NewClient returns a client that searches among the given addresses, of which there is at least one.
 func NewClient(t *transport.Transport, candidates func() []string) *Client {
-	c := &Client{Crew: new(wait.Crew), transport: t, candidates: candidates}
+	c := &Client{Crew: new(wait.Crew), transport: t, plug: new(plug.Plug), candidates: candidates}
+	if t != nil { // a client of a leader in its own process needs none
+		c.plug = t.Plug()
+	}
 	c.leader.Store(new(""))
 	return c
 }
@@ -52,13 +57,27 @@ func NewClient(t *transport.Transport, candidates func() []string) *Client {
 // Call asks the meta leader, until it answers or ctx ends. A refusal is returned as the error.
 // If the request is a change that may have been made, the error's code is OutcomeUnknown.
 func (c *Client) Call(ctx context.Context, req *Request) (Response, error) {
-	addr, hinted, doubt, asked := *c.leader.Load(), false, false, c.Clock.Now()
-	for {
-		resp, err := c.try(ctx, addr, req)
+	first, asked := tried{addr: *c.leader.Load()}, c.Clock.Now()
+	first.resp, first.err = c.try(ctx, first.addr, req)
+	resp, err := c.callAfter(ctx, req, first)
+	if resp.Briefing != nil && (err == nil || resp.Result.Err != nil) {
+		c.told.Store(&toldSilences{resp.Briefing.Silences, asked})
+	}
+	return resp, err
+}
+
+// tried is what came of asking one node.
+type tried struct {
+	addr string
+	resp Response
+	err  error
+}
+
+// callAfter is the rest of [Client.Call], from the end of its first try.
+func (c *Client) callAfter(ctx context.Context, req *Request, first tried) (Response, error) {
+	addr, hinted, doubt := first.addr, false, false
+	for resp, err := first.resp, first.err; ; resp, err = c.try(ctx, addr, req) {
 		if err == nil && !resp.Elsewhere {
-			if resp.Briefing != nil {
-				c.told.Store(&toldSilences{resp.Briefing.Silences, asked})
-			}
 			switch refusal := resp.Result.Err; {
 			case refusal == nil:
 				resp.Repeated = doubt
@@ -125,31 +144,34 @@ func (c *Client) try(ctx context.Context, addr string, req *Request) (resp Respo
 // Patience returns how long one try at a heartbeat, a batch or the state of an export may take just now.
 func (c *Client) Patience() time.Duration { return c.patience.limit() }
 
-// askQuickly waits only for as long as its patience lasts, but times an answer that comes later too.
+// askQuickly is [Client.askThen] that waits.
 func (c *Client) askQuickly(ctx context.Context, addr string, req *Request) (Response, error) {
 	if err := ctx.Err(); err != nil {
 		return Response{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Patience())
-	defer cancel()
-	type outcome struct {
-		resp Response
-		err  error
+	ended := make(chan tried, 1)
+	c.askThen(addr, req, func(resp Response, err error) { ended <- tried{addr, resp, err} })
+	select {
+	case t := <-ended:
+		return t.resp, t.err
+	case <-ctx.Done():
+		return Response{}, ctx.Err()
 	}
-	began, ended := time.Now(), make(chan outcome, 1)
-	c.transport.Go(addr, route.MethodMeta, statemachine.Encode(nil, req), mostPatience, func(body []byte, err error) {
+}
+
+// askThen calls done once, which must not block: with the answer, or when its patience has run out. It times an answer that comes later too.
+func (c *Client) askThen(addr string, req *Request, done func(Response, error)) {
+	body, began := statemachine.Encode(nil, req), time.Now()
+	patience := time.AfterFunc(c.Patience(), func() { done(Response{}, context.DeadlineExceeded) })
+	c.transport.Go(addr, route.MethodMeta, body, mostPatience, func(body []byte, err error) {
 		resp, err := decodeResponse(body, err)
 		if err == nil && !resp.Elsewhere {
 			c.patience.answered(time.Since(began))
 		}
-		ended <- outcome{resp, err}
+		if patience.Stop() {
+			done(resp, err)
+		}
 	})
-	select {
-	case o := <-ended:
-		return o.resp, o.err
-	case <-ctx.Done():
-		return Response{}, ctx.Err()
-	}
 }
 
 func decodeResponse(body []byte, err error) (resp Response, _ error) {
@@ -175,14 +197,19 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 		return
 	}
 	l := c.local.Load()
-	c.Crew.Go(func() {
-		resp := Response{Elsewhere: true}
-		if l != nil {
-			resp = l.serve(l.ctx, &req)
+	respond := func(resp Response) {
+		if !resp.Elsewhere {
+			reply(statemachine.Encode(nil, &resp), nil)
+			return
 		}
-		if resp.Elsewhere {
+		c.Crew.Go(func() { // the caller may hold its replica's lock
 			resp.Leader = guess()
-		}
-		reply(statemachine.Encode(nil, &resp), nil)
-	})
+			reply(statemachine.Encode(nil, &resp), nil)
+		})
+	}
+	if l == nil {
+		respond(Response{Elsewhere: true})
+	} else if !l.tryHear(&req, respond) {
+		c.Crew.Go(func() { respond(l.serve(l.ctx, &req)) })
+	}
 }

@@ -206,15 +206,7 @@ func (l *Leader) submit(command []byte) func(context.Context) (meta.Result, erro
 		err    error
 	}
 	answered := make(chan answer, 1)
-	l.replica.Propose(command, false, func(reply []byte, err error) {
-		var a answer
-		if errors.Is(err, replica.ErrTooLarge) {
-			a.result.Err = base.Errorf(base.TooLarge, "%v", err)
-		} else if a.err = err; err == nil {
-			_, a.err = a.result.UnmarshalMsg(reply)
-		}
-		answered <- a
-	})
+	l.submitThen(command, func(result meta.Result, err error) { answered <- answer{result, err} })
 	return func(ctx context.Context) (meta.Result, error) {
 		select {
 		case a := <-answered:
@@ -223,6 +215,19 @@ func (l *Leader) submit(command []byte) func(context.Context) (meta.Result, erro
 			return meta.Result{}, ctx.Err()
 		}
 	}
+}
+
+// submitThen is [Leader.submit] that gives the result to done, which must not block.
+func (l *Leader) submitThen(command []byte, done func(meta.Result, error)) {
+	l.replica.Propose(command, false, func(reply []byte, err error) {
+		var result meta.Result
+		if errors.Is(err, replica.ErrTooLarge) {
+			result.Err, err = base.Errorf(base.TooLarge, "%v", err), nil
+		} else if err == nil {
+			_, err = result.UnmarshalMsg(reply)
+		}
+		done(result, err)
+	})
 }
 
 // every calls f at intervals until ctx ends.

@@ -41,7 +41,10 @@ type sharedRequest struct {
 
 // share has add put a caller's part in a request that has yet to be sent, and returns the answer to all.
 func (c *Client) share(ctx context.Context, b *batcher, add func(*Request)) (*Response, error) {
-	return c.join(b, add).await(ctx)
+	c.plug.Hold()
+	shared := c.join(b, add)
+	c.plug.Release()
+	return shared.await(ctx)
 }
 
 // join is [Client.share] that does not wait.
@@ -84,16 +87,46 @@ func (c *Client) flush(b *batcher) {
 	if early := gap - time.Since(b.lastSent); early > 0 {
 		if !b.timed {
 			b.timed = true
-			time.AfterFunc(early, func() { then(func() { b.timed = false }) })
+			time.AfterFunc(early, func() {
+				c.plug.Hold()
+				defer c.plug.Release()
+				then(func() { b.timed = false })
+			})
 		}
 		return
 	}
 	shared := b.next
 	b.next, b.underWay, b.lastSent = nil, b.underWay+1, time.Now()
-	c.Crew.Go(func() {
-		shared.resp, shared.err = c.callForBatch(&shared.Request)
+	c.sendBatch(&shared.Request, func(resp Response, err error) {
+		if shared.resp, shared.err = resp, err; err == nil {
+			c.noteBatch(&shared.Request, &shared.resp)
+		}
 		close(shared.done)
 		then(func() { b.underWay-- })
+	})
+}
+
+// sendBatch gives done what [Client.Call] would return, and never from within this call. The first try nearly always works, and needs no goroutine.
+func (c *Client) sendBatch(req *Request, done func(Response, error)) {
+	addr, began, patience := *c.leader.Load(), time.Now(), c.Patience()
+	goOn := func(call func(context.Context, *Request) (Response, error)) {
+		c.Crew.Go(func() {
+			ctx, cancel := context.WithDeadline(context.Background(), began.Add(patience+searchTime))
+			defer cancel()
+			done(call(ctx, req))
+		})
+	}
+	if addr == "" || c.local.Load() != nil {
+		goOn(c.Call)
+		return
+	}
+	c.askThen(addr, req, func(resp Response, err error) {
+		if err == nil && !resp.Elsewhere && resp.Result.Err == nil {
+			done(resp, nil)
+			return
+		}
+		first := &tried{addr, resp, err}
+		goOn(func(ctx context.Context, req *Request) (Response, error) { return c.callAfter(ctx, req, *first) })
 	})
 }
 
@@ -145,11 +178,32 @@ func (l *Leader) hear(ctx context.Context, req *Request) (meta.Result, error) {
 		l.oracleMu.Unlock()
 		return meta.Result{}, err
 	}
-	hearing := l.machine.NewHearing(l.oracle.Term, first, req.Pleas)
-	hearing.Finished = req.Finished
-	await := l.submit(statemachine.Encode(nil, &meta.Command{Hearing: hearing}))
+	await := l.submit(l.hearing(req, first))
 	l.oracleMu.Unlock()
 	result, err := await(ctx)
 	result.TS = first
 	return result, err
+}
+
+// tryHear is [Leader.serve] for a batch of pleas, without a goroutine to wait for the log. It reports false if it would have to wait for the oracle.
+func (l *Leader) tryHear(req *Request, done func(Response)) bool {
+	if req.Pleas == nil || !l.oracleMu.TryLock() {
+		return false
+	}
+	defer l.oracleMu.Unlock()
+	first, ok := l.tryIssueLocked(len(req.Pleas))
+	if ok {
+		l.submitThen(l.hearing(req, first), func(result meta.Result, err error) {
+			result.TS = first
+			done(l.conclude(req, Response{Result: result}, err))
+		})
+	}
+	return ok
+}
+
+// hearing returns the command for a batch of pleas. The caller holds the oracle's lock.
+func (l *Leader) hearing(req *Request, first base.Timestamp) []byte {
+	hearing := l.machine.NewHearing(l.oracle.Term, first, req.Pleas)
+	hearing.Finished = req.Finished
+	return statemachine.Encode(nil, &meta.Command{Hearing: hearing})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
@@ -33,6 +34,31 @@ func TestEachOfManyPleasAndInquiriesGetsItsOwnAnswer(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+// A peer's pleas are mostly heard on the link's reader, which must not wait for the oracle.
+func TestAPeersPleasAreHeardInOrderWhetherTheOracleIsFreeOrNot(t *testing.T) {
+	r, c := newLeaderRig(t), NewClient(nil, nil)
+	r.oracle.Term = r.replica.Leadership().Term
+	c.local.Store(r.Leader)
+	var last base.Timestamp
+	for serial, busy := range []bool{false, false, true, false} { // the first has to raise the ceiling
+		plea := meta.Plea{Txn: ranges.TxnID{Serial: uint64(serial), Began: 1}, Commit: true, Catalog: r.catalogVersion()}
+		answers := make(chan Response, 1)
+		if busy {
+			r.oracleMu.Lock()
+		}
+		c.Serve(statemachine.Encode(nil, &Request{Pleas: []meta.Plea{plea}}),
+			func(body []byte, err error) { answers <- must.Get(decodeResponse(body, err)) }, func() string { return "" })
+		if busy {
+			r.oracleMu.Unlock()
+		}
+		got := (<-answers).Result
+		if len(got.Rulings) != 1 || got.Rulings[0].TS != got.TS || got.TS <= last {
+			t.Fatalf("plea %d got %+v, after a commit at %d", serial, got, last)
+		}
+		last = got.TS
+	}
 }
 
 func TestAPleaSaysWhetherAnotherCopyMayBeHeard(t *testing.T) {

@@ -35,6 +35,11 @@ func (l *Leader) answer(ctx context.Context, req *Request) Response {
 		}
 		l.Logger.Error("could not answer a request", "error", p)
 	}
+	return l.conclude(req, resp, err)
+}
+
+// conclude completes the answer to a request that has been carried out, or has failed.
+func (l *Leader) conclude(req *Request, resp Response, err error) Response {
 	if err != nil || l.stopped.Load() {
 		return Response{Elsewhere: true, Begun: req.Pleas != nil || req.changes() && l.now() != 0}
 	}

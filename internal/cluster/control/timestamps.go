@@ -71,20 +71,13 @@ func (c *Client) AskRevocations() func(context.Context) error {
 	}
 }
 
-// callForBatch asks the meta leader, and keeps what its answer says of the time, the catalog and the timestamps.
-func (c *Client) callForBatch(req *Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.Patience()+searchTime)
-	defer cancel()
-	resp, err := c.Call(ctx, req)
-	if err != nil {
-		return resp, err
-	}
+// noteBatch keeps what the answer to a batch says of the time, the catalog and the timestamps.
+func (c *Client) noteBatch(req *Request, resp *Response) {
 	raise(&c.revoked, uint64(resp.Revoked))
 	raise(&c.logged, uint64(resp.Logged))
 	if issued := req.Timestamps + len(req.Pleas); issued > 0 {
 		c.last.Store(uint64(resp.Result.TS) + uint64(issued) - 1)
 	}
-	return resp, nil
 }
 
 // raise is for answers that may come in any order.
@@ -102,13 +95,18 @@ func (l *Leader) issue(ctx context.Context, n int) (base.Timestamp, error) {
 }
 
 func (l *Leader) issueLocked(ctx context.Context, n int) (base.Timestamp, error) {
-	l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
 	for {
-		if first, ok := l.oracle.Issue(l.machine.Window(), n); ok {
+		if first, ok := l.tryIssueLocked(n); ok {
 			return first, nil
 		}
 		if _, err := l.propose(ctx, &meta.Command{RaiseCeiling: true}); err != nil || !l.leads() {
 			return 0, errDeposed
 		}
 	}
+}
+
+// tryIssueLocked reports false if the ceiling must be raised first.
+func (l *Leader) tryIssueLocked(n int) (base.Timestamp, bool) {
+	l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
+	return l.oracle.Issue(l.machine.Window(), n)
 }
