@@ -37,7 +37,7 @@ func (r *Replica) follow(entries []raftpb.Entry) {
 		return
 	}
 	for i := range entries {
-		r.applyEntry(&entries[i])
+		r.applyEntry(&entries[i], func() {})
 	}
 	r.saveIfLarge()
 	r.progress.Store(r.applied.Index)

@@ -85,11 +85,15 @@ func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
 func (h *Host) SavedStateBytes() uint64 { return h.stateBytes.Load() }
 
 // saveIfLarge saves a buffer that has reached saveBytes. The caller holds r.mu.
-// While the state is large it waits for more, or each wide row would cost a copy of all the rows that are prepared.
 func (r *Replica) saveIfLarge() {
-	if r.buffer.Bytes() >= max(r.host.Memory.Count(saveBytes), r.stateBytes/2) {
+	if r.bufferIsLarge() {
 		r.saveIfRoom()
 	}
+}
+
+// bufferIsLarge waits for more while the state is large, or each wide row would cost a copy of all the rows that are prepared.
+func (r *Replica) bufferIsLarge() bool {
+	return r.buffer.Bytes() >= max(r.host.Memory.Count(saveBytes), r.stateBytes/2)
 }
 
 // saveIfOlder calls save if something has waited for longer than age, and returns the index that is saved.
