@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	maxKeptBuffer  = 512 << 10
 	readBufferSize = 16 << 10 // one TLS record
+	// Messages of up to mostLentBytes share one buffer.
+	mostLentBytes = 16 << 10
 	// mostFlushBytes is the most that a goroutine writes in passing. More is left to the link's writer.
 	mostFlushBytes = 32 << 10
 	// mostSealedBytes bounds what is encrypted for one system call, so that a long batch begins to arrive at once.
@@ -230,6 +233,7 @@ func (l *link) setPlugged(plugged bool) {
 func (l *link) read(c *conn) error {
 	r := bufio.NewReaderSize(c.stream, readBufferSize)
 	var parts assembly
+	var lent []byte
 	for {
 		if r.Buffered() < headerSize {
 			l.setPlugged(false)
@@ -239,7 +243,10 @@ func (l *link) read(c *conn) error {
 			return err
 		}
 		var body []byte
-		if h.kind != kindPart {
+		if h.kind == kindMessage && size <= mostLentBytes {
+			lent = slices.Grow(lent[:0], size)
+			body = lent[:size]
+		} else if h.kind != kindPart {
 			body = make([]byte, size)
 		} else if body, err = parts.room(size); err != nil {
 			return err

@@ -204,8 +204,8 @@ func New(cfg Config) (*Transport, error) {
 }
 
 // Handle sets the handler of a method. It runs on the connection's reader, so it must not block.
-// It owns body. It calls reply once, from any goroutine; reply copies what it is given, and is nil
-// for a one-way message.
+// It owns a request's body, and calls reply once, from any goroutine; reply copies what it is given.
+// For a one-way message, reply is nil, and body is valid only until the handler returns.
 func (t *Transport) Handle(m Method, h func(body []byte, reply func([]byte, error))) {
 	t.handlers[m].Store(&h)
 }

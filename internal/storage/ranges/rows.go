@@ -47,18 +47,23 @@ func (r *Range) floor(v Version) base.Timestamp {
 	return max(v.TS, r.state.LastSeal)
 }
 
-// evaluate returns the row that w makes of old, or why it cannot be applied.
-func (r *Range) evaluate(w *Write, old Version) (schema.Row, *base.Error) {
+// check returns why w cannot be applied to old, or else appends the sums that it makes.
+func (r *Range) check(sums []columnSum, w *Write, old Version) ([]columnSum, *base.Error) {
 	if w.IfVersion != nil && *w.IfVersion != old.TS {
 		return nil, base.Errorf(base.ConditionFailed, "%s has version %s, not %s",
 			describe(r.table, w.Key), old.TS, *w.IfVersion)
 	}
-	row, failure := addAll(r.table, w.Key, old.Row, w.Adds)
+	return appendSums(sums, r.table, w.Key, old.Row, w.Adds)
+}
+
+// evaluate returns the row that w makes of old, or why it cannot be applied.
+func (r *Range) evaluate(w *Write, old Version) (schema.Row, *base.Error) {
+	sums, failure := r.check(make([]columnSum, 0, usualSums), w, old)
 	switch {
 	case failure != nil:
 		return nil, failure
 	case !w.Replace:
-		return row, nil
+		return withSums(r.table, old.Row, sums), nil
 	case len(w.Row) == 0:
 		return nil, nil
 	}
@@ -72,26 +77,38 @@ func (a Add) To(table *schema.Table, key base.Key, row schema.Row) (schema.Row, 
 
 // addAll makes additions in order. It copies the row once for each column, since one write may add thousands of times to a long row.
 func addAll(table *schema.Table, key base.Key, row schema.Row, adds []Add) (schema.Row, *base.Error) {
-	type sum struct {
-		column int
-		value  schema.Number
+	sums, failure := appendSums(make([]columnSum, 0, usualSums), table, key, row, adds)
+	if failure != nil {
+		return nil, failure
 	}
-	sums := make([]sum, 0, 4)
+	return withSums(table, row, sums), nil
+}
+
+// columnSum is the value that some additions leave in a column.
+type columnSum struct {
+	column int
+	value  schema.Number
+}
+
+// usualSums of them fit on the stack.
+const usualSums = 4
+
+func appendSums(sums []columnSum, table *schema.Table, key base.Key, row schema.Row, adds []Add) ([]columnSum, *base.Error) {
 	for _, a := range adds {
 		if len(row) == 0 {
 			return nil, base.Errorf(base.ConditionFailed, "cannot add to %s: it does not exist", describe(table, key))
 		}
-		fail := func(code base.Code, why string) (schema.Row, *base.Error) {
+		fail := func(code base.Code, why string) ([]columnSum, *base.Error) {
 			return nil, base.Errorf(code, "cannot add to column %q of %s: %s",
 				table.Definition().Columns[a.Column].Name, describe(table, key), why)
 		}
-		i := slices.IndexFunc(sums, func(s sum) bool { return s.column == a.Column })
+		i := slices.IndexFunc(sums, func(s columnSum) bool { return s.column == a.Column })
 		if i < 0 {
 			value, ok := table.Number(row, a.Column)
 			if !ok {
 				return fail(base.ConditionFailed, "it is null")
 			}
-			i, sums = len(sums), append(sums, sum{a.Column, value})
+			i, sums = len(sums), append(sums, columnSum{a.Column, value})
 		}
 		var fits bool
 		if sums[i].value, fits = table.Sum(a.Column, sums[i].value, a.Delta); !fits {
@@ -101,10 +118,14 @@ func addAll(table *schema.Table, key base.Key, row schema.Row, adds []Add) (sche
 			return fail(base.ConditionFailed, `the sum would be below its "min"`)
 		}
 	}
+	return sums, nil
+}
+
+func withSums(table *schema.Table, row schema.Row, sums []columnSum) schema.Row {
 	for _, s := range sums {
 		row = table.WithNumber(row, s.column, s.value)
 	}
-	return row, nil
+	return row
 }
 
 func describe(table *schema.Table, key base.Key) string {
