@@ -68,6 +68,7 @@ type Governor struct {
 	sawTraffic          atomic.Bool // in this period
 	refused             atomic.Bool // a write was refused in this period
 	limited             atomic.Bool
+	measureUntil        atomic.Pointer[time.Time]
 	shared              atomic.Uint32 // a [Sharing]
 	writeBytes          atomic.Int64
 	report              atomic.Pointer[Report]
@@ -88,6 +89,7 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g.repairOut, g.repairIn = rate.NewLimiter(repairRate, repairBurst), rate.NewLimiter(repairRate, repairBurst)
 	g.standIn = rate.NewLimiter(repairRate, repairBurst)
 	g.writeBytes.Store(MaxWrite)
+	g.measureUntil.Store(new(time.Time))
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
 		g.streams = &streams{parties: map[Party]*partyStreams{}}
@@ -173,6 +175,9 @@ func (g *Governor) NoteTraffic() {
 		g.sawTraffic.Store(true)
 	}
 }
+
+// KeepMeasuring has the node's stalls measured for a while, as under live traffic, but holds no work back.
+func (g *Governor) KeepMeasuring() { g.measureUntil.Store(new(time.Now().Add(liveFor))) }
 
 // Refused says that a write was turned away because its leader cannot keep up.
 func (g *Governor) Refused() {
@@ -261,7 +266,7 @@ func (g *Governor) probe(ctx context.Context) {
 	alarm := g.machine.NewAlarm()
 	defer alarm.Close()
 	for ctx.Err() == nil {
-		if !g.Limited() {
+		if !g.Limited() && time.Now().After(*g.measureUntil.Load()) {
 			_ = wait.For(ctx, period) // the loop looks at ctx
 			continue
 		}

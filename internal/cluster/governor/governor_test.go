@@ -38,3 +38,12 @@ func TestSendingGoesOnBesideLiveTraffic(t *testing.T) {
 	must.Equal(t, "the error", err, nil)
 	must.Equal(t, "the bytes sent", sent, 3*MaxWrite)
 }
+
+func TestMeasuringStallsHoldsNoWorkBack(t *testing.T) {
+	g := Start(t.Context(), Config{})
+	for g.Report().Stall == 0 {
+		g.KeepMeasuring()
+		time.Sleep(period)
+	}
+	must.Equal(t, "the share of background work", g.Report().Share, unlimited)
+}

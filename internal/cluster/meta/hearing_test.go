@@ -57,7 +57,7 @@ func TestACommitIsKeptUntilItIsFinishedOrSwept(t *testing.T) {
 func TestAnAbortSendsNoInquiryToTheStore(t *testing.T) {
 	r, aborted, open := newRig(t), pleaFor(1).Txn, pleaFor(2).Txn
 	r.plead(10, Plea{Txn: aborted})
-	r.Machine.store = nil
+	r.store = nil
 	must.Equal(t, "the verdicts", r.Inquire([]ranges.TxnID{aborted, open}).Verdicts, []ranges.Verdict{{Txn: aborted}, {Txn: open}})
 }
 

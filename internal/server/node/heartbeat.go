@@ -145,7 +145,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		m.writes.ShareLeaders(coordinators)
 	}
 	if view := n.briefing.view.Load(); view != nil && view.IsSlow(m.host.Node) {
-		n.governor.NoteTraffic() // or it would stop measuring once it leads nothing, and seem to have recovered
+		n.governor.KeepMeasuring() // or it would seem to have recovered once it leads nothing
 	}
 	n.book.SetDown(b.Down)
 	if b.Outages != nil {
