@@ -34,11 +34,11 @@ type packer struct {
 	// zstdLost says that the values are picked from some for which zstd did not win, so that it need not be sampled again.
 	zstdLost bool
 
-	zstd      *zstd.Encoder
-	frame     bytes.Buffer
-	huffman   huff0.Scratch
-	plane     []byte
-	numbering numbering
+	zstd          *zstd.Encoder
+	frame         bytes.Buffer
+	huffman       huff0.Scratch
+	plane, planes []byte
+	numbering     numbering
 	// These have what is made for the column that is being packed, so that a block leaves little garbage.
 	scratch     arena[int64]
 	textScratch arena[byte]

@@ -1,7 +1,6 @@
 package columns
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/klauspost/compress/huff0"
@@ -62,22 +61,30 @@ func (p *packer) zstdMayWin(data []byte, size int) bool {
 		return !p.zstdLost
 	}
 	p.worked(planeSample / 8)
-	return repeats(middle(data, planeSample), 8*size/len(data)) && (len(data) <= 2*planeSample || p.estimateZstd(data, planeSample) < size)
+	sample := middle(data, planeSample)
+	if size >= len(data) { // bytes that are so even have no phrase that is common all through
+		sample = middle(data, planeSample/4)
+	}
+	const referenceBytes = 3
+	return repeats(sample, min(referenceBytes*len(data)/min(size, len(data))+1, len(sample)/8)) &&
+		(len(data) <= 2*planeSample || p.estimateZstd(data, planeSample) < size)
 }
 
-// repeats reports whether a sixteenth of a sample has been seen before in it, in stretches long enough to be worth a reference
-// when a byte otherwise takes about byteBits. It takes a tenth of the time that zstd would.
-func repeats(sample []byte, byteBits int) bool {
-	const referenceBits, tableBits = 24, 11
+// repeats reports whether a sixteenth of a sample has been seen before in it, in stretches of some length. It takes a tenth of the time that zstd would.
+func repeats(sample []byte, stretch int) bool {
+	const tableBits = 11
 	var seen [1 << tableBits]uint32
-	unused, missing := 64-8*min(referenceBits/max(byteBits, 1)+1, 8), len(sample)/16
-	for ; len(sample) >= 8; sample = sample[1:] {
-		hash := binary.LittleEndian.Uint64(sample) << (unused & 63) >> (unused & 63) * goldenRatio
-		slot, mark := &seen[hash>>(64-tableBits)], uint32(hash>>(32-tableBits))
+	hash, oldest, missing := uint64(0), uint64(1), len(sample)/16
+	for _, b := range sample[:stretch] {
+		hash, oldest = hash*goldenRatio+uint64(b), oldest*goldenRatio
+	}
+	for i, b := range sample[stretch:] {
+		mixed := hash * goldenRatio
+		slot, mark := &seen[mixed>>(64-tableBits)], uint32(mixed>>(32-tableBits))
 		if *slot == mark {
 			missing--
 		}
-		*slot = mark
+		*slot, hash = mark, mixed+(uint64(b)-oldest*uint64(sample[i]))
 	}
 	return missing < 0
 }

@@ -96,17 +96,35 @@ func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 	}
 	width := (bits.Len64(most) + 7) / 8
 	dst = append(binary.AppendUvarint(binary.AppendVarint(dst, least), step), byte(width))
-	for shift := 0; shift < 8*width; shift += 8 {
-		p.plane = slices.Grow(p.plane[:0], len(values))
-		for some := range p.steps(values, 16) {
-			p.plane = appendPlane(p.plane, some, least, shift)
-		}
-		dst = p.appendBytes(dst, p.plane, sampled)
+	p.planes = resized(p.planes, 8*len(values))
+	at := 0
+	for some := range p.steps(values, 8) {
+		splitPlanes(p.planes[at:], len(values), some, least, width)
+		at += len(some)
+	}
+	for plane := range slices.Chunk(p.planes[:width*len(values)], len(values)) {
+		dst = p.appendBytes(dst, plane, sampled)
 	}
 	return dst
 }
 
-// bounds and appendPlane are kept apart so that their few variables stay in registers.
+// splitPlanes writes at least width of the offsets' eight planes, which begin stride bytes apart.
+func splitPlanes(planes []byte, stride int, values []int64, least int64, width int) {
+	for ; width > 2 && len(values) >= 8; planes, values = planes[8:], values[8:] {
+		offset := func(i int) uint64 { return uint64(values[i] - least) }
+		var words [8]uint64
+		words[0], words[1], words[2], words[3], words[4], words[5], words[6], words[7] = transpose(
+			offset(0), offset(1), offset(2), offset(3), offset(4), offset(5), offset(6), offset(7))
+		for i, at := 0, 0; i < width; i, at = i+1, at+stride {
+			binary.LittleEndian.PutUint64(planes[at:at+8:at+8], words[i&7])
+		}
+	}
+	for i := 0; i < width && len(values) > 0; i += 2 {
+		splitTwo(planes[i*stride:], planes[(i+1)*stride:], values, least, 8*i)
+	}
+}
+
+// bounds and splitTwo are kept apart so that their few variables stay in registers.
 //
 //go:noinline
 func bounds(values []int64, least, greatest int64) (_, _ int64) {
@@ -117,12 +135,12 @@ func bounds(values []int64, least, greatest int64) (_, _ int64) {
 }
 
 //go:noinline
-func appendPlane(plane []byte, values []int64, least int64, shift int) []byte {
-	added := plane[len(plane):][:len(values)]
+func splitTwo(low, high []byte, values []int64, least int64, shift int) {
+	low, high = low[:len(values)], high[:len(values)]
 	for i, v := range values {
-		added[i] = byte((v - least) >> (shift & 63))
+		offset := (v - least) >> (shift & 63)
+		low[i], high[i] = byte(offset), byte(offset>>8)
 	}
-	return plane[:len(plane)+len(values)]
 }
 
 // commonStep returns the greatest common divisor of the values' offsets.

@@ -30,6 +30,11 @@ func keyOfWord(text *word, n int) key {
 // These are mixed into a key's halves, which are then multiplied. No word has either, so neither factor is zero.
 const lowSeed, highSeed = 0xff51afd7ed558ccd, 0xc4ceb9fe1a85ec53
 
+func (k key) hash() uint64 {
+	high, low := bits.Mul64(k.low^lowSeed, k.high^highSeed)
+	return (high ^ low) * goldenRatio >> 32
+}
+
 // numbering numbers distinct keys in the order of their first use. Go's map takes five times as long.
 type numbering struct {
 	distinct []key
@@ -55,8 +60,7 @@ func (n *numbering) resize(keys int) {
 
 // slotOf returns the slot that a key has, or else the empty one that it should take.
 func slotOf(slots []uint32, distinct []key, k key) *uint32 {
-	high, low := bits.Mul64(k.low^lowSeed, k.high^highSeed)
-	for at := (high ^ low) * goldenRatio >> 32; ; at++ {
+	for at := k.hash(); ; at++ {
 		if slot := &slots[at&uint64(len(slots)-1)]; *slot == 0 || distinct[*slot-1] == k {
 			return slot
 		}
@@ -72,16 +76,33 @@ func (n *numbering) add(keys []key) {
 	}
 	at := len(n.indexes)
 	n.indexes = slices.Grow(n.indexes, len(keys))[:at+len(keys)]
-	slots, distinct, indexes := n.slots, n.distinct, n.indexes[at:]
-	for i, k := range keys {
-		slot := slotOf(slots, distinct, k)
+	count := len(n.distinct)
+	distinct, indexes := slices.Grow(n.distinct, len(keys))[:count+len(keys)], n.indexes[at:]
+	var missed [keyBatch]uint16
+	for _, i := range missed[:findKnown(n.slots, distinct, keys, indexes, &missed)] {
+		slot := slotOf(n.slots, distinct, keys[i])
 		if *slot == 0 {
-			distinct = append(distinct, k)
-			*slot = uint32(len(distinct))
+			distinct[count] = keys[i]
+			count++
+			*slot = uint32(count)
 		}
 		indexes[i] = int64(*slot - 1)
 	}
-	n.distinct = distinct
+	n.distinct = distinct[:count]
+}
+
+// findKnown numbers the keys that are in the first slots that they could have, lists the others, and returns how many those are.
+// It does not branch, so the processor waits for many slots at once.
+func findKnown(slots []uint32, distinct, keys []key, indexes []int64, missed *[keyBatch]uint16) (count uint64) {
+	indexes = indexes[:len(keys)]
+	for i, k := range keys {
+		index := int64(slots[k.hash()&uint64(len(slots)-1)]) - 1
+		found := &distinct[index&^(index>>63)]
+		differ := (found.low ^ k.low) | (found.high ^ k.high) | uint64(index>>63)
+		indexes[i], missed[count%keyBatch] = index, uint16(i)
+		count += (differ | -differ) >> 63
+	}
+	return count
 }
 
 // numberValues numbers a column's values, whose keys fill makes a batch at a time.
@@ -179,28 +200,39 @@ func (p *packer) alphabetical(t texts) []int64 {
 
 // radixSort returns entries in the order of their bits as unsigned numbers, ignoring the lowest ignoredBits. It overwrites them.
 func (p *packer) radixSort(entries []int64, ignoredBits int) []int64 {
+	var counts [8][256]int32
+	for _, v := range entries {
+		counts[0][byte(v)]++
+		counts[1][byte(v>>8)]++
+		counts[2][byte(v>>16)]++
+		counts[3][byte(v>>24)]++
+		counts[4][byte(v>>32)]++
+		counts[5][byte(v>>40)]++
+		counts[6][byte(v>>48)]++
+		counts[7][byte(v>>56)]++
+	}
 	spare := p.scratch.take(len(entries))
 	for shift := ignoredBits; shift < 64; shift += 8 {
-		sortByByte(spare, entries, shift)
-		entries, spare = spare, entries
+		if !slices.Contains(counts[shift/8][:], int32(len(entries))) { // or all have the same byte there
+			sortByByte(spare, entries, shift, &counts[shift/8])
+			entries, spare = spare, entries
+		}
 		p.worked(len(entries) / 2)
 	}
 	return entries
 }
 
-// sortByByte is one stable pass of a radix sort.
-func sortByByte(to, from []int64, shift int) {
-	var next [256]int32
-	for _, v := range from {
-		next[byte(v>>(shift&63))]++
-	}
+// sortByByte is one stable pass of a radix sort. It is given how many have each byte, and overwrites that.
+//
+//go:noinline
+func sortByByte(to, from []int64, shift int, next *[256]int32) {
 	var at int32
 	for b, count := range next {
 		next[b], at = at, at+count
 	}
 	for _, v := range from {
-		b := byte(v >> (shift & 63))
-		to[next[b]] = v
-		next[b]++
+		place := &next[byte(v>>(shift&63))]
+		at := *place
+		*place, to[at] = at+1, v
 	}
 }

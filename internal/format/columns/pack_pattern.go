@@ -80,15 +80,21 @@ func (p *packer) digitGroups(t texts, holes []int, values *[256]byte) (groups []
 	return groups, true
 }
 
+// readNumbers is given padded strings. It always reads sixteen digits, so that it needs no loop over them, and drops those that are too many.
 func readNumbers(numbers []int64, data []byte, length int, holes []int, values *[256]byte) (ok bool) {
-	var seen byte
+	var places [numberDigits]byte
+	for i := range places {
+		places[i] = byte(holes[min(i, len(holes)-1)])
+	}
+	seen, surplus := uint64(0), 4*(numberDigits-len(holes))
 	for i := range numbers {
-		text, number := data[i*length:], int64(0)
-		for _, j := range holes {
-			value := values[text[j]]
-			number, seen = number<<4|int64(value), seen|value
+		text := (*[textPadding]byte)(data[i*length : i*length+textPadding])
+		four := func(at int) uint64 {
+			a, b, c, d := uint64(values[text[places[at]]]), uint64(values[text[places[at+1]]]), uint64(values[text[places[at+2]]]), uint64(values[text[places[at+3]]])
+			seen |= a | b | c | d
+			return a<<12 | b<<8 | c<<4 | d
 		}
-		numbers[i] = number
+		numbers[i] = int64((four(0)<<48 | four(4)<<32 | four(8)<<16 | four(12)) >> (surplus & 63))
 	}
 	return seen < 16
 }

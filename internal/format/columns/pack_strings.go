@@ -15,8 +15,8 @@ type texts struct {
 	ends []int64
 }
 
-// textPadding is the room after a run of strings, for loads that read a little past its end.
-const textPadding = 64
+// textPadding is the room after a run of strings, for loads that read a little past its end. So any byte is a place in a string.
+const textPadding = 256
 
 // newTexts returns room for count strings, of the given bytes in all. It lasts until the next column.
 func (p *packer) newTexts(count, bytes int) texts {
@@ -24,7 +24,12 @@ func (p *packer) newTexts(count, bytes int) texts {
 }
 
 func (t *texts) add(text []byte) {
-	t.data = append(t.data, text...)
+	if at := len(t.data); len(text) <= len(word{}) && cap(text) >= len(word{}) { // which spares a call
+		*(*word)(t.data[at : at+len(word{})]) = word(text[:len(word{})])
+		t.data = t.data[:at+len(text)]
+	} else {
+		t.data = append(t.data, text...)
+	}
 	t.ends = append(t.ends, int64(len(t.data)))
 }
 
