@@ -58,7 +58,7 @@ func (p *packer) appendPacked(dst, data []byte, use zstdUse) []byte {
 // zstdMayWin judges from a sample of data whether zstd may beat Huffman codes, which took size bytes.
 func (p *packer) zstdMayWin(data []byte, size int) bool {
 	if len(data) <= leastSampled || p.zstdLost {
-		return !p.zstdLost
+		return !p.zstdLost && !looksRandom(data)
 	}
 	p.worked(planeSample / 8)
 	sample := middle(data, planeSample)
@@ -110,7 +110,10 @@ func looksRandom(data []byte) bool {
 		equal += int(seen[data[i]])
 		seen[data[i]]++
 	}
-	return n >= samples/4 && 9*len(seen)*equal < 10*n*(n-1)/2
+	if n < samples/4 { // the table then costs more than a slight unevenness saves
+		return 2*len(seen)*equal < 3*n*(n-1)/2
+	}
+	return 9*len(seen)*equal < 10*n*(n-1)/2
 }
 
 func (p *packer) appendHuffman(dst, data []byte) []byte {
