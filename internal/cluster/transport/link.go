@@ -141,10 +141,12 @@ func (l *link) run() {
 		l.close(errSuperseded)
 	}
 	c.socket.cork()
+	onPoller := c.socket.detach()
 	l.endTurn(anyone)
 	var writer sync.WaitGroup
 	writer.Go(func() { l.close(l.write(c)) })
-	err := l.read(c)
+	var err error
+	onPoller(func() { err = l.read(c) })
 	l.setPlugged(false)
 	l.close(err)
 	writer.Wait()
