@@ -141,12 +141,10 @@ func (l *link) run() {
 		l.close(errSuperseded)
 	}
 	c.socket.cork()
-	onPoller := c.socket.detach()
 	l.endTurn(anyone)
 	var writer sync.WaitGroup
 	writer.Go(func() { l.close(l.write(c)) })
-	var err error
-	onPoller(func() { err = l.read(c) })
+	err := l.read(c)
 	l.setPlugged(false)
 	l.close(err)
 	writer.Wait()

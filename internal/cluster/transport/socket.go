@@ -61,11 +61,7 @@ func (s *socket) tryFlush() bool {
 	s.outgoing, s.buf = s.buf, reuse(s.outgoing)
 	s.mu.Unlock()
 	s.count(s.outgoing)
-	if c, ok := s.Conn.(*loopConn); ok {
-		s.unsent = s.outgoing[c.try(s.outgoing):]
-	} else {
-		s.unsent = s.outgoing[rawconn.TryWrite(s.Conn, s.outgoing):]
-	}
+	s.unsent = s.outgoing[rawconn.TryWrite(s.Conn, s.outgoing):]
 	return len(s.unsent) == 0
 }
 
