@@ -45,7 +45,6 @@ type group struct {
 	invitedAt  time.Duration
 
 	gathered      gathered
-	deferred      []raftpb.Message
 	held          held
 	confirmations confirmations
 	promise       promise
@@ -192,7 +191,6 @@ func (g *group) contradicts(m *message) bool {
 func (g *group) tick(diskStalled bool) {
 	g.unthrottle()
 	g.tickGathered()
-	g.sendDeferred()
 	if g.forked {
 		return
 	}
@@ -301,9 +299,6 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
-		if g.defers(m) {
-			return
-		}
 		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural {
 			g.trimProbe(m)
 			g.withholdCommit(m)
