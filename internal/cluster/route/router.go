@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 type Router struct {
 	Map     *Map
 	Outages Outages
+	// Crew may be replaced before the first call. It runs the reads that have to wait, whose lookups need a deep stack.
+	Crew *wait.Crew
 	// OnRound, if set, is told how long a leader took to answer a transaction's first command, which waits for Raft and for no other transaction.
 	OnRound func(leader base.NodeID, of base.RangeID, took time.Duration)
 
@@ -46,7 +49,7 @@ type Router struct {
 // New returns a router.
 func New(ranges *Map, host *replica.Host, book *Book) *Router {
 	return &Router{
-		Map: ranges, host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
+		Map: ranges, Crew: new(wait.Crew), host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
 		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(lookSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
 	}
 }

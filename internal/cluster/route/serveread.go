@@ -149,7 +149,7 @@ func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance,
 			return
 		}
 	}
-	go func() {
+	r.Crew.Go(func() {
 		if !confirmed {
 			c, confirmed = r.confirm(rep)
 		}
@@ -160,7 +160,7 @@ func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance,
 		}
 		defer r.reading.Release(1)
 		done(contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, true) }))
-	}()
+	})
 }
 
 // takeReadSlot gives up soon, so that a busy leader's callers wait at their own nodes.

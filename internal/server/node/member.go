@@ -71,7 +71,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	context.AfterFunc(n.life, m.host.Close)
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.writes = admission.NewWrites()
-	m.router.OnRound = m.writes.Answered
+	m.router.OnRound, m.router.Crew = m.writes.Answered, wait.NewCrew(n.life)
 	m.coordinator = txn.NewCoordinator(id.Node, m)
 	m.keeper = upkeep.New(upkeep.Config{
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
