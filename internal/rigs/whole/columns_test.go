@@ -258,3 +258,22 @@ func TestARangeIsRecoveredFromACopyThatNeverHeardOfAChange(t *testing.T) {
 		n.mustHold(n.export(""), laterNote)
 	})
 }
+
+func TestEveryNodeShowsAnAddedColumnOnceThatIsAnswered(t *testing.T) {
+	Run(t, Options{Storage: 5}, func(c *Cluster) {
+		c.addCounter("counter")
+		c.AwaitWhole()
+		oracle := c.Oracle()
+		behind := Without(c.holdersOf("counter"), oracle)[:2]
+		c.Isolate(behind...)
+		read := func() (row map[string]any) {
+			var answer struct{ Row map[string]any }
+			_ = behind[0].Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", &answer) // it may refuse
+			return answer.Row
+		}
+		c.check(oracle.Call(http.MethodPatch, "/v1/tables/counter", string(must.Get(json.Marshal(addMemo))), nil))
+		if row := read(); len(row) == 2 {
+			c.Fatalf("%v serves %v", behind[0], row)
+		}
+	})
+}

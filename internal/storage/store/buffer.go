@@ -211,7 +211,7 @@ func skipping(cleared []statemachine.Interval, yield func(key, value []byte) boo
 	return func(key, value []byte) bool { return covers(cleared, string(key)) || yield(key, value) }
 }
 
-// Shred implements [statemachine.Shredder]. The interval is compacted as a deleted one is that has been filled again.
+// Shred implements [statemachine.Shredder].
 func (b *Buffer) Shred(in statemachine.Interval) { b.shredded = append(b.shredded, in) }
 
 // Bytes returns roughly how much is buffered.
@@ -257,7 +257,7 @@ func (b *Buffer) Commit() {
 	s.committed(deleted, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(deleted)
-	s.reclaimer.note(b.shredded)
+	s.reclaimer.shred(b.shredded)
 	s.sweeper.note(marked)
 	if b.history > 0 {
 		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})

@@ -50,12 +50,14 @@ type reclaimer struct {
 	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
 	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
 
-	mu    sync.Mutex
-	fresh []statemachine.Interval
-	taken []deletion // by the loop, which is gathering or freeing them
-	left  []deletion // not worth freeing when the loop last looked
+	mu     sync.Mutex
+	fresh  []statemachine.Interval
+	shreds []statemachine.Interval // those of fresh that must be compacted, however little that frees
+	taken  []deletion              // by the loop, which is gathering or freeing them
+	left   []deletion              // not worth freeing when the loop last looked
 
 	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
+	owed    []statemachine.Interval // the shreds among those
 	// mostGain has the bytes that each waiting deletion can have covered. Records that are written into its interval later are no gain.
 	mostGain map[statemachine.Interval]int64
 }
@@ -65,6 +67,8 @@ type stretch struct {
 	statemachine.Interval
 	deleted []statemachine.Interval
 }
+
+func (s stretch) covers(in statemachine.Interval) bool { return s.Start <= in.Start && in.End <= s.End }
 
 func newReclaimer(s *Store, unit int64) *reclaimer {
 	return &reclaimer{
@@ -91,6 +95,16 @@ func (r *reclaimer) note(deleted []statemachine.Interval) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.fresh = append(r.fresh, deleted...)
+		r.nudge()
+	}
+}
+
+// shred takes intervals whose records have been overwritten, and whose former values must leave the disk.
+func (r *reclaimer) shred(overwritten []statemachine.Interval) {
+	if len(overwritten) > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.fresh, r.shreds = append(r.fresh, overwritten...), append(r.shreds, overwritten...)
 		r.nudge()
 	}
 }
@@ -169,6 +183,8 @@ func (r *reclaimer) round(ctx context.Context) {
 			r.waiting = append(r.waiting, s.deleted...)
 		} else if failed = r.compact(ctx, s.Interval) != nil; failed {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
+		} else {
+			r.owed = slices.DeleteFunc(r.owed, s.covers)
 		}
 	}
 	r.publish(nil, r.waiting)
@@ -272,6 +288,7 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		r.mu.Lock()
 		fresh := r.fresh
 		r.fresh, r.taken = nil, append(r.taken, unmeasured(fresh)...)
+		r.owed, r.shreds = append(r.owed, r.shreds...), nil
 		r.mu.Unlock()
 		for _, in := range fresh {
 			delete(r.mostGain, in) // the same interval has been deleted again
@@ -310,7 +327,7 @@ func (r *reclaimer) gain(s stretch, sizeOf func(statemachine.Interval) int64) (g
 }
 
 func (r *reclaimer) worthwhile(s stretch) bool {
-	if len(s.deleted) > maxDeletions {
+	if len(s.deleted) > maxDeletions || slices.ContainsFunc(r.owed, s.covers) {
 		return true
 	}
 	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))

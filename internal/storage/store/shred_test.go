@@ -2,8 +2,12 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func TestShreddedValuesLeaveAnIdleDisk(t *testing.T) {
@@ -11,10 +15,17 @@ func TestShreddedValuesLeaveAnIdleDisk(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	storeRecords(t, s)
 	b := s.NewBuffer()
-	for i := range records {
+	const few = records / 50
+	for i := range few {
 		b.Set(recordKey(i), []byte("short"))
 	}
-	b.Shred(spaceOf('h'))
+	want := s.DiskBytes('h') - few*recordBytes*9/10
+	b.Shred(statemachine.Interval{Start: recordKey(0), End: recordKey(few)})
 	b.Commit()
-	awaitTenth(t, s, func(int) bool { return true })
+	for deadline := time.Now().Add(40 * time.Second); s.DiskBytes('h') > want; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the store has %d bytes, want at most %d", s.DiskBytes('h'), want)
+		}
+	}
+	must.Equal(t, "a record", string(s.load(recordKey(0))), "short")
 }
