@@ -57,7 +57,7 @@ func LoadPartBytes(tableBytes int64) int64 {
 func (c *Client) SendParts(ctx context.Context, load Load, parts []LoadPart, onStored func(i int)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(partsPerNode*load.Nodes, leastPartsAtOnce), mostPartsAtOnce))
-	go c.keepLease(ctx, load)
+	go c.KeepLoad(ctx, load)
 	window := uplink.NewWindow(partsPerNode)
 	var reporting sync.Mutex
 	for i, part := range parts {
@@ -76,7 +76,8 @@ func (c *Client) SendParts(ctx context.Context, load Load, parts []LoadPart, onS
 	return group.Wait()
 }
 
-func (c *Client) keepLease(ctx context.Context, load Load) {
+// KeepLoad renews a load's lease until ctx ends.
+func (c *Client) KeepLoad(ctx context.Context, load Load) {
 	for wait.For(ctx, time.Duration(max(load.LeaseSeconds, 1)*float64(time.Second))/renewalsPerLease) == nil {
 		_ = c.RenewLoad(ctx, load.ID) // if the load has ended, its parts fail
 	}

@@ -14,6 +14,8 @@ type LoadRequest struct {
 	// Replace lets the load take the place of the table's rows. Without it, the table must not exist.
 	Replace      bool     `json:"replace,omitempty"`
 	LeaseSeconds *float64 `json:"lease_s,omitempty"` // the default is 60
+	// InsteadOf, if set, abandons a load of the same table, and begins afresh with the columns with which that one began.
+	InsteadOf string `json:"instead_of,omitempty"`
 }
 
 // Load describes a hidden table that is being filled.

@@ -324,6 +324,7 @@ paths:
                 table: {type: string}
                 definition: {$ref: "#/components/schemas/Table"}
                 replace: {type: boolean, default: false, description: Whether the table may exist. It must exist if there is no definition.}
+                instead_of: {type: string, description: A load of the same table to abandon. The new one has the columns with which that one began.}
                 lease_s: {type: number, minimum: 1, default: 60, description: The hidden table is deleted if the load is not renewed for so long.}
       responses:
         "201":

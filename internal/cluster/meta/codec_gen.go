@@ -385,33 +385,51 @@ func (z Backlog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BeginLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Definition"
-	o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Definition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Definition")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.InsteadOf == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "TS"
-	o = append(o, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Definition"
+		o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Definition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Definition")
+			return
+		}
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		// string "Create"
+		o = append(o, 0xa6, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65)
+		o = msgp.AppendBool(o, z.Create)
+		// string "Replace"
+		o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
+		o = msgp.AppendBool(o, z.Replace)
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "InsteadOf"
+			o = append(o, 0xa9, 0x49, 0x6e, 0x73, 0x74, 0x65, 0x61, 0x64, 0x4f, 0x66)
+			o = msgp.AppendString(o, string(z.InsteadOf))
+		}
 	}
-	// string "Create"
-	o = append(o, 0xa6, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65)
-	o = msgp.AppendBool(o, z.Create)
-	// string "Replace"
-	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
-	o = msgp.AppendBool(o, z.Replace)
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendDuration(o, z.Lease)
 	return
 }
 
@@ -473,6 +491,16 @@ func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lease")
 				return
 			}
+		case "InsteadOf":
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "InsteadOf")
+					return
+				}
+				z.InsteadOf = LoadID(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -487,7 +515,7 @@ func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BeginLoad) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 11 + z.Definition.Msgsize() + 3 + z.TS.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 11 + z.Definition.Msgsize() + 3 + z.TS.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 10 + msgp.StringPrefixSize + len(string(z.InsteadOf))
 	return
 }
 

@@ -45,6 +45,7 @@ type BeginLoad struct {
 	Create     bool           // the table need not exist
 	Replace    bool           // the table may exist
 	Lease      time.Duration
+	InsteadOf  LoadID `msg:",omitempty"` // ends, and passes on its definition and the changes that it has missed
 }
 
 // hasFinished reports whether a load has ever been swapped in, which makes the commands on loads safe to repeat.
@@ -81,9 +82,17 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 		return *refusal
 	}
 	l := HiddenTable{ID: c.ID, Table: Table{Definition: c.Definition}, Replace: c.Replace, Lease: c.Lease, Deadline: m.Now.Add(c.Lease)}
+	if c.InsteadOf != "" {
+		earlier := m.Catalog.Load(c.InsteadOf)
+		if earlier == nil || earlier.Restore != "" || c.InsteadOf.Table() != c.Definition.Name {
+			return noLoad(c.InsteadOf)
+		}
+		l.Table.Definition, l.Missed = earlier.Table.Definition, slices.Clone(earlier.Missed)
+	}
 	if refusal := m.obstacleTo(&l); refusal != nil {
 		return *refusal
 	}
+	m.endLoads(func(l HiddenTable) bool { return l.ID == c.InsteadOf })
 	m.addLoad(l, c.TS)
 	return Result{Created: true, Load: l.ID}
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/load"
 )
 
 // countersAt returns the CSV of a table of counters that all have one value.
@@ -176,4 +178,32 @@ func TestNobodyFailsOrSeesOldRowsAcrossSwaps(t *testing.T) {
 	stop()
 	users.Wait()
 	must.Equal(t, "the count of writes", string(must.Get(c.Get(t.Context(), "log", key)).Row), fmt.Sprintf(`{"id":0,"n":%d}`, commits))
+}
+
+func TestALoadTakesAChangeOfColumnsThatComesWhileItReadsItsInput(t *testing.T) {
+	t.Parallel()
+	c, ctx := newClient(t, startCluster(t, 1), client.Config{}), t.Context()
+	const rows = 50_000
+	secret := client.Column{Name: "s", Type: "string", Nullable: true}
+	// A repeated key among sorted rows makes the nodes refuse the file, and the load begin again.
+	for table, repeated := range map[string]int{"sorted": 0, "unsorted": 100} {
+		def := client.Table{Name: table, PrimaryKey: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, secret}}
+		noError(t, c.CreateTable(ctx, def))
+		text, want := []byte(nil), []byte("id,s\n")
+		for id := 1; id <= rows; id++ {
+			if text, want = fmt.Appendf(text, `{"id":%d,"s":"dropped"}`+"\n", id), fmt.Appendf(want, "%d,\n", id); id == repeated {
+				text = append(text, `{"id":1,"s":"dropped"}`+"\n"...)
+			}
+		}
+		change := sync.OnceFunc(func() {
+			must.Get(c.AlterTable(ctx, table, client.TableChange{Drop: []string{"s"}, Add: []client.Column{secret}}))
+		})
+		file := must.Get(os.Open(fileOf(t, string(text))))
+		_, err := load.Load(ctx, c, table, load.Options{Replace: true, OnProgress: func(load.Progress) { change() }}, load.File{Content: file})
+		noError(t, errors.Join(err, file.Close()))
+		if got := must.Get(exportText(ctx, c, client.ExportRequest{Table: table})); got != string(want) {
+			t.Errorf("table %s begins with %.40q", table, got)
+		}
+		must.Equal(t, "the loads that are left", len(must.Get(c.Loads(ctx))), 0)
+	}
 }

@@ -41,7 +41,7 @@ func (s *server) beginLoad(c *call) error {
 	}
 	load := meta.BeginLoad{
 		ID: meta.NewLoadID(req.Table, strings.ToLower(rand.Text())), Definition: table.Definition(),
-		Create: req.Definition != nil, Replace: req.Replace, Lease: lease,
+		Create: req.Definition != nil, Replace: req.Replace, Lease: lease, InsteadOf: meta.LoadID(req.InsteadOf),
 	}
 	end := s.beginChange(c, "load begun", "table", req.Table, "replace", req.Replace)
 	id, err := s.Cluster.BeginLoad(c.ctx(), c.origin(req), load)

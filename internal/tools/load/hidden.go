@@ -23,6 +23,35 @@ var (
 	errLoadEnded = errors.New("the cluster has ended this load, because it was not heard from for a minute, or the table was deleted")
 )
 
+// hiddenTable is a load that has begun, and whose lease is being kept.
+type hiddenTable struct {
+	client.Load
+	letGo context.CancelFunc
+	used  bool // it may have some parts
+}
+
+// begin creates a hidden table, in place of any that the job has.
+func (j *job) begin(ctx context.Context, table string) error {
+	req := client.LoadRequest{Table: table, Replace: j.opts.Replace}
+	if j.missing {
+		req.Definition = &j.report.Table
+	}
+	if j.hidden != nil {
+		req.InsteadOf = j.hidden.ID
+		defer j.hidden.letGo()
+	}
+	patient, cancel := wait.Outlasting(ctx, settleTime) // a load whose id is not heard cannot be abandoned
+	defer cancel()
+	load, err := j.cluster.BeginLoad(patient, req)
+	if err != nil {
+		return fmt.Errorf("creating a hidden table: %w", err)
+	}
+	kept, letGo := context.WithCancel(ctx)
+	j.hidden = &hiddenTable{Load: load, letGo: letGo}
+	go j.cluster.KeepLoad(kept, load)
+	return nil
+}
+
 // writeWhole puts all rows into a table, or none.
 func (j *job) writeWhole(ctx context.Context, table string) error {
 	err := j.writeHidden(ctx, table)
@@ -66,25 +95,21 @@ func (j *job) writeHidden(ctx context.Context, table string) error {
 	if err != nil {
 		return err
 	}
-	req := client.LoadRequest{Table: table, Replace: j.opts.Replace}
-	if j.missing {
-		req.Definition = &j.report.Table
+	if j.hidden == nil || j.hidden.used {
+		if err := j.begin(ctx, table); err != nil {
+			return err
+		}
 	}
-	patient, cancel := wait.Outlasting(ctx, settleTime) // a load whose id is not heard cannot be abandoned
-	defer cancel()
-	load, err := j.cluster.BeginLoad(patient, req)
-	if err != nil {
-		return fmt.Errorf("creating a hidden table: %w", err)
-	}
-	if err := j.fill(ctx, load, parts); err != nil {
-		_ = j.abandon(ctx, load) // otherwise its lease runs out
+	j.hidden.used = true
+	if err := j.fill(ctx, j.hidden.Load, parts); err != nil {
 		return err
 	}
-	if err = j.cluster.FinishLoad(ctx, load); err == nil || client.CodeOf(err) == client.Pending {
+	if err = j.cluster.FinishLoad(ctx, j.hidden.Load); err == nil || client.CodeOf(err) == client.Pending {
+		j.hidden = nil
 		return err
 	}
 	// The answer may have been lost. An abandoned load can never finish, so this settles it either way.
-	switch settled := j.abandon(ctx, load); {
+	switch settled := j.abandon(ctx); {
 	case client.CodeOf(settled) == client.AlreadyExists:
 		return nil
 	case settled != nil:
@@ -108,8 +133,14 @@ func (j *job) fill(ctx context.Context, load client.Load, parts []client.LoadPar
 	return err
 }
 
-func (j *job) abandon(ctx context.Context, load client.Load) error {
+// abandon deletes the hidden table, if there is one.
+func (j *job) abandon(ctx context.Context) error {
+	h := j.hidden
+	if j.hidden = nil; h == nil {
+		return nil
+	}
+	h.letGo()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTime)
 	defer cancel()
-	return j.cluster.AbandonLoad(ctx, load.ID)
+	return j.cluster.AbandonLoad(ctx, h.ID)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const fakeLease = time.Minute
@@ -26,11 +27,26 @@ type fakeLoad struct {
 }
 
 func (c *fakeCluster) BeginLoad(_ context.Context, req client.LoadRequest) (_ client.Load, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if req.InsteadOf != "" {
+		c.table, c.rows = c.load.table, c.load.rows
+	}
 	c.load, c.rows = &fakeLoad{c.table, c.rows, time.Now().Add(fakeLease)}, map[string]schema.Row{}
 	if c.loads++; req.Definition != nil {
 		c.table, err = schema.Compile(*req.Definition)
 	}
 	return client.Load{ID: "t~1", Table: req.Table, LeaseSeconds: fakeLease.Seconds()}, err
+}
+
+func (c *fakeCluster) KeepLoad(ctx context.Context, _ client.Load) {
+	for wait.For(ctx, fakeLease/2) == nil {
+		c.mu.Lock()
+		if c.load != nil {
+			c.load.deadline = time.Now().Add(fakeLease)
+		}
+		c.mu.Unlock()
+	}
 }
 
 // SendParts holds the parts to the rules that a cluster does.
@@ -135,7 +151,7 @@ func TestADefinitionCreatesItsTableOrMustMatchIt(t *testing.T) {
 	wantError(t, err, "another definition", "Nothing was loaded.")
 }
 
-func TestALoadOutlastsAPipeThatIsSilentForManyLeases(t *testing.T) {
+func TestALoadKeepsItsLeaseWhileItsPipeIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, w := io.Pipe()
 		go func() {

@@ -39,6 +39,7 @@ type Cluster interface {
 	Commit(ctx context.Context, ops ...client.Op) (client.Timestamp, error)
 	Exports(ctx context.Context) ([]client.Export, error)
 	BeginLoad(ctx context.Context, req client.LoadRequest) (client.Load, error)
+	KeepLoad(ctx context.Context, load client.Load)
 	SendParts(ctx context.Context, load client.Load, parts []client.LoadPart, onStored func(int)) error
 	FinishLoad(ctx context.Context, load client.Load) error
 	AbandonLoad(ctx context.Context, id string) error
@@ -162,10 +163,11 @@ type job struct {
 	cluster Cluster
 	opts    Options
 	parts   []*part
-	missing bool     // the table is to be created
-	sample  sample   // of the keys that were checked
-	ordered *ordered // the rows that were checked, if they are to be all of the table
-	skimmed bool     // they were not: see [job.skim]
+	missing bool         // the table is to be created
+	sample  sample       // of the keys that were checked
+	ordered *ordered     // the rows that were checked, if they are to be all of the table
+	skimmed bool         // they were not: see [job.skim]
+	hidden  *hiddenTable // while there may be one
 	report  Report
 }
 
@@ -173,6 +175,13 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	def, err := j.lookUp(ctx, table)
 	if err != nil {
 		return err
+	}
+	defer func() { _ = j.abandon(ctx) }() // otherwise its lease runs out
+	// The rows are for the columns that the table has now, so the load must be there to take any change from here on.
+	if j.opts.Replace && !j.missing && !j.opts.DryRun {
+		if err := j.begin(ctx, table); err != nil {
+			return err
+		}
 	}
 	for _, file := range files {
 		p := new(part)
