@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/bitpack"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -133,11 +132,7 @@ func appendIndexRuns(dst []byte, indexes []int32) []byte {
 
 // appendPage compresses a page, completes its header, and counts it in its chunk.
 func (w *pageWriter) appendPage(dst []byte, chunk *format.ColumnMetaData, run *choice, header format.PageHeader, body []byte) (_ []byte, err error) {
-	if chunk.Codec == format.Snappy {
-		w.packed = s2.EncodeSnappy(w.packed[:cap(w.packed)], body)
-	} else {
-		w.packed = w.compressor.compress(w.packed, body, run)
-	}
+	w.packed = w.compressor.compress(w.packed, body, run)
 	header.UncompressedPageSize, header.CompressedPageSize, header.CRC = int32(len(body)), int32(len(w.packed)), int32(crc32.ChecksumIEEE(w.packed))
 	start := len(dst)
 	dst, err = appendThrift(dst, &header)

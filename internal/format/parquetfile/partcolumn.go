@@ -41,7 +41,6 @@ func (c *partColumn) begin(def schema.Column) {
 	c.reset()
 	c.dictionary.reset()
 	c.chunk, c.pages, c.nulls, c.choice, c.extremes, c.interning = newChunk(&c.column), c.pages[:0], 0, choice{}, c.extremes[:0], c.physical != format.Boolean
-	c.chunk.Codec = format.Snappy
 }
 
 // take moves a vector's cells to the open page, and reports whether that is complete.
