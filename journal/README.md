@@ -54,6 +54,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | |
 | [schedules](schedules.md) | One scheduled instant for all partners | |
 | [measured-exports](measured-exports.md) | Exports whose size the write path does not know, and slices that share one scan | |
+| [parts](parts.md) | Parquet and compressed files that the nodes make, and make again with the same bytes | |
 | [changes](changes.md) | Net changes, from the history's buckets or from a partner's own copy | |
 | [s3-endpoint](s3-endpoint.md) | S3 for the usual data tools, and signed manifests | |
 | [several-tables](several-tables.md) | Several tables at one instant for a partner, and waiting for a snapshot | |

@@ -106,4 +106,4 @@ And each creation of an export, and each look at one, surveyed every range to fi
 
 `meta.Recipe` gains a field, which goes into its id. `supply.Recipe` says which table the rows make and which sections they come from, and `derive` yields a section's rows in key order.
 Net changes would yield them from two instants, and changed columns by converting stored rows. Measuring, failover, pieces, resuming and release then need no change.
-A compressed file or Parquet parts have a length that is not a sum over rows, so they need a second step, which renders each piece once and records its length beside its totals.
+A compressed file or Parquet parts have a length that is not a sum over rows, so they need [a second step](parts.md).
