@@ -213,8 +213,13 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 // pick returns the node to ask. If the assigned one has failed, other pieces' homes come next, because the remaining nodes
 // may be storage nodes that send slowly. After a whole round of failures, every node has its turn.
 func (f *fetch) pick(retry *retrier) *node {
+	nodes := f.client.nodes
+	// Another call's failure may have put a home in doubt that was sending a moment ago.
+	if home := f.assignment.node(); home != nil && !home.up.Load() && !slices.Contains(retry.failed, home) && home.running.Load() && f.arrived() > 0 {
+		nodes.answers(home, stallCheck+probeRoundTrips*nodes.leastRoundTrip())
+	}
 	for i, n := range f.assignment.candidates() {
-		if n != nil && (i == 0 || retry.backoff == 0) && f.client.nodes.usable(n) && !slices.Contains(retry.failed, n) {
+		if n != nil && (i == 0 || retry.backoff == 0) && nodes.usable(n) && !slices.Contains(retry.failed, n) {
 			return n
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -90,6 +91,9 @@ type nodeSet struct {
 	given     int          // how many URLs the caller named
 	plaintext bool         // some given URL is http, so learned ones may be too
 	nearest   atomic.Int64 // see [nodeSet.leastRoundTrip]
+
+	// reusing has the cancel function of each probe that is on a connection which had been idle.
+	reusing sync.Map
 
 	mu  sync.RWMutex
 	all []*node // append only; the given nodes come first
@@ -268,18 +272,34 @@ func (s *nodeSet) contacted() bool {
 	return slices.ContainsFunc(s.all, func(n *node) bool { return n.answered.Load() })
 }
 
+// restartProbes has those on old connections begin again, since the link may have forgotten those connections.
+func (s *nodeSet) restartProbes() {
+	for _, restart := range s.reusing.Range {
+		restart.(context.CancelCauseFunc)(errStalled)
+	}
+}
+
 func (s *nodeSet) healthy(n *node) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
 	defer cancel()
+	ctx, restart := context.WithCancelCause(ctx)
+	defer restart(nil)
 	var connected atomic.Pointer[time.Time]
+	defer s.reusing.Delete(&connected)
 	connected.Store(new(time.Now())) // a caller's transport may give no account
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(new(time.Now())) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) {
+		if connected.Store(new(time.Now())); conn.Reused {
+			s.reusing.Store(&connected, restart)
+		}
+	}})
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url.String()+"/healthz", nil)
 	if err != nil {
 		return false
 	}
 	resp, err := s.transport.RoundTrip(req)
-	if err != nil {
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		return s.healthy(n)
+	} else if err != nil {
 		n.running.Store(false)
 		return false
 	}

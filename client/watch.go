@@ -54,8 +54,13 @@ func (c *Client) replaceIfStalled(ctx context.Context, cancel context.CancelCaus
 // distrustIdle closes the idle connections if an attempt has ended in silence. A NAT that has forgotten one has probably forgotten all.
 func (c *Client) distrustIdle(cause error) {
 	if errors.Is(cause, errStalled) || errors.Is(cause, errSilent) {
-		c.closeIdle()
+		c.forgetConnections()
 	}
+}
+
+func (c *Client) forgetConnections() {
+	c.closeIdle()
+	c.nodes.restartProbes()
 }
 
 // watch cancels an attempt in four cases: its node has stopped, its connection has stalled, it is slow while other nodes could be asked,
@@ -106,7 +111,7 @@ func (f *fetch) watch(ctx context.Context, cancel context.CancelCauseFunc, body 
 // every connection, so the probe gets a new one.
 func (f *fetch) probe(body *watched, within time.Duration) bool {
 	if body.received.Load() > 0 {
-		f.client.closeIdle()
+		f.client.forgetConnections()
 		within += probeRoundTrips * f.client.nodes.leastRoundTrip()
 	}
 	return f.client.nodes.answers(body.node, within)
