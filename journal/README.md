@@ -25,7 +25,8 @@ The last column below says where an entry describes a mechanism that has since b
 | [modelled-cluster](modelled-cluster.md) | Delay and stolen CPU on one machine, beside the real ones | |
 | [nights-on-machines](nights-on-machines.md) | The new reads and commits, on separate machines | |
 | [table-shapes](table-shapes.md) | Tables to tune on, and tables only to report on | |
-| [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | |
+| [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | The precedence of sorts, by [settlement-speed](settlement-speed.md) |
+| [settlement-speed](settlement-speed.md) | Serving the shortest export first, and what else that night waits for | |
 | [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
 | [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |

@@ -79,6 +79,13 @@ These runs are of that last build, with Reno.
 A slice of 2 MB is one piece of 340 KB. It waited three round trips to learn its pace, and then took one stripe of 96 KiB, so two such tables took 6.1 s on the settlement night's far link, and 2.3 s on its middle one.
 Now a download's first pieces are striped at once, by the round trip alone, into 40 KiB or more on up to 20 connections. Stripes so short would waste more than they bring, so they now do have an end in the protocol, which also keeps their connections.
 The same twelve far partners then took 3.2 s in the mean, and the ten middle ones 1.4 s. Those links are the bench's model, which has no slow start.
+So we also ran `pull` over the real far link, with Reno, three times for each size.
+
+| MB of text | Old stripes, s | New stripes, s |
+|--:|--:|--:|
+| 2.4 | 4.0 to 4.2 | 3.4 |
+| 12 | 7.0 to 7.2 | 5.3 to 6.5 |
+| 60 | 14.0 to 15.5 | 12.7 to 13.3 |
 
 ## What is left
 

@@ -76,6 +76,8 @@ Most of the rest was the 450 smallest banks, each of which read a bin of a thous
 
 ## Small slices behind large ones
 
+[One rule](settlement-speed.md) has since replaced the lanes, slots and lines of this section. That entry also has the later work on the first four points under "What is left".
+
 Reading sorted copies had separate lanes for small and large reads from the start, and I took that to be enough. But with twelve large slices downloading, on nodes limited to 512 MiB,
 a small one took 1.6 to 5.7 s, against 0.08 s alone. It waited for a buffer behind the hundreds of pieces that the others had asked for, and then for a slot to render in.
 With buffers and slots of its own it takes 0.4 to 1.4 s, on cores that the large ones keep full. In the same rig, 560 slices came right through a killed and a paused export node, within 16 s and 415 MB a node.

@@ -60,3 +60,5 @@ Slices were prepared after up to 38 s, and took about 50 s where most are allowe
 
 Voters sent about 100 MB/s while they were needed. The two changes were not run apart, the build had other changes too, and the host took 3 to 6% of the CPU. The first change shows little in these figures: 1.7 GB were sorted at 15 s, against 1.2 GB at 12 s before.
 The export nodes spent about 120 s of CPU in those 15 s, and we have no profile of that. At times one of them was also held to between 0.2 and 3 cores, because a slow sync of the shared disk lowers the limit on all of its work, and not only on that which uses the disk.
+
+[The next entry](settlement-speed.md) goes on from here.
