@@ -231,6 +231,18 @@ func TestABackupHasTheColumnsOfItsInstantAndAReplacedTableKeepsItsOwn(t *testing
 	})
 }
 
+func TestShardsDoNotTakeAnEarlierBackupForTheirOwn(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b := c.toBackUp(t)
+		defer b.Client.Close()
+		half := client.Shard{I: 1, N: 2}
+		b.must(b.take("nightly", half), b.take("nightly", client.Shard{I: 2, N: 2}))
+		c.mustFail("the next night", b.take("nightly", half), "has a finished backup")
+		b.must(b.take("nightly", client.Shard{I: 999, N: 1000})) // it has no part, so nobody waited for it
+	})
+}
+
 func TestARestoreBringsADroppedColumnBackOnlyIfAsked(t *testing.T) {
 	Run(t, Options{Storage: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)

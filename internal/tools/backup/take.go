@@ -41,9 +41,10 @@ func Take(ctx context.Context, job Job, name string) (Summary, error) {
 	if name != "" {
 		t.given = snapshotPrefix + name
 	}
+	late := exists(t.manifest())
 	m, err := t.run(ctx)
 	if err != nil { // the backup may have been finished by another shard, or by a run that was then killed
-		if whole, failed := t.readManifest(); failed == nil && t.isOwn(whole) {
+		if whole, failed := t.readManifest(); failed == nil && t.isOwn(whole, late) {
 			m, err = &whole, nil
 		}
 	}
@@ -57,8 +58,12 @@ func Take(ctx context.Context, job Job, name string) (Summary, error) {
 }
 
 // isOwn tells the backup that this run was to take from an earlier one, which must not pass for new.
-func (t *taking) isOwn(finished Manifest) bool {
-	return (t.given == "" || t.given == finished.Snapshot) && (t.Shard.N > 1 || exists(t.folder.plan()))
+// late says that it was finished before the run began, which is to be expected only of a shard that has no part.
+func (t *taking) isOwn(finished Manifest, late bool) bool {
+	hasPart := slices.ContainsFunc(finished.Tables, func(table Table) bool {
+		return slices.ContainsFunc(table.Parts, func(p Part) bool { return t.Shard.Has(p.Number) })
+	})
+	return (t.given == "" || t.given == finished.Snapshot) && (t.Shard.N > 1 && (!late || !hasPart) || exists(t.folder.plan()))
 }
 
 // run returns no manifest while other shards are still at work.
