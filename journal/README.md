@@ -86,6 +86,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [timestamps](timestamps.md) | The oracle, and how an instant is pinned | A commit's timestamp from a batch of its own, by [verdicts](verdicts.md). Lease time, by [counted-time](counted-time.md) |
 | [hot-keys](hot-keys.md) | Writes that share a key | Waiting for the other holders, by [verdicts](verdicts.md) |
 | [verdicts](verdicts.md) | The meta group decides every commit, so that a hot key waits for nobody | |
+| [ending-an-overload](ending-an-overload.md) | What kept a cluster overloaded after the cause had gone | |
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
 | [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |

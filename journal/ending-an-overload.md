@@ -1,0 +1,54 @@
+# Being behind must not cost more
+
+## The problem
+
+On [64 machines](nights-on-machines.md), at two thirds of their capacity, a bad stretch left the cluster collapsed for over a minute, and 15% of 2.2 million transactions committed.
+The meta group and one range each reached Raft's limit of 32 MiB of entries that had yet to be applied. In another run all nodes were starved of CPU for 5 s, and were normal only 24 s later.
+
+## The rule
+
+**A request that is late must cost no more than one that is on time, and a backlog waits where waiting costs nothing.** These broke that rule.
+
+| What happened once things were slow | Now | By itself |
+|---|---|---|
+| Each node sent a leader 256 transactions untried, and doubled that to 2,048 while it was silent. But a swamped leader is silent too. A hot range's window also grew with its leader's other ranges' rounds. | The nodes share 1,536 places. Silence lengthens the queue and not the window. A round steers only its own window. | In a model of 64 nodes, a stalled range had all 12,500 transactions at once. It now has at most 2,304. |
+| At each step, a hot key searched all of its waiting commits for whose turn it was. Under a mild backlog that already took 6% of its leader's CPU. | It keeps their barriers in order, and its place among the rivals. | Findings on 10,000 rivals took 275 ms, and take 6.5 (`BenchmarkFindings`). |
+| Each preview queued for the replica's lock, so the log was applied behind 945 of them. | One goroutine waits for all. | Not measured. |
+| One abort sent every inquiry about an older attempt to the meta group's store. | Only a stored commit does. An inquiry also waits 10 µs for each attempt that the last one named. | Not measured. |
+| A read whose confirmation took 120 ms polled all voters about ten times, each through the Raft goroutine. | A replica's late reads share a round that begins after they came. | In the small model, 4,800 transactions failed without this, and 2,300 with it. |
+| The Go client repeated calls as fast as its backoff allowed. | Calls that are served pay for repeats. | In an outage of 5 s, 3,000 reads were refused 155,576 times, and now under 12,000. |
+| One slow read took its node out of use, so the node's calls came through others. With no node in use, all went to the few given URLs. One of those refused 1.6 million calls, eight times the mean. | A node that serves other calls stays in use. With none in use, a call goes to its leader. | 5,000 reads, half of them slow, were sent 7,500 times, and now under 6,500. |
+| Calls went around a silent stream, were given up, and were dialled again. On one machine that used up all ports. The others each polled for room. | Two at a time go around the stream of a node that fails probes, and only the first in line polls. | A stalled node got 506 connections, and now at most 10. |
+
+## Measured
+
+`tidemark bench --dev 16 --node-procs 1 --clients 8 --rows 200000 --reads 8000 --night-steal all=950ms/1000ms --control 5s` had its nodes on six cores, its load on two, and its data on a tmpfs.
+A request fails after 10 s. Each row is one run, on a host that other jobs kept busy. The small model was the same on three cores, with a quarter of the load.
+
+| Load | Build | Reads' p99 is under 0.25 s | The backlog has gone | Transactions that failed |
+|---|---|---|---|--:|
+| `--writes 14000`, which is 3,100 transactions a second | Before | Not within 20 s of the stall | Not within 20 s, at 700 commits a second | Over 21,000 |
+| | After | In the fourth second | In the sixth | 26 of 68,633 |
+| `--writes 4000 --hot 4000` | Before | In the 19th | Not within 22 s | Over 53,000 |
+| | After | In the fourth | In the seventh | **1,173 of 107,229** |
+
+So the target of 5 s is met for reads, and missed for writes.
+
+## What failed
+
+- **With only the first part of the client's changes, and smaller windows that still doubled,** the model stayed collapsed. We had expected the retries to be the main cause, but the client was choking on its own polling.
+- **`--round-trip` cannot model this,** since its relays stop when the clients run out of CPU. A shared disk also spoiled one run of the new code, in which the meta leader changed three times and next to nothing committed for 9 s.
+- **Letting a commit wait longer for its turn after a slow prepare** would save a log entry. It was in the one run in which a lost zone held a write for 5.5 s, and we took it out.
+- **Refusing less of the backlog, and having the client return before `Retry-After` while its budget lasts,** drained the hot load a second sooner. But 1,769 and 119 transactions failed, against 1,173 and 26. It was not kept.
+- **Serving new transactions first** was not built. They would be quick at once, but at two thirds of capacity the backlog would wait twice as long as the stall had lasted, and miss its deadlines.
+
+## What is left
+
+A backlog drains only at the spare capacity. At the rates of the 64 machines, that takes twice as long as the stall. Meanwhile new transactions wait behind it, if they need a leader that has one.
+
+The transactions that still fail are mostly given up with 2 or 3 s left. We think that the client judges that too little, from the commits that have just waited in a node's queue.
+
+A node's stalls do not count against it while its own process fills its cores. If its packets or its neighbours fill them, an overload can still mark it as slow. In the small model that moved the meta leader twice.
+
+The benchmark's last check took two minutes after the collapse. The logs show that it was waiting for its final export, first to be created, while the nodes worked off their backlog, and then 23 s for its bytes.
+A slow node claimed to have live traffic so as to go on measuring itself, and so paced its exports. It no longer does. We did not confirm that this was the cause of those 23 s.
