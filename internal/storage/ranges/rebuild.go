@@ -100,14 +100,14 @@ func joinParts(a, b *Prepared) *Prepared {
 	return a
 }
 
-// AddRow counts the next record of the range's rows.
+// AddRow counts the next record of the range's rows. It fills each segment to seven eighths, since longer pieces compress better.
 func (b *Rebuild) AddRow(key, value []byte) {
-	s := &b.state
-	if 2*s.Segments[len(s.Segments)-1].bytes() > s.SegmentBytes {
+	s, v := &b.state, decodeVersion(value)
+	row := b.table.MeasureStored(v.Row)
+	if last := &s.Segments[len(s.Segments)-1]; last.Totals.Rows > 0 && 8*(last.bytes()+row.In[base.NDJSON].Bytes) > 7*s.SegmentBytes {
 		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):]), Revision: b.table.Revision()})
 	}
-	v := decodeVersion(value)
-	s.Segments[len(s.Segments)-1].Totals.Add(b.table.MeasureStored(v.Row))
+	s.Segments[len(s.Segments)-1].Totals.Add(row)
 	s.HighestWrite = max(s.HighestWrite, v.TS)
 }
 

@@ -39,6 +39,20 @@ func TestARecoveredRangeHasTheTotalsOfTheRowsThatAreLeft(t *testing.T) {
 	must.Equal(t, "it has several segments", len(r.state.Segments) > 2, true)
 }
 
+func TestRebuiltSegmentsAreNearlyFull(t *testing.T) {
+	r, b := newRig(t), NewRebuild(base.Descriptor{ID: 9, Span: base.TableSpan(1)}, table, 800)
+	for id := 1; id <= 100; id++ {
+		r.write(base.Timestamp(id), put(id, 1))
+	}
+	r.buffer.Scan(statemachine.RowSpace, "d", func(key, value []byte) bool { b.AddRow(key, value); return true })
+	must.Equal(t, "it has several segments", len(b.state.Segments) > 2, true)
+	for _, s := range b.state.Segments[:len(b.state.Segments)-1] {
+		if s.bytes() < 600 || s.bytes() > 700 {
+			t.Errorf("a segment has %d bytes, want 600 to 700", s.bytes())
+		}
+	}
+}
+
 func TestARecoveredAnchorKeepsItsDecisionsAndCommitsNoAttemptThatItInherits(t *testing.T) {
 	r := newRig(t)
 	r.expect(OK, prepare(1, put(1, 1)))
