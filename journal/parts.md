@@ -49,10 +49,24 @@ The ledger's parts are 1.6 times as long as the columns that `pull` takes for te
 
 ## What it costs
 
-`BenchmarkParts` gave 4.9 s for the ledger, on four cores of a busy machine.
+These are the export node's CPU seconds for each GB of NDJSON, from `BenchmarkParts`, and then MB for each GB. Each table had 500 MB, and its processes shared four cores of a busy machine.
+A row is one run over three instants, so compare within rows.
+
+| Table | Parquet | `ndjson.zst` | A cold download of columns |
+|---|--:|--:|--:|
+| ledger | 4.9; 252 | 8.6; 314 | 5.7 |
+| again | 5.9 | 9.4 | 6.9 |
+| and again | 6.5 | 9.3 | 6.9 |
+| tickets | 8.9; 225 | 10.1; 301 | 10.4 |
+| events | 8.0; 223 | 10.0; 304 | 10.5 |
+| orders, untuned | 9.5; 224 | 10.3; 288 | 13.2 |
+| features, untuned | 7.5; 122 | 9.8; 233 | 8.9 |
+| articles, untuned | 12.1; 400 | 11.0; 393 | 11.3 |
+
+On eight cores, with the second encoder above, five instants of the ledger took 5.7, 4.3, 4.0, 4.0 and 4.6 s.
 
 In a profile of the ledger at 4.5 s, the scan took about 1.2, the check against the write path's totals 0.6, the encoder 1.9, and SHA-256 0.2. The first two and the hash are owed before any encoding, so the target leaves the encoder about 1 s.
-That check still writes each row as CSV, only for its checksum. Dropping it would gain most of what is missing, and would let a damaged replica decide an export's bytes.
+That check still writes each row as CSV, only for its checksum. Dropping it would not reach the target, and would let a damaged replica decide an export's bytes.
 
 Sending cached parts cost 0.12 s for each GB of NDJSON and each of 16 readers. With a cache of 60 MB for 194 MB of parts, on a node limited to 512 MiB, 16 readers in step had each part made once more, and the node peaked at 423 MiB.
 

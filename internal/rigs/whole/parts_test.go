@@ -220,3 +220,29 @@ func TestPartsComeThroughStorms(t *testing.T) {
 		})
 	}
 }
+
+func TestPartsHaveTheColumnsOfTheirInstant(t *testing.T) {
+	Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+		n := c.newNotes()
+		defer n.client.Close()
+		exports := map[string]client.Export{}
+		start := func(snapshot, form string) {
+			e, err := n.client.CreateExport(context.Background(), client.ExportRequest{Table: "notes", Snapshot: snapshot, Format: "parquet"})
+			c.check(err)
+			exports[form] = e
+		}
+		start("", firstNote)
+		defer n.unconverted("between", dropMemo)()
+		start("between", bareNote)
+		n.alter(addMemo)
+		time.Sleep(20 * time.Second) // for the totals to be converted
+		start("", laterNote)
+		c.Export[0].Restart() // so that all parts are made again, under other columns
+		for form, e := range exports {
+			got, _, err := n.decoded(c.urls(), e)
+			if c.check(err); !bytes.Equal(got, noteLines(form)) {
+				c.Fatalf("the parts begin with %.300s, and should have rows like %s", got, form)
+			}
+		}
+	})
+}
