@@ -59,12 +59,13 @@ func (c *Client) SendParts(ctx context.Context, load Load, parts []LoadPart, onS
 	group.SetLimit(min(max(partsPerNode*load.Nodes, leastPartsAtOnce), mostPartsAtOnce))
 	go c.KeepLoad(ctx, load)
 	window := uplink.NewWindow(partsPerNode)
+	dealer := c.nodes.pick(nil, nil) // each node deals parts out in its own turn, so several would deal unevenly
 	var reporting sync.Mutex
 	for i, part := range parts {
 		window.Enter()
 		group.Go(func() error {
 			defer window.Leave()
-			err := c.sendPart(ctx, load, part, window)
+			err := c.sendPart(ctx, load, part, dealer, window)
 			if err == nil && onStored != nil {
 				reporting.Lock()
 				defer reporting.Unlock()
@@ -89,10 +90,10 @@ type loadPartStatus struct {
 	ID, Node string
 }
 
-func (c *Client) sendPart(ctx context.Context, load Load, part LoadPart, window *uplink.Window) error {
+func (c *Client) sendPart(ctx context.Context, load Load, part LoadPart, dealer *node, window *uplink.Window) error {
 	for try := 1; ; try++ {
 		path := loadPath(cmp.Or(part.Load, load.ID)) + "/parts"
-		begun, err := exchange[loadPartStatus](ctx, c, call{method: http.MethodPost, path: path}, part)
+		begun, err := exchange[loadPartStatus](ctx, c, call{method: http.MethodPost, path: path, prefer: dealer}, part)
 		if err != nil || begun.ID == "" {
 			return err
 		}
