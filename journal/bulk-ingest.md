@@ -52,6 +52,9 @@ It takes Raft as given, and calls the product's quorum rule. Its 2,328 states br
 
 The third and fourth are what the existing code would have done if left alone. `rigs/whole/ingest_test.go` runs real nodes through kills, pauses, power cuts, old disks, full disks and storms. Its three random stories passed 30 seeds each.
 
+**A mistake.** `load` at first began its load only once the rows were sorted, so that it needed no lease until then. But a load takes only the changes of columns that come after it has begun.
+A model-run trial dropped a column and added it again during the sorting, and the dropped values came back. The load now begins first, and one that must begin again does so in the first one's place.
+
 ## What it gives up
 
 - A range that has never had a leader is not repaired. If two of its nodes are lost between its entry and its election, that load cannot finish, and must be run again.
@@ -88,6 +91,14 @@ The last two gains are within the noise. Skimming took the client from 5.7 to 3.
 What is left is flat: parsing, the totals, Snappy and the kernel's copying each take a tenth to a quarter.
 
 A load of 100 rows took 46 and 35 ms before, and 47 and 41 ms after. One of 10 MB went from 1.03 s to 0.14 s.
+
+**More nodes.** Each node had one core of its own and a folder in memory, since all would otherwise share one disk. The client had eight cores, and the file was sorted.
+
+| MB/s in three runs, by storage and export nodes | 3 + 1 | 6 + 2 | 12 + 4 |
+|---|--:|--:|--:|
+| `7bbeee3`, 2 GB | 214, 299, 188 | 362, 466, 275 | 402, 445, 301 |
+
+That build asked nodes at random for a builder, and each dealt parts out in its own turn, so of 26 parts some of the sixteen built three and others none. A client now asks one node.
 
 **Live traffic.** Another table took 2,800 reads and 550 transactions a second, on Zipf keys, while 500 MB were loaded. The four nodes had six cores. These are single runs, in milliseconds, before and during the load.
 
