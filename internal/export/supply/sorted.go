@@ -110,7 +110,7 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 // sortBatch appends to b a batch's sorted copy, in a recipe's order.
 func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, builder *sorted.Builder, b *piece.Buffer) error {
 	builder.Reset()
-	builder.Expect(from.Totals.Rows, from.Totals.In[base.NDJSON].Bytes)
+	builder.Expect(from.Totals.Rows, from.Totals.In[base.CSV].Bytes)
 	table, sorting := recipe.Source(), s.pacer.NewMeter(pace.Sorting)
 	key := []byte(base.RowKey(from.Span.Start.Table(), nil))
 	add := func(row schema.Row) error {
