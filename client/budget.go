@@ -16,7 +16,7 @@ const (
 	earnedByRepeat = 2
 	// With nothing earned, the waiting calls together make about one repeat every trickleGap.
 	trickleGap = 10 * time.Millisecond
-	// However many wait, a call's first repeat is held for at most firstHold, and each later one four times as long, up to longestHold.
+	// Unless the cluster is busy, a call's first repeat is held for at most firstHold, and each later one four times as long, up to longestHold.
 	// So the calls to a range that is down cannot keep the others from failing over.
 	firstHold, longestHold = 250 * time.Millisecond, 4 * time.Second
 )
@@ -58,13 +58,20 @@ func (b *budget) noteServed(neededRepeat bool) {
 // ample reports whether there is enough for repeats that are not needed, and may only save time.
 func (b *budget) ample() bool { return len(b.saved) > mostSaved/2 }
 
-// spend returns once a call that has made so many repeats may make another, or ctx ends.
-func (b *budget) spend(ctx context.Context, repeats int, atMost time.Duration) {
-	hold := min(time.Duration(b.waiting.Add(1))*trickleGap, firstHold<<(2*min(repeats, 4)), longestHold)
+// holdAfter returns for how long a call that has made so many repeats may be held.
+func holdAfter(repeats int) time.Duration {
+	return scatter(min(firstHold<<(2*min(repeats, 4)), longestHold))
+}
+
+func scatter(most time.Duration) time.Duration { return most/2 + rand.N(most/2) }
+
+// spend returns once a call may be repeated, or ctx ends.
+func (b *budget) spend(ctx context.Context, limit time.Duration) {
+	trickle := scatter(time.Duration(b.waiting.Add(1)) * trickleGap)
 	defer b.waiting.Add(-1)
 	select {
 	case <-b.saved:
-	case <-time.After(min(hold/2+rand.N(hold/2), atMost)):
+	case <-time.After(min(trickle, limit)):
 	case <-ctx.Done():
 	}
 }

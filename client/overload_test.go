@@ -29,6 +29,17 @@ func offerReads(t *testing.T, c *client.Client, reads, id int) {
 	all.Wait()
 }
 
+func refuseReads(code base.Code, until time.Time, count *atomic.Int64) fake.Fault {
+	return func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+		if strings.HasSuffix(r.URL.Path, "/row") && time.Now().Before(until) {
+			count.Add(1)
+			fake.Refuse(w, base.Errorf(code, "not now"))
+		} else {
+			serve(w, r)
+		}
+	}
+}
+
 func TestAnOutageMultipliesNoLoadAndLeavesNoCallWaiting(t *testing.T) {
 	fake.Simulate(t, func(t *testing.T) {
 		const reads, id = 3000, 3 * fake.RowsPerRange
@@ -37,16 +48,24 @@ func TestAnOutageMultipliesNoLoadAndLeavesNoCallWaiting(t *testing.T) {
 		offerReads(t, c, 10, id)
 		var refused atomic.Int64
 		end := time.Now().Add(outage)
-		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-			if strings.HasSuffix(r.URL.Path, "/row") && time.Now().Before(end) {
-				refused.Add(1)
-				fake.Refuse(w, base.Errorf(base.Unavailable, "not now"))
-			} else {
-				serve(w, r)
-			}
-		})
+		cluster.SetFault(refuseReads(base.Unavailable, end, &refused))
 		if offerReads(t, c, reads, id); refused.Load() > 4*reads || time.Since(end) > 1500*time.Millisecond {
 			t.Errorf("%d reads were refused %d times, and the last was served %v after the outage", reads, refused.Load(), time.Since(end))
+		}
+	})
+}
+
+func TestABacklogIsNotRefusedAgainAndAgain(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		const reads = 3000
+		cluster := fake.New(t, 1)
+		c := cluster.Client(t, client.Config{RetryFor: time.Minute})
+		offerReads(t, c, 10, 1)
+		var refused atomic.Int64
+		end := time.Now().Add(2 * outage)
+		cluster.SetFault(refuseReads(base.Busy, end, &refused))
+		if offerReads(t, c, reads, 1); refused.Load() > 2*reads || time.Since(end) > 2*time.Second {
+			t.Errorf("%d reads were refused %d times, and the last was served %v after the overload", reads, refused.Load(), time.Since(end))
 		}
 	})
 }

@@ -93,10 +93,14 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	return nil
 }
 
-// pause also waits for the budget, unless a busy node has given the call a time to come back. Newer calls would pass it otherwise.
+// pause also waits for the budget.
 func (r *retrier) pause(ctx context.Context, least time.Duration, f *failure) {
-	if wait.For(ctx, least) == nil && r.budgeted && f.code != Busy {
-		r.client.budget.spend(ctx, r.repeats, r.client.retryFor-time.Since(r.since))
+	if wait.For(ctx, least) == nil && r.budgeted {
+		limit := r.client.retryFor - time.Since(r.since)
+		if f.code != Busy { // refusing a backlog again and again would take all of a busy cluster's time
+			limit = min(limit, holdAfter(r.repeats))
+		}
+		r.client.budget.spend(ctx, limit)
 		r.repeats++
 	}
 }

@@ -32,7 +32,11 @@ A request fails after 10 s. Each row is one run, on a host that other jobs kept 
 | `--writes 4000 --hot 4000` | Before | In the 19th | Not within 22 s | Over 53,000 |
 | | After | In the fourth | In the seventh | **1,173 of 107,229** |
 
-So the target of 5 s is met for reads, and missed for writes.
+So the target of 5 s is about met for reads, and missed for writes.
+
+**A lasting overload.** In those runs a repeat after a 429 needed no budget, since we took refusals to be cheap. We then offered 10,000 transactions a second to nodes on three cores, with no stall.
+After 15 s the old code committed about 5 a second, and the new about 50. With those repeats in the budget too it commits 2,700, so that is the rule now. Reads' median is still 130 to 330 ms there.
+The two stalls then failed 346 and 2,021 transactions, and took a second or two longer to clear. We did not separate that from the host's noise.
 
 ## What failed
 
