@@ -34,10 +34,14 @@ func (w *workload) sendWithClient(t history.Txn, fickle bool) (call history.Call
 	}
 	for ; ; limit = patience {
 		var ts client.Timestamp
-		call = w.callClient(w.finish, limit, func(ctx context.Context) (err error) {
+		var err error
+		call = w.callClient(w.finish, limit, func(ctx context.Context) error {
 			ts, err = w.shared.CommitWithKey(ctx, w.idempotencyKey(t.ID), ops...)
 			return err
 		})
+		if doubt, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && client.CodeOf(doubt.Last) == client.TableNotFound {
+			call.Code = string(client.TableNotFound) // its status still says that it is in doubt
+		}
 		call = w.excuse(call, t)
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: uint64(ts)}})
 		if fickle = fickle && call.Refused(); fickle || call.Final() || !sleep(w.finish, retryPause) {

@@ -176,7 +176,7 @@ func (c *checker) settle(t *txn) {
 	var tries []Call // up to the outcome
 	for _, a := range t.attempts {
 		if t.outcome == nil {
-			tries = append(tries, a.Call)
+			tries = append(tries, t.asAnswered(a))
 		}
 		t.span.Start = min(t.span.Start, a.Start)
 		switch {
@@ -215,6 +215,17 @@ func (c *checker) settle(t *txn) {
 	if c.checkBystander(t, t.span, tries) {
 		c.Bystanders = append(c.Bystanders, t.span)
 	}
+}
+
+// asAnswered returns an attempt with the status that the node gave. The Go client reports a missing table as an unknown outcome
+// while another call for the transaction is under way or in doubt, and that doubt is not the node's.
+func (t *txn) asAnswered(a *Attempt) Call {
+	call := a.Call
+	explains := func(b *Attempt) bool { return b != a && (b.Overlaps(a.Span) || b.InDoubt() && b.End < a.Start) }
+	if call.Code == TableMissing && slices.ContainsFunc(t.attempts, explains) {
+		call.Status = 404
+	}
+	return call
 }
 
 // checkBystander reports whether a request was never sent to a fault's target.

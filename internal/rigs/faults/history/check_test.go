@@ -141,6 +141,33 @@ func TestAChangeMustFindWhatTheOneBeforeLeft(t *testing.T) {
 	}
 }
 
+func TestADoubtOverAMissingTableIsExcusedOnlyByAnotherCall(t *testing.T) {
+	hungUp, refused, missing := call(15, 15, 0, ""), call(15, 15, 404, TableMissing), call(16, 16, 504, TableMissing)
+	for name, tc := range map[string]struct {
+		tries []Call
+		want  []Promise
+	}{
+		"an earlier call hung up":     {[]Call{hungUp, missing}, nil},
+		"a twin was under way":        {[]Call{missing, call(15, 16, 404, TableMissing)}, nil},
+		"there was no other call":     {[]Call{missing}, []Promise{Unharmed}},
+		"an earlier call was refused": {[]Call{refused, missing}, []Promise{Unharmed}},
+		"the doubt has another cause": {[]Call{hungUp, call(16, 16, 504, "outcome_unknown")}, []Promise{Unharmed}},
+	} {
+		s := newStory()
+		s.fault.WaitLimit, s.lateOK.Call = 2*time.Second, call(17, 17, 200, "")
+		events := s.events()
+		for _, try := range tc.tries {
+			events = append(events, Event{Attempt: &Attempt{Call: try, Txn: s.late.ID}})
+		}
+		if got := slices.Collect(maps.Keys(Check(events).Broken)); !slices.Equal(got, tc.want) {
+			t.Errorf("%s: broke %q, want %q", name, got, tc.want)
+		}
+	}
+	if missing.Refused() {
+		t.Error("a sender may abandon a transaction that is in doubt")
+	}
+}
+
 func TestEachLieIsCaught(t *testing.T) {
 	like := func(r *Read, other Read) { r.Version, r.Row = other.Version, other.Row }
 	for name, lie := range map[string]struct {

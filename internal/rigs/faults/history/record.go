@@ -51,6 +51,7 @@ func (c Call) OK() bool { return c.Status/100 == 2 }
 const NotSent = "not_sent"
 
 // TableMissing is the code of a transaction that found the [PassingTable] deleted.
+// Its status is 404, or 504 if the Go client knew of another copy that may have committed.
 const TableMissing = "passing_table_missing"
 
 // Pending is the code of a deletion that got 202.
@@ -58,7 +59,7 @@ const Pending = "pending"
 
 // Refused reports whether the answer says that nothing was done, and that a later try may succeed.
 func (c Call) Refused() bool {
-	return c.Status == 429 || c.Status == 503 || c.Code == "conflict" || c.Code == NotSent || c.Code == TableMissing
+	return c.Status == 429 || c.Status == 503 || c.Code == "conflict" || c.Code == NotSent || c.Code == TableMissing && !c.InDoubt()
 }
 
 // InDoubt reports whether the request may or may not have had its effect.
