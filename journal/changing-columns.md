@@ -40,7 +40,7 @@ Making changes only between pins would have let a stuck range hold up a change. 
 
 - **Repeats.** A transaction commits, a column that it names is dropped, and its repeat no longer parses. A 400 would say that nothing was written. So the node reads just the keys, and asks the ranges to record the refusal, which they do only if there is no outcome.
   At first it did so for any bad request to a table that had dropped a column. A program that was deployed just before its new column would then have been refused for minutes afterwards, so the request must now suit some earlier revision.
-- **Adding** was first answered without waiting for the nodes. The fault suite then saw a read, sent after that answer, that lacked the new column. It now waits as creating a table does, for up to 4 s if a node is silent.
+- **Adding** was first answered without waiting for the nodes. The fault suite then saw a read, sent after that answer, that lacked the new column. Waiting for the nodes in reach still let frozen voters leave it out on waking. So an add can now be pending, just as a drop can.
 - **Erased rows** were first handed to the store as if deleted, and it compacts those only if that frees a quarter of what it reads. An 8 MB table beside one of 60 MB kept its values. Such a compaction is now owed, whatever it frees.
 - **Grants.** A name can be one column in a snapshot and another today. A grant therefore keeps the ceilings between which it had each dropped column, and the meta group those at which each name was added. Both outlast a load that replaces the table.
 - **Snapshots.** One that is taken during conversion keeps unconverted totals for good, so a client without `Prefer: respond-async` would get 429 for ever. Its first refusal makes the catalog keep an export of its own, whose measurement later requests share.

@@ -108,7 +108,7 @@ func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, err
 		return result, err
 	}
 	l.requestHeartbeats()
-	if c.CreateTable != nil || c.AlterTable != nil && len(c.Revokes()) == 0 || c.RaiseVersion != 0 {
+	if c.CreateTable != nil || c.RaiseVersion != 0 {
 		err = l.awaitNodes(ctx, l.catalogVersion())
 	}
 	return result, err

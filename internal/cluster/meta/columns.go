@@ -48,7 +48,7 @@ func (m *Machine) alterTable(c *AlterTable, o *Origin) Result {
 	t := m.table(c.Name)
 	next, err := t.altered(m.Catalog.Ceiling, c.Change)
 	switch {
-	case err != nil && t.stillShows(c.Change): // a repeat, which may be waiting for a drop to be complete
+	case err != nil && t.stillShows(c.Change): // a repeat, which may be waiting for the change to be complete
 		return Result{}
 	case err != nil:
 		return Result{Err: base.AsError(err)}
@@ -70,10 +70,8 @@ func (m *Machine) alterTable(c *AlterTable, o *Origin) Result {
 		}
 	}
 	*t = next
-	if m.changed(); len(c.Change.Drop) > 0 {
-		m.revokeIn(t.ID, subject("table", c.Name))
-	}
-	m.noteRevocation() // so no transaction that was read by the old columns gets a timestamp from now on
+	m.changed()
+	m.revokeIn(t.ID, subject("table", c.Name)) // so no transaction that was read by the old columns gets a timestamp from now on
 	return Result{Created: true}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// Revocation is a change that takes a right away, and is still pending. A point read hears only from a majority of its own range,
+// Revocation is a change that takes a right away or changes a table's columns, and is still pending. A point read hears only from a majority of its own range,
 // so the change is complete once a quorum of every range that it concerns has it.
 type Revocation struct {
 	Version CatalogVersion // the first that shows the change; it also names the revocation
@@ -22,7 +22,7 @@ func (c *Command) Revokes() (names []Subject) {
 		return []Subject{subject("key", c.DeleteKey)}
 	case c.ChangeKey != nil, c.RotateKey != nil && c.RotateKey.Overlap == 0:
 		return []Subject{subject("key", c.changedKey())}
-	case c.AlterTable != nil && len(c.AlterTable.Change.Drop) > 0:
+	case c.AlterTable != nil:
 		return []Subject{subject("table", c.AlterTable.Name)}
 	case c.DeleteTable != "":
 		return []Subject{subject("table", c.DeleteTable)}

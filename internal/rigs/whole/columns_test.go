@@ -179,10 +179,13 @@ func TestADropIsPendingWhileAMajorityOfARangeCouldStillServe(t *testing.T) {
 
 		frozen[0].Suspend()
 		frozen[1].Suspend()
-		c.mustBePending(alter(dropMemo), ids)
-		c.check(alter(client.TableChange{Add: []client.Column{{Name: "other", Type: "bool"}}}))
-		c.mustBePending(alter(dropMemo), ids)
+		addOther := client.TableChange{Add: []client.Column{{Name: "other", Type: "bool"}}}
+		for range 2 {
+			c.mustBePending(alter(addOther), ids)
+			c.mustBePending(alter(dropMemo), ids)
+		}
 		time.AfterFunc(3*time.Second, frozen[0].Resume)
+		c.check(alter(addOther))
 		c.check(alter(dropMemo))
 		frozen[1].Resume()
 		for _, m := range append(frozen[1:], c.Storage...) {
@@ -271,7 +274,7 @@ func TestEveryNodeShowsAnAddedColumnOnceThatIsAnswered(t *testing.T) {
 			_ = behind[0].Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", &answer) // it may refuse
 			return answer.Row
 		}
-		c.check(oracle.Call(http.MethodPatch, "/v1/tables/counter", string(must.Get(json.Marshal(addMemo))), nil))
+		c.mustFail("adding a column", oracle.Call(http.MethodPatch, "/v1/tables/counter", string(must.Get(json.Marshal(addMemo))), nil), "202")
 		if row := read(); len(row) == 2 {
 			c.Fatalf("%v serves %v", behind[0], row)
 		}

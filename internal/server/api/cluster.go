@@ -92,7 +92,7 @@ type Administration interface {
 	// Init creates the cluster with its first admin key, or fails with AlreadyExists.
 	Init(ctx context.Context, admin meta.Key) error
 	CreateTable(ctx context.Context, o *meta.Origin, def schema.Definition) (created bool, err error)
-	// AlterTable fails with a [base.PendingError] while some node could still serve a column that it has dropped.
+	// AlterTable fails with a [base.PendingError] while some node could still serve the old columns.
 	AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) error
 	DeleteTable(ctx context.Context, o *meta.Origin, name string) error
 	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
