@@ -5,6 +5,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // ETag tells a table, a key, a snapshot or a schedule from every other that has had its name, or ever will.
@@ -19,6 +23,11 @@ func etag(kind, name string, identity ...any) ETag {
 // ETag returns the table's tag, which changes with its columns.
 func (t *Table) ETag() ETag {
 	return etag("table", t.Definition.Name, t.ID, int64(t.Created), t.Revision())
+}
+
+// SeenETag returns a table's tag for a key that sees the given columns of it.
+func SeenETag(id base.TableID, seen schema.Definition) ETag {
+	return etag("table", seen.Name, id, statemachine.Encode(nil, &seen))
 }
 
 // ETag returns the key's tag, which changes with its settings and its secret.

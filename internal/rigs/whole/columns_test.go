@@ -280,3 +280,21 @@ func TestEveryNodeShowsAnAddedColumnOnceThatIsAnswered(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartnersTagChangesOnlyWithWhatItSees(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		n, ctx := c.newNotes(), context.Background()
+		defer n.client.Close()
+		grants := []client.Grant{{Table: "notes", Columns: []string{"id", "pad"}}}
+		partner := c.connect(must.Get(n.client.CreateKey(ctx, client.Key{Name: "acme", Role: "partner", Grants: grants})).Key)
+		defer partner.Close()
+		tag := func() string { return must.Get(partner.TaggedTables(ctx))[0].ETag }
+		first := tag()
+		if n.alter(dropMemo); tag() != first {
+			c.Fatalf("the tag shows that a hidden column was dropped")
+		}
+		if n.alter(client.TableChange{Drop: []string{"pad"}}); tag() == first {
+			c.Fatalf("the tag is the same without a column that the partner saw")
+		}
+	})
+}

@@ -38,7 +38,7 @@ func (s *server) listTables(c *call) error {
 	columns := 0
 	for _, t := range c.view.Tables {
 		if c.key.MayUse(t.Definition.Name) {
-			tables, columns = append(tables, client.TaggedTable{Table: c.key.Sees(t.Definition), ETag: string(t.ETag())}), columns+len(t.Definition.Columns)
+			tables, columns = append(tables, c.describe(t.ID, t.Definition, t.ETag())), columns+len(t.Definition.Columns)
 		}
 	}
 	return s.replyLong(c, columns, func() any { return listOf("tables", tables) })
@@ -56,9 +56,17 @@ func (s *server) replyTable(c *call) error {
 	if err != nil {
 		return err
 	}
-	tag := t.ETag
-	c.w.Header().Set("ETag", `"`+string(tag)+`"`)
-	return s.replyLong(c, t.Schema.Width(), func() any { return client.TaggedTable{Table: c.key.Sees(t.Schema.Definition()), ETag: string(tag)} })
+	table := c.describe(t.ID, t.Schema.Definition(), t.ETag)
+	c.w.Header().Set("ETag", `"`+table.ETag+`"`)
+	return s.replyLong(c, t.Schema.Width(), func() any { return table })
+}
+
+// describe returns a table as the caller sees it. The table's own tag would tell a partner when hidden columns change.
+func (c *call) describe(id base.TableID, d schema.Definition, tag meta.ETag) client.TaggedTable {
+	if d = c.key.Sees(d); c.byPartner() {
+		tag = meta.SeenETag(id, d)
+	}
+	return client.TaggedTable{Table: d, ETag: string(tag)}
 }
 
 func (s *server) deleteTable(c *call) error {

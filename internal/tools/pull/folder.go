@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -105,6 +106,9 @@ func (f *folderRun) partsOf(req client.ExportRequest) partsFolder {
 func (f *folderRun) claim(j Job, name string) (*run, error) {
 	if table := j.Request.Table; !filepath.IsLocal(table) || filepath.Base(table) != table {
 		return nil, fmt.Errorf("%.100q cannot be the name of a table", table)
+	}
+	if j.Container == Parts && strings.EqualFold(j.Request.Table, client.ManifestName) {
+		return nil, fmt.Errorf("the folder for table %q would have the manifest's name: pull it with -o FILE.parquet", j.Request.Table)
 	}
 	folder, _ := filepath.Split(f.path(name))
 	if err := os.MkdirAll(folder, 0o777); err != nil {
