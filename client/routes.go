@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/lanes"
 )
 
 const (
@@ -29,6 +30,7 @@ type routes struct {
 	schema     *schema.Table
 	ranges     atomic.Pointer[rangeList]
 	refreshing atomic.Bool
+	reads      lanes.Lanes[string, Row]
 	wide       [stream.ReadKeys + 1]atomic.Bool // for each kind of call, whether an answer has lately been too large for a stream
 }
 
@@ -76,6 +78,7 @@ func (c *Client) fetchRoutes(table string) (*routes, error) {
 	if r.schema, err = schema.Compile(def); err != nil {
 		return nil, err
 	}
+	r.reads.Limits = c.readLimits()
 	r.refreshSoon()
 	c.routes.Store(table, r)
 	return r, nil

@@ -88,8 +88,10 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 		}
 		return ok
 	}
-	_, err = c.do(ctx, &read)
-	return row, err
+	return routes.share(ctx, &read, func(ctx context.Context) (Row, error) {
+		_, err := c.do(ctx, &read)
+		return row, err
+	})
 }
 
 // Commit applies the operations atomically, at most once, and returns their timestamp.

@@ -11,12 +11,18 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/lanes"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
 	readTime     = 500 * time.Millisecond // after which other replicas are asked too
 	readPatience = 5 * time.Second
+
+	// When a leader is slow, its clients turn to the other nodes, whose requests would then keep it slow. So only so many of one node's may be on their way.
+	readsPerRange, readsPerKey = 32, 2
+	// waitingPerRange leaves most of a node's places for calls to other ranges.
+	waitingPerRange = 2048
 )
 
 func newReadCall(action action, key base.Key, body []byte) *call {
@@ -28,68 +34,85 @@ var errInDoubt = errors.New("the row is in doubt")
 
 // Read returns the newest version of a row.
 func (r *Router) Read(ctx context.Context, key base.Key) (Reading, error) {
-	got := r.readOnce(ctx, key)
-	// It waits here, so that it holds up no read of the range's other rows.
-	for waited, pause := time.Duration(0), minPause; errors.Is(got.err, errInDoubt); pause = min(2*pause, maxPause) {
-		if waited += pause; waited > readPatience || wait.For(ctx, pause) != nil {
-			return Reading{}, base.Errorf(base.Unavailable, "the outcome of a transaction on the row is not known yet")
+	got, err := r.readOnce(ctx, key)
+	if errors.Is(err, errInDoubt) { // it waits apart, so that it holds up no read of the range's other rows
+		got, _, err = r.doubtful.Read(ctx, r.laneOf(key), key, func(ctx context.Context) (Reading, error) { return r.outlastDoubt(ctx, key) })
+	}
+	if err != nil {
+		return Reading{}, readFailure(err)
+	}
+	return got, nil
+}
+
+func (r *Router) outlastDoubt(ctx context.Context, key base.Key) (Reading, error) {
+	for waited, pause := time.Duration(0), minPause; waited <= readPatience && wait.For(ctx, pause) == nil; pause = min(2*pause, maxPause) {
+		if got, err := r.readOnce(ctx, key); !errors.Is(err, errInDoubt) {
+			return got, err
 		}
-		got = r.readOnce(ctx, key)
+		waited += pause
 	}
-	if got.err != nil {
-		return Reading{}, readFailure(got.err)
-	}
-	return got.Reading, nil
+	return Reading{}, errInDoubt
 }
 
 func readFailure(cause error) error {
-	if _, purged := errors.AsType[*txn.PurgedError](cause); purged {
+	switch _, purged := errors.AsType[*txn.PurgedError](cause); {
+	case purged:
 		return base.Errorf(base.TableNotFound, "%v", cause)
+	case errors.Is(cause, errInDoubt):
+		return base.Errorf(base.Unavailable, "the outcome of a transaction on the row is not known yet")
+	case errors.Is(cause, lanes.ErrCrowded):
+		return base.Errorf(base.Busy, "%v", cause)
+	case errors.Is(cause, lanes.ErrLate):
+		return base.Errorf(base.Unavailable, "%v", cause)
 	}
 	return base.Errorf(base.Unavailable, "the row's range has no working leader")
 }
 
-func (r *Router) readOnce(ctx context.Context, key base.Key) found {
+func (r *Router) laneOf(key base.Key) uint64 {
+	entry, _ := r.Map.Find(key)
+	return uint64(entry.Descriptor.ID)
+}
+
+func (r *Router) readOnce(ctx context.Context, key base.Key) (Reading, error) {
 	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
 		g := glance(rep, key)
 		if c, confirmed := r.confirm(rep); confirmed {
 			if got, err := r.read(rep, key, g, c, true); !errors.Is(err, replica.ErrNotLeader) {
-				return found{got, err}
+				return got, err
 			}
 		}
 	}
-	entry, _ := r.Map.Find(key)
-	return r.forwarder.read(ctx, entry.Descriptor.ID, key, r.fetch)
+	got, _, err := r.forwarded.Read(ctx, r.laneOf(key), key, func(context.Context) (Reading, error) { return r.fetch(key) })
+	return got, err
 }
 
 // fetch asks a key's range for its row. Several readers may be waiting for the same fetch.
 // It asks a follower while it asks the leader, which saves that a round trip of its own.
-func (r *Router) fetch(key base.Key) found {
+func (r *Router) fetch(key base.Key) (Reading, error) {
 	entry, known := r.Map.Find(key)
 	if !known || entry.Leader == 0 || entry.Leader == r.host.Node {
 		return r.askLeader(key, nil)
 	}
 	confirmed := make(chan replica.Confirmation, 1)
 	r.book.Confirmer.TryFor(r.host, entry.Descriptor, replica.Leadership{Node: entry.Leader, Term: entry.Term}, replica.Into(confirmed))
-	got := r.askLeader(key, newTenure(entry))
+	got, err := r.askLeader(key, newTenure(entry))
 	if !got.provisional {
-		return got
+		return got, err
 	}
 	if c, ok := <-confirmed; ok {
 		got.Revoked = max(got.Revoked, meta.CatalogVersion(c.Revoked))
-		return got
+		return got, nil
 	}
 	return r.askLeader(key, nil)
 }
 
-func (r *Router) askLeader(key base.Key, asked tenure) found {
+func (r *Router) askLeader(key base.Key, asked tenure) (Reading, error) {
 	c := newReadCall(actRead, key, asked)
 	body, err := r.do(context.Background(), c, readPatience)
 	if err != nil {
-		return found{err: err}
+		return Reading{}, err
 	}
-	got, err := decodeReading(body, c.asked)
-	return found{got, err}
+	return decodeReading(body, c.asked)
 }
 
 // Pieces returns the extents that tile a section of an instant, from however many ranges hold it now.

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/system/lanes"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -39,18 +40,24 @@ type Router struct {
 	host     *replica.Host
 	book     *Book
 
-	reading   *semaphore.Weighted
-	looking   *semaphore.Weighted
-	forwarder forwarder
-	bulk      bulkRoom
-	silences  silences
+	reading  *semaphore.Weighted
+	looking  *semaphore.Weighted
+	bulk     bulkRoom
+	silences silences
+
+	forwarded, doubtful readLanes
 }
+
+type readLanes = lanes.Lanes[base.Key, Reading]
 
 // New returns a router.
 func New(ranges *Map, host *replica.Host, book *Book) *Router {
+	waiting := host.Memory.Count(waitingPerRange)
 	return &Router{
 		Map: ranges, Crew: new(wait.Crew), host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
-		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(lookSlots), forwarder: forwarder{lanes: map[base.RangeID]*lane{}},
+		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(lookSlots),
+		forwarded: readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: readsPerKey, Waiting: waiting, Patience: readPatience}},
+		doubtful:  readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: 1, Waiting: waiting, Patience: readPatience}},
 	}
 }
 
