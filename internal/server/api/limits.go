@@ -12,7 +12,7 @@ const defaultPartnerExports = 64
 
 // What a node takes on at once. Beyond that it answers 429.
 const (
-	maxCalls              = 8192
+	maxCalls              = 8192     // that read or write rows, and as many others
 	maxStreams            = 1024     // each also counts as a call for as long as it is open
 	maxBodyBytesInFlight  = 64 << 20 // of short requests, and of rows on their way out
 	maxDownloads          = 2048

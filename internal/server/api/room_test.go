@@ -65,7 +65,7 @@ func TestARefusedRequestForBytesCountsAsUse(t *testing.T) {
 		n.do("GET", e.URL, "").want(429)
 		must.Equal(t, "use after a GET over "+name+" limit", used(), true)
 
-		fill(func() bool { return n.server.calls.Take(1) })
+		fill(func() bool { return n.server.otherCalls.Take(1) })
 		other.do("GET", "/v1/exports/"+e.ID+"/pieces", "").want(429)
 		partner.do("GET", "/v1/exports/"+e.ID, "").want(429)
 		must.Equal(t, "use after polling, and after another key's call", used(), false)

@@ -63,6 +63,7 @@ type server struct {
 	entry   http.Handler // takes off the public path, and dispatches
 
 	calls, downloads, bodyBytes admission.Quota
+	otherCalls                  admission.Quota // than those for rows; an overloaded node must still give routes, streams and metrics
 	questionBytes               admission.Quota
 	perExport                   admission.Quotas[meta.ExportID] // of downloads
 	perOwner                    admission.Quotas[meta.KeyID]    // of downloads
@@ -113,6 +114,7 @@ func New(cfg Config) Handler {
 		metrics:       newMetrics(cfg.Metrics, cfg.Cluster),
 		mux:           http.NewServeMux(),
 		calls:         admission.Quota{Limit: cfg.Memory.Bytes(maxCalls)},
+		otherCalls:    admission.Quota{Limit: cfg.Memory.Bytes(maxCalls)},
 		downloads:     admission.Quota{Limit: cfg.Memory.Bytes(maxDownloads)},
 		questionBytes: admission.Quota{Limit: cfg.Memory.Bytes(maxQuestionBytes)},
 		perExport:     admission.Quotas[meta.ExportID]{Limit: maxDownloadsPerExport},
@@ -191,7 +193,10 @@ func (s *server) handler(route route) http.HandlerFunc {
 // serve admits a call and runs it. Only callers who have shown a key or a signature count
 // against the node's quotas, so that strangers cannot use those up.
 func (s *server) serve(c *call, route *route) (err error) {
-	limit := &s.calls
+	limit := &s.otherCalls
+	if route.hot {
+		limit = &s.calls
+	}
 	switch {
 	case route.bySecret && signing.IsProof(bearer(c.r)):
 		if !s.signer.ProvesInit(bearer(c.r)) {

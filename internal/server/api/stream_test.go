@@ -173,7 +173,7 @@ func TestASlowCallHoldsUpNoOtherAndEndsWhenItsClientGivesUp(t *testing.T) {
 	}
 	s.Close()
 	eventually(t, "a hang-up ends the call, and frees the stream's place", func() bool {
-		return second.Err() != nil && n.server.calls.Used() == 0 && n.server.streams.open.Used() == 0
+		return second.Err() != nil && n.server.calls.Used()+n.server.otherCalls.Used() == 0 && n.server.streams.open.Used() == 0
 	})
 }
 
