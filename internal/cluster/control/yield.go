@@ -11,6 +11,8 @@ import (
 // A node is slow if its stalls, or its syncs, are far longer than is usual among the other storage nodes. So if all are slow, none is.
 const (
 	slowFactor, slowMargin = 3, 10 * time.Millisecond
+	// Each node that is slow raises that limit by slowStep of itself. Their work goes to the others, so a busy cluster would otherwise mark one after another.
+	slowStep = 0.25
 	// It stays so until it has been within half of that for a probation, which doubles each time, up to probationDoublings times.
 	// Its load may have been the cause, and would then come back with its leaderships.
 	firstProbation, probationDoublings = 20 * time.Second, 4
@@ -55,7 +57,7 @@ func (p probations) review(now time.Time, members []meta.Node, loads map[base.No
 		}
 		slow++
 	}
-	if 2*(slow+1) >= len(loads) {
+	if 2*(slow+1) >= len(loads) || worst <= 1+slowStep*float64(slow) {
 		return nil
 	}
 	return slowest

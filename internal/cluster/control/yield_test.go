@@ -47,3 +47,22 @@ func TestSlowSyncsMakeANodeSlow(t *testing.T) {
 	must.Equal(t, "all three", review(slow, slow, slow) == nil, true)
 	must.Equal(t, "the only one that syncs", review(0, slow, 0) == nil, true)
 }
+
+func TestABusyClusterDoesNotMarkOneNodeAfterAnother(t *testing.T) {
+	p, members, loads := probations{}, make([]meta.Node, 64), map[base.NodeID]meta.Load{}
+	for i := range members {
+		members[i].ID = base.NodeID(i + 1)
+		loads[members[i].ID] = meta.Load{Stall: 2 * time.Millisecond}
+	}
+	marks := func(n *meta.Node, stall time.Duration) bool {
+		loads[n.ID] = meta.Load{Stall: stall}
+		n.Slow, n.Slowdowns = p.review(time.Unix(1, 0), members, loads) != nil, 1
+		return n.Slow
+	}
+	marked := 0
+	for marks(&members[marked], 25*time.Millisecond) { // whoever leads the hottest range
+		marked++
+	}
+	must.Equal(t, "the nodes that were marked", marked, 3)
+	must.Equal(t, "one that is far slower still is marked", marks(&members[63], 40*time.Millisecond), true)
+}
