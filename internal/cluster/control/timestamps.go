@@ -107,6 +107,6 @@ func (l *Leader) issueLocked(ctx context.Context, n int) (base.Timestamp, error)
 
 // tryIssueLocked reports false if the ceiling must be raised first.
 func (l *Leader) tryIssueLocked(n int) (base.Timestamp, bool) {
-	l.replica.Requests.Add(1) // so that the planner gives this node fewer ranges to lead
+	l.replica.Requests.Add("", 1) // so that the planner gives this node fewer ranges to lead
 	return l.oracle.Issue(l.machine.Window(), n)
 }

@@ -56,7 +56,7 @@ func (b bulkRoom) admit(weight int64, then func(give func())) {
 }
 
 func (r *Router) serveBulk(rep *replica.Replica, req *request, done replica.Done) {
-	rep.Requests.Add(writeCost)
+	rep.Requests.Add(req.Key, writeCost)
 	if !rep.Leads() {
 		rep.Propose(req.Body, false, done) // it refuses, and wakes a range whose leader may have gone
 		return

@@ -133,17 +133,17 @@ func TestAReadTakesAnAnswerThatComesAfterOthersWereAsked(t *testing.T) {
 			(<-asked)(someRow)
 		}
 	})
-	got := r.fetch(someKey)
-	if string(got.Row) != "row" || got.Leader != 1 || got.err != nil {
-		t.Errorf("the read gave %+v", got)
+	got, err := r.fetch(someKey)
+	if string(got.Row) != "row" || got.Leader != 1 || err != nil {
+		t.Errorf("the read gave %+v and %v", got, err)
 	}
 }
 
 func TestAReadLooksBeyondALeaderThatHasHung(t *testing.T) {
 	var asked atomic.Int32
-	got := routerTo(t, func(func(response)) { asked.Add(1) }, func(respond func(response)) { respond(someRow) }).fetch(someKey)
-	if string(got.Row) != "row" || got.Leader != 2 || got.err != nil || asked.Load() > 1 {
-		t.Errorf("the read gave %+v, after asking the leader %d times", got, asked.Load())
+	got, err := routerTo(t, func(func(response)) { asked.Add(1) }, func(respond func(response)) { respond(someRow) }).fetch(someKey)
+	if string(got.Row) != "row" || got.Leader != 2 || err != nil || asked.Load() > 1 {
+		t.Errorf("the read gave %+v and %v, after asking the leader %d times", got, err, asked.Load())
 	}
 }
 

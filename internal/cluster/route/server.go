@@ -89,12 +89,12 @@ func (r *Router) serve(req *request, respond func(response)) {
 func (r *Router) act(rep *replica.Replica, req *request, done replica.Done) {
 	switch req.Action {
 	case actCommand, actStructural:
-		rep.Requests.Add(writeCost)
+		rep.Requests.Add(req.Key, writeCost)
 		rep.Propose(req.Body, req.Action == actStructural, done)
 	case actBulk:
 		r.serveBulk(rep, req, done)
 	case actUnhurried:
-		rep.Requests.Add(writeCost)
+		rep.Requests.Add(req.Key, writeCost)
 		rep.ProposeUnhurried(req.Body, done)
 	case actPreview:
 		rep.Preview(req.Body, done)

@@ -106,7 +106,7 @@ func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.Glance, c rep
 	case !sure:
 		return Reading{}, errInDoubt
 	case unreadable == nil:
-		rep.Requests.Add(1)
+		rep.Requests.Add(key, 1)
 	}
 	return got, unreadable
 }

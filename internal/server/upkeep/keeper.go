@@ -228,7 +228,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		}
 	}
 	if command.Unpin == nil {
-		if !view.Serves(d.Span.Start.Table()) || !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.load) {
+		if !view.Serves(d.Span.Start.Table()) || !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.divisibleLoad(r)) {
 			return
 		}
 		command = ranges.NewSplit(w.report.Middle, control.NewRangeID())

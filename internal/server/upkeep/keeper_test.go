@@ -80,18 +80,22 @@ func TestASmallRangeSplitsWhenItIsHot(t *testing.T) {
 
 	k := New(Config{Host: host, Ranges: new(route.Map), SplitBytes: 256 << 20, Nudged: make(chan struct{}, 1), Now: func() base.Time { return 1 }})
 	view, w := meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}}, Loads: []meta.HiddenTable{{Table: meta.Table{ID: 1, Definition: table.Definition()}}}}), newReplicaStats(r, 0)
-	after := func(requests int64) {
-		r.Requests.Add(requests)
+	after := func(requests int, keys []ranges.Write) {
+		for i := range requests {
+			r.Requests.Add(keys[i%len(keys)].Key, 1)
+		}
 		w.update(r, w.loadAt+loadEvery)
 		k.unpinOrSplit(view, r, d, w)
 		poll(t, "the task", func() bool { _, busy := k.busy.Load(r); return !busy })
 	}
-	after(1000 * hotLoad)
+	after(10*hotLoad, writes)
 	must.Equal(t, "ranges while the table is hidden", len(host.Replicas()), 1)
 	view, w.load = meta.NewView(meta.Catalog{Nodes: view.Nodes, Tables: []meta.Table{view.Loads[0].Table}}), 0
-	after(hotLoad)
+	after(hotLoad, writes)
 	must.Equal(t, "ranges under a light load", len(host.Replicas()), 1)
-	after(1000 * hotLoad)
+	after(10*hotLoad, writes[:1])
+	must.Equal(t, "ranges under a heavy load on one key", len(host.Replicas()), 1)
+	after(10*hotLoad, writes)
 	must.Equal(t, "ranges under a heavy one", len(host.Replicas()), 2)
 	must.Equal(t, "where the first ends", r.Descriptor().Span.End, writes[2].Key)
 }

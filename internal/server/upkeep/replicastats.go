@@ -39,10 +39,18 @@ func (w *replicaStats) update(r *replica.Replica, now time.Duration) {
 		w.inspect(r)
 	}
 	if since := now - w.loadAt; since >= loadEvery {
-		requests := r.Requests.Load()
+		requests := r.Requests.Total()
 		w.load = int64(float64(requests-w.requests) / since.Seconds())
 		w.requests, w.loadAt = requests, now
 	}
+}
+
+// divisibleLoad leaves out the hottest key, which no split can relieve. Each split would only pause that key, and send its clients to a new leader.
+func (w *replicaStats) divisibleLoad(r *replica.Replica) int64 {
+	if w.load <= hotLoad {
+		return w.load
+	}
+	return int64(float64(w.load) * (1 - r.Requests.HottestShare()))
 }
 
 func (w *replicaStats) inspect(r *replica.Replica) {
