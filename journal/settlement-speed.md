@@ -42,6 +42,35 @@ The small night has all 200 partners, 1.6 million rows, and 2,000 row writes a s
 | Nodes are sent only the exports and keys that changed | Heartbeats took 1.6 to 2.1 s of the storage nodes' CPU | 0.85 s |
 | A client waits for a home that is busy | Three whole copies took a third of their requests to storage nodes | None, in a test |
 
+## 560 slices
+
+These are CPU seconds of the export nodes for each GB, from `BenchmarkSlices` with 3 million rows on eight cores. Each line is one run, and the limit is three times the whole copy.
+
+| Build | Whole | Together | Four at a time |
+|---|--:|--:|--:|
+| `dd40a256`, with the rule | 8.1 | 23.9 (2.9 times) | 34.1 (4.2) |
+| One request for each home, bisection in directories, and memory kept between slices | 8.4 | 24.9 (3.0) | 25.0 (3.0) |
+| `46211b7c`, with cheaper packing | 9.2 | 22.8 (2.5) | 23.9 (2.6) |
+
+The whole copy did not get dearer, so its spread is the noise. Only a quarter of the slices' cost is rendering, so the ratio would pass three again if a whole copy cost under 7.
+A bank of 270 rows takes 0.11 s alone, and 0.15 to 0.25 s behind six large slices, where it took 0.3 to 0.8 s.
+
+## The full night
+
+All of these were void, and none passed. Every copy that finished was right. Steal is a share of all 32 cores, of which about two thirds were busy.
+
+| Build | Night | Steal | Baseline read p99 | Longest wait | In time | Serving again |
+|---|---|--:|--:|--:|--:|--:|
+| `6b851d2`, with only the rule | A zone killed | 8% | 140 ms | 71 s | 12 | 9.7 s |
+| | Undisturbed, with 15 storage cores | 10% | 61 ms | Over 90 s | 0 | |
+| `93b11064` | Undisturbed | 18% | 4,391 ms | 78 s | 0 | |
+| | A zone killed, under a third of the writes | 27% | 103 ms | 64 s | 12 | 4.8 s |
+
+- **The live load alone filled the storage nodes:** 11.1 of 12 cores, or 13.6 of 15. In the third night a quarter of the writes failed, and the snapshot took 6 s.
+- In the last night the table was sorted by 12 s, and the small slices were ready after 12.4 to 14 s, against 37 s in the first. Most had yet to take their second table when the zone was lost.
+- **Every unfinished slice then waits until the lost third is sorted again.** That took 13 s, with the voters at half of their rate, so those slices ended at 28 to 36 s. Even the full rate would miss a deadline of 21 s.
+  So the slices must be done before the fault, or the sorted copies need a second home. That would double their memory and send the whole table between export nodes every night, and was not built.
+
 ## Wrong guesses
 
 - **We thought it enough to hold back only the writing when syncs are slow.** Everything that is sorted or rendered is also written, so the work stopped just the same. It was worse, since a sorted copy shared that pace with a hundred pieces.
