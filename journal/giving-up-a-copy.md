@@ -25,7 +25,16 @@ The one way past the check is `nodes remove`, and that counts only once the node
 Replacing a disk takes one more round of heartbeats. While a second node of one of its ranges is down, the replacement waits; it used to go ahead, and end that range. Giving up a range that is really lost takes
 `nodes remove` and a minute, where starting empty nodes was enough. The meta group's log has one more command, and one more flag on `Forget`.
 
+## A stop at the same moment
+
+A test of three damaged nodes once ended with seven ranges down, and nothing lost. One node was given up while a second was handing over its leaderships, since that one still answered the roll call.
+It exited before the first had been demoted, and so could never be [confirmed](confirmed-replicas.md). No operator can foresee a give-up, so a plain restart must not need a vouch.
+
+A node now says in its heartbeats that it is stopping, and no roll call counts it. That leaves a stop which comes just after the give-up, so a node also spends what is left of its 3 s for handing over
+on waiting until its ranges have no voter on a lost node. `whole.TestAStopJustAsADamagedNodeIsGivenUpNeedsNoOperator` failed 5 runs of 6 before, and none of 32 after.
+
 ## What is left
 
+- A crash between a give-up and its demotions needs a vouch, and so does a stop if the demotions take over 3 s.
 - A store that was given up cannot come back. If one node boots without its disk, and another loses its own before the repair ends, the first disk does not help.
 - The check reads the range map, which lags a change of members by up to half a second.

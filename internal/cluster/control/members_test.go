@@ -150,6 +150,16 @@ func TestDamagedNodesRetireOneAtATime(t *testing.T) {
 	must.Equal(t, "the lost nodes", r.lost(), []base.NodeID{4})
 }
 
+func TestNoMemberIsSparedOnTheStrengthOfOneThatIsStopping(t *testing.T) {
+	t.Parallel()
+	r := newMembersRig(t)
+	retire := Request{Retire: &Retirement{Node: 2, Token: "t2", Addr: "a2", Running: true}}
+	r.answers(3, meta.Load{})
+	r.answers(4, meta.Load{Stopping: true})
+	r.refuses(retire, "[4] are down")
+	must.Equal(t, "the lost nodes", len(r.lost()), 0)
+}
+
 func TestAMemberIsSparedOnceItsRangesHaveBeenReadFromDamagedVoters(t *testing.T) {
 	t.Parallel()
 	r := newMembersRig(t)

@@ -38,11 +38,11 @@ func (l *Leader) livenessIn(s situation) placement.Liveness {
 	return live
 }
 
-// livenessSince counts only the nodes that have answered a roll call, and not some others. The caller holds l.mu.
+// livenessSince counts only the nodes that have answered a roll call and are not stopping, and not some others. The caller holds l.mu.
 func (l *Leader) livenessSince(s situation, since heardSince, without ...base.NodeID) placement.Liveness {
 	live := l.livenessIn(s)
 	for _, n := range s.members {
-		live.Up[n.ID] = !n.Lost && since.has(l.nodes[n.ID]) && !slices.Contains(without, n.ID)
+		live.Up[n.ID] = !n.Lost && since.has(l.nodes[n.ID]) && !l.nodes[n.ID].load.Stopping && !slices.Contains(without, n.ID)
 	}
 	return live
 }

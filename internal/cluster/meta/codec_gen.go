@@ -8696,28 +8696,32 @@ func (z *Lineage) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.WentBack == false {
+	if z.Stopping == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Waiting == "" {
+	if z.WentBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
+	if z.Waiting == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	if z.DiskOwed == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.Stateless == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -8769,11 +8773,16 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Damaged)
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Stopping"
+			o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Stopping)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "WentBack"
 			o = append(o, 0xa8, 0x57, 0x65, 0x6e, 0x74, 0x42, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.WentBack)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Waiting"
 			o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendString(o, z.Waiting)
@@ -8834,12 +8843,12 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "DiskReturning"
 		o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendInt64(o, z.DiskReturning)
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "DiskOwed"
 			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendInt64(o, z.DiskOwed)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Stateless"
 			o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stateless)))
@@ -8955,6 +8964,12 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+		case "Stopping":
+			z.Stopping, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopping")
 				return
 			}
 		case "WentBack":
@@ -9138,7 +9153,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Stateless {
 		s += z.Stateless[za0001].Msgsize()
 	}

@@ -100,6 +100,7 @@ type Load struct {
 	Saturated          bool          // exports are using all that the node can give them
 	DiskBound          bool          // its disk holds them back: it is slow, or has no room for the cache
 	Damaged            bool          `msg:",omitempty"` // a part of its store cannot be read
+	Stopping           bool          `msg:",omitempty"` // it has been told to stop
 	WentBack           bool          `msg:",omitempty"` // another node has seen writes of its log that it lacked at its start
 	Waiting            string        `msg:",omitempty"` // why it answers, but does not act as a member
 	Replicas           int           // on the node, observers included

@@ -224,10 +224,8 @@ func TestADamagedNodeIsKeptWhileItHasTheLastCopyOfARow(t *testing.T) {
 		for i, row := range []int{50, 50, 10} {
 			c.Storage[i].Stop()
 			table.spoil(c.Storage[i], row)
-			if row == 10 { // as if it had met the block
-				c.Storage[i].EditDisk(func(fs vfs.FS) {
-					must.Do(must.Get(fs.Create(fs.PathJoin(Dir, "data", "bad-block"), vfs.WriteCategoryUnspecified)).Close())
-				})
+			if row == 10 {
+				c.Storage[i].EditDisk(markBadBlock)
 			}
 			c.Storage[i].Start()
 			time.Sleep(4 * time.Second)
@@ -240,6 +238,30 @@ func TestADamagedNodeIsKeptWhileItHasTheLastCopyOfARow(t *testing.T) {
 			c.Fatalf("the row is %.20q", got.Row.Memo)
 		}
 	})
+}
+
+// Nobody can foresee when a damaged node is given up, and its ranges need both of the others until it has lost its votes.
+func TestAStopJustAsADamagedNodeIsGivenUpNeedsNoOperator(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		oracle := c.Oracle()
+		damaged := c.Pick(Without(c.Storage, oracle))
+		damaged.Stop()
+		damaged.EditDisk(markBadBlock)
+		damaged.Start()
+		for began := time.Now(); c.Logged("setting this node's data aside") == 0; time.Sleep(time.Millisecond) {
+			if time.Since(began) > HealTime {
+				c.Fatalf("the damaged node was not given up")
+			}
+		}
+		oracle.Stop()
+		oracle.Start()
+		c.AwaitWhole()
+	})
+}
+
+// markBadBlock leaves a node's folder as if it had met one.
+func markBadBlock(fs vfs.FS) {
+	must.Do(must.Get(fs.Create(fs.PathJoin(Dir, "data", "bad-block"), vfs.WriteCategoryUnspecified)).Close())
 }
 
 func TestADamagedLoneNodeExportsTheTablesThatItCanRead(t *testing.T) {

@@ -77,12 +77,7 @@ func (n *Node) fail(err error) {
 // Only a restart for a bad block leaves a will. After any other, a later run or another store may have taken this one's place.
 func (n *Node) restartIf(wanted, badBlock bool) {
 	will := ""
-	select {
-	case <-n.quitting:
-		wanted = false
-	default:
-	}
-	if wanted && badBlock {
+	if wanted = wanted && !n.isStopping(); wanted && badBlock {
 		will = n.makeWill()
 	}
 	n.Die(wanted, will)

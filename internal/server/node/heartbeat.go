@@ -207,7 +207,7 @@ func (n *Node) load(m *member) meta.Load {
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
-	load.WentBack = n.inquiry.wentBack.Load()
+	load.WentBack, load.Stopping = n.inquiry.wentBack.Load(), n.isStopping()
 	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
 	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
 	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {

@@ -194,7 +194,7 @@ func Run(ctx context.Context, cfg Config) error {
 	<-ctx.Done()
 
 	n.Logger.Info("stopping")
-	within(handOverTime, m.host.Leave)
+	within(handOverTime, func(ctx context.Context) { n.withdraw(ctx, m) })
 	// Downloads are cut off after this, and resume elsewhere.
 	within(drainTime, func(ctx context.Context) {
 		var streams sync.WaitGroup
