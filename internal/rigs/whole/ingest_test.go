@@ -326,7 +326,7 @@ func TestLoadsInAStormResumeAndAreWhole(t *testing.T) {
 			c.Mend()
 			c.AwaitWhole()
 			calm.Store(true)
-			<-done
+			c.check(<-done)
 			b.must("the load, after the storm", b.run())
 			b.check()
 		})
