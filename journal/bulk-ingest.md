@@ -98,7 +98,8 @@ A load of 100 rows took 46 and 35 ms before, and 47 and 41 ms after. One of 10 M
 |---|--:|--:|--:|
 | `7bbeee3`, 2 GB | 214, 299, 188 | 362, 466, 275 | 402, 445, 301 |
 
-That build asked nodes at random for a builder, and each dealt parts out in its own turn, so of 26 parts some of the sixteen built three and others none. A client now asks one node.
+That build asked nodes at random for a builder, and each dealt parts out in its own turn, so of 26 parts some of the sixteen built three and others none. A client now asks one node, which gave each of them one or two, but this series has not been run again.
+Sorting one run while the last is written, which that build also added, gained nothing that showed beside the noise: 107 to 166 MB/s, against 103 to 177.
 
 **Live traffic.** Another table took 2,800 reads and 550 transactions a second, on Zipf keys, while 500 MB were loaded. The four nodes had six cores. These are single runs, in milliseconds, before and during the load.
 
