@@ -147,7 +147,7 @@ func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bo
 		case linkDropped(ctx, fail) && (f.crowdedOut || reply.progress().Bytes > had):
 			fruitless = 0
 		case fruitless == maxDeltaAttempts, reply.restarts >= maxColumnRestarts, fail.foreign, fail.code != "" && !fail.transient:
-			return false // a node of the first release, or a proxy that allows no POST, also ends up here
+			return false // a node of release 0.1, or a proxy that allows no POST, also ends up here
 		case errors.Is(fail.err, errMoved), errors.Is(fail.err, errStalled), fruitless < maxDeltaAttempts-1 && linkDropped(ctx, fail):
 		case retry.next(ctx, n, fail) != nil:
 			return false

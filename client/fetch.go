@@ -89,7 +89,7 @@ type fetch struct {
 	assignment *assignment
 	turn       baseTurn
 	checksum   uint64
-	digest     string      // as the last answer gave it; a node of the first release gives none
+	digest     string      // as the last answer gave it; a node of release 0.1 gives none
 	textHash   digest.Hash // likewise; zero if there is none
 	done       chan error
 	took       time.Duration // the last request for it

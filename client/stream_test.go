@@ -249,7 +249,7 @@ func TestNoStreamGoesThroughALoadBalancer(t *testing.T) {
 	}
 }
 
-// A node of the second release takes all of a frame's head for the key, so a repeat with a new date would apply again.
+// A node of release 0.2 takes all of a frame's head for the key, so a repeat with a new date would apply again.
 func TestNoStreamGoesToANodeThatKnowsNoDates(t *testing.T) {
 	t.Parallel()
 	s := &streaming{Cluster: fake.New(t, 1)}

@@ -31,7 +31,7 @@ type Op struct {
 	Delta     json.RawMessage `json:"delta,omitempty"`
 	Min       json.RawMessage `json:"min,omitempty"` // the least that an add may leave
 	IfVersion *Timestamp      `json:"if_version,omitempty,string"`
-	// AllowYearZero lets a put write back a time in the year 0000, which only the first release took from anyone.
+	// AllowYearZero lets a put write back a time in the year 0000, which only release 0.1 took from anyone.
 	AllowYearZero bool `json:"allow_year_zero,omitempty"`
 }
 

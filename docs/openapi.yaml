@@ -105,6 +105,7 @@ paths:
     delete:
       operationId: deleteTable
       summary: Delete a table and its rows (admin)
+      description: It is refused while an export, a snapshot or a schedule holds the table. Partners' grants on it end.
       parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       responses:
         "202": {$ref: "#/components/responses/Pending"}
@@ -229,13 +230,13 @@ paths:
     get:
       operationId: planRecovery
       summary: Say which ranges are lost for good, and what a recovery would lose (admin)
-      description: It changes nothing. It gets 409 `in_use` while a node that may have a copy is down and does not count as gone, and 429 while the nodes read their copies.
+      description: It changes nothing. It gets 409 `in_use` while a node that may have a replica is down and does not count as gone, and 429 while the nodes read their replicas.
       responses:
         "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: recoverRanges
-      summary: Rebuild the lost ranges from the best copies that are left (admin)
+      summary: Rebuild the lost ranges from the best replicas that are left (admin)
       description: It gets 409 `conflict` if the plan no longer says what is lost. A repeat only says how far the recovery has come.
       requestBody:
         required: true
@@ -266,6 +267,7 @@ paths:
     post:
       operationId: countRows
       summary: Count the rows at one instant, ahead of a restore (admin, writer)
+      description: It pins an instant and releases it at once, and takes no place under --max-exports.
       responses:
         "200":
           description: The count.
@@ -300,10 +302,27 @@ paths:
     get:
       operationId: openStream
       summary: Upgrade the connection to one that carries many reads and transactions at once (admin, writer, reader)
+      description: |
+        Send `Connection: Upgrade` too. After the 101, both ends send frames.
+        A frame has its kind (1 byte), an id (4), the lengths of its head (2) and of its body (4), and then the head and the body. Numbers are big-endian.
+
+        | Kind | From | Head | Body |
+        |---|---|---|---|
+        | 1, read | Client | The table's name | The query, such as `id=7` |
+        | 2, commit | Client | The values of `Idempotency-Key` and `Tidemark-Sent`, with a line feed between them, or nothing | The transaction |
+        | 3, cancel: the node stops retrying the transaction with that id, and still answers | Client | | |
+        | 4, ping: the node sends it back, and also sends it to a client that has closed its sending side | Both | | |
+        | 5, answer, with its call's id | Node | The status (2 bytes), and a line `Name:value` for each header | The body that a plain request would get |
+        | 6, scan | Client | The table's name | The query |
+        | 7, read of several keys | Client | | The body of `/v1/read` |
+
+        Calls run side by side, and are answered in any order. Each is checked against the key, and counts against the node's limits, as a plain request does.
+        While 512 calls are unanswered, the node reads no further one. It closes a stream if a frame is of another kind, if a frame's head and body exceed 16 KiB,
+        after 2 minutes without a frame, or 2 s after a frame shows that its key has been deleted. A transaction that is unanswered when its stream closes has an unknown outcome.
       parameters:
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [tidemark-stream/2]}}
       responses:
-        "101": {description: "Frames follow, as the section Streams of http.md describes."}
+        "101": {description: Frames follow.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/loads:
@@ -559,6 +578,7 @@ paths:
     get:
       operationId: listExports
       summary: List active exports, and those that ended lately (admin, partner)
+      description: It has up to 64 ended ones, shared out among their owners.
       responses:
         "200": {$ref: "#/components/responses/Exports"}
         default: {$ref: "#/components/responses/Error"}
@@ -589,6 +609,7 @@ paths:
     get:
       operationId: getExport
       summary: Describe an export, active or ended (admin, partner)
+      description: If the meta group is slow to answer, held_bytes and bytes_per_s are zero.
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -701,6 +722,70 @@ paths:
     get:
       operationId: download
       summary: Get an export's bytes. HEAD gives the headers without a scan.
+      description: |
+        ### Digests
+
+        Each piece has a 128-bit digest. An answer to a GET whose bytes all lie in one piece
+        gives that whole piece's digest in `Tidemark-Piece-Digest`, so asking for one byte of a piece is enough to learn it. The digest is the XXH3-128 hash
+        of the XXH3-128 hashes of the piece's rows, each taken with its LF. A CSV row may span lines, and the header counts as a row.
+        Each hash is 16 bytes, the most significant first, and the header has the digest in hexadecimal.
+        The answer may also have `Tidemark-Piece-Hash`, the XXH3-128 hash of the piece's text followed by the 8 bytes of its `checksum`. The node hashes the checksum that it computed from that text,
+        so a client that gets the same hash with the listed checksum has made both checks.
+
+        ### Patches
+
+        A client may take a piece as the text that it had at a nearby instant, followed by patches. The server then
+        compresses only the rows that differ. `tidemark pull` and the Go client do this, and it is optional for other clients.
+
+        Ask for exactly one listed piece, with `?offset=` and `&length=`, and add these headers:
+
+            Accept-Encoding: zstd
+            Authorization: Bearer KEY
+            Tidemark-Accept-Patches: 0
+
+        If the answer has no `Tidemark-Patched`, it is the piece's own bytes. Otherwise that header is `BASE-TOTAL-TAG`, such as
+        `16-34-5d41402a`, and the body, once decompressed, is a *stack* of TOTAL bytes:
+
+            stack = base patch...         BASE bytes of text, then up to 128 patches, each on the result of all before it
+            patch = count edit...         there are count edits
+            edit  = keep drop add bytes   keep so many bytes, drop so many, and put in the add bytes that follow
+
+        Numbers are unsigned LEB128. Whatever follows a patch's last edit is kept. For example:
+
+        | Base | Patch | Result |
+        |---|---|---|
+        | `1,a↵2,b↵3,c↵5,e↵` | 2; 4, 4, 5, `2,bb↵`; 4, 0, 4, `4,d↵` | `1,a↵2,bb↵3,c↵4,d↵5,e↵` |
+
+        - Patched or not, the body may be sent straight from the node's cache, with skippable zstd frames among the others. So check the
+          result against the piece's `bytes`, `checksum` and digest. If it differs, ask again without patches, and the node checks its cache.
+        - A stack is at most a quarter longer than its piece.
+        - To resume after N decompressed bytes of a stack, repeat the request with `Tidemark-Accept-Patches: N/BASE-TOTAL-TAG`.
+          If the answer has the same `Tidemark-Patched`, it goes on from there. Any other answer starts from the beginning.
+        - A stack shows rows of other instants. So it goes only to the export's owner or an admin, and holds only instants that were taken
+          since that key was made or last changed, which the key could have exported itself. A named snapshot that is older than the key gets no patches, and neither does a request without a key.
+
+        ### Columns
+
+        A client may take a piece as typed, compressed columns, and write the text itself. Columns usually take about half as many bytes as compressed text. Where the text is shorter, a node
+        sends that instead. `tidemark pull` and the Go client do this. Ask for exactly one listed piece, and add these headers:
+
+            Accept-Encoding: zstd
+            Tidemark-Accept-Columns: 0
+
+        If the answer has `Tidemark-Columns: LENGTH-TAG`, it has no `Content-Encoding`, and its body is a run of frames of LENGTH bytes in all:
+
+            frame = header (12 bytes) | length of the text (4) | length of the content (4) | content
+
+        Lengths are big-endian. Content that begins with `C` is a block of columns, which the package comment of `internal/format/columns` describes. Any other content is a zstd frame.
+        The frames' text is the piece or, if the request takes patches too and the answer has `Tidemark-Patched`, a stack that is at most a tenth longer.
+
+        - Check the text against the piece's `bytes`, `checksum` and digest. If it differs, ask again without columns and patches.
+        - To resume after N bytes of the body, repeat the request with `Tidemark-Accept-Columns: N/LENGTH-TAG`. If the answer has the same
+          `Tidemark-Columns`, it goes on from there, up to any byte that `Tidemark-Columns-End` names. Any other answer starts from the beginning.
+
+        One request can take several pieces that have the same `node`. In place of `offset` and `length`, give `pieces=N,N,...`, with up to 64 of their offsets in ascending order.
+        The answer has only those that the node has cached, so ask for each of the others by itself, and likewise to resume one that was cut. It begins with a line `OFFSET LENGTH-TAG DIGEST` for each of its pieces,
+        followed by the shape if that piece is a stack. `#HASH` stands for the digest if the node has that hash. Then come an empty line, and each piece's frames in turn.
       security: [{}, {key: []}]
       parameters:
         - {$ref: "#/components/parameters/Offset"}
@@ -729,7 +814,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: compare
-      summary: Compare one piece with an earlier copy, as http.md describes
+      summary: Compare one piece with an earlier copy
+      description: |
+        `pull --base` and the Go client compare each piece with the same keys of an earlier copy, by `POST` to the export's URL with the `?offset=` and `&length=` of one
+        listed piece. With no body the answer is the piece's *outline*: its first and last keys, and a hash of every 16 or more rows. If the body is a *question*, which has
+        hashes of the client's rows, the answer is frames that hold the rows that the client lacks. An empty answer means that the piece is better fetched whole.
+        An answer that is not empty has a tag in `Tidemark-Columns`, and goes on after a cut as columns do, if the same body is sent again.
+        Each message is at most 1 MiB, and the package `internal/format/delta` describes them. They show nothing that is not in the export, so the URL alone is enough.
+        Check the result against the piece's digest, and fetch the whole piece if it differs.
       security: [{}, {key: []}]
       parameters:
         - {$ref: "#/components/parameters/Offset"}
@@ -1026,8 +1118,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: vouch
-      summary: Say that the disks of some processes were not put back from images (admin)
-      description: A process that started later is not covered, so a late copy of the request does no harm. The bearer may also be the proof of the cluster's secret that init takes. The call then works while the meta group is down.
+      summary: Say that the disks of some processes were not rolled back to images (admin)
+      description: A process that started later is not covered, so a request that arrives late does no harm. The bearer may also be the proof of the cluster's secret that init takes. The call then works while the meta group is down.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Runs"}}}
@@ -1108,7 +1200,7 @@ components:
     Sent:
       name: Tidemark-Sent
       in: header
-      description: When this copy was sent, in the microseconds that answers give as Tidemark-Time. A copy that comes too late, or is dated in the future, gets 409 conflict. A transaction that has an Idempotency-Key needs it, and otherwise gets 428.
+      description: When this try was sent, in the microseconds that answers give as Tidemark-Time. A request that comes too late, or is dated in the future, gets 409 conflict. A transaction that has an Idempotency-Key needs it, and otherwise gets 428.
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
@@ -1158,7 +1250,7 @@ components:
       description: The key as it is now. With 202 the change has been made, but nodes that are out of reach could still serve by the old key.
       content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
     NewKey:
-      description: The key, with the only copy of its secret.
+      description: The key, with its secret, which is not shown again.
       content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Key"}, {required: [key]}]}}}
     Bytes:
       description: Bytes of the export. A failure after this aborts the connection.
@@ -1167,10 +1259,10 @@ components:
         Accept-Ranges: {required: true, description: Only a list of parts has none., schema: {type: string, enum: [bytes, none]}}
         Content-Disposition: {required: true, schema: {type: string}}
         Tidemark-Checksum: {required: true, description: Of the whole export's text., schema: {$ref: "#/components/schemas/Checksum"}}
-        Tidemark-Piece-Digest: {description: "Of the whole piece, if the answer lies within one. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
-        Tidemark-Piece-Hash: {description: "Of that piece's text and checksum, if the node has it. http.md defines it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
-        Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches, as http.md describes.", schema: {type: string}}
-        Tidemark-Columns: {description: "LENGTH-TAG. The body is frames of columns, as http.md describes.", schema: {type: string}}
+        Tidemark-Piece-Digest: {description: "Of the whole piece, if the answer lies within one.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+        Tidemark-Piece-Hash: {description: "Of that piece's text and checksum, if the node has it.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+        Tidemark-Patched: {description: "BASE-TOTAL-TAG. The body is a stack of patches.", schema: {type: string}}
+        Tidemark-Columns: {description: "LENGTH-TAG. The body is frames of columns.", schema: {type: string}}
         Tidemark-Resume-Token: {description: On a page that is not the last., schema: {type: string}}
         Tidemark-Complete: {description: On the last page., schema: {type: boolean}}
       content:
@@ -1206,7 +1298,7 @@ components:
     Timestamp: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
     Count: {type: integer, format: int64, minimum: 0}
     Checksum: {type: string, pattern: "^[0-9a-f]{16}$", description: The sum of the lines' CRC-32s modulo 2^64.}
-    Format: {type: string, enum: [ndjson, csv, parquet, ndjson.zst, csv.zst]}
+    Format: {type: string, enum: [ndjson, csv, parquet, ndjson.zst, csv.zst], description: A request without one gets ndjson.}
     Parts:
       type: object
       additionalProperties: false
@@ -1247,8 +1339,8 @@ components:
       properties:
         from: {type: object, description: The first key. It is absent at the table's start.}
         before: {type: object, description: The first key after the range. It is absent at the table's end.}
-        sources: {type: array, items: {type: integer}, description: "The nodes whose copies it is rebuilt from, the best first."}
-        empty: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys of which no copy is left.}
+        sources: {type: array, items: {type: integer}, description: "The nodes whose replicas it is rebuilt from, the best first."}
+        empty: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys of which no replica is left.}
         unreadable: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys that a bad block hides. Any row there may be missing or out of date.}
         plan: {type: string, description: Present once it has begun.}
         done: {type: boolean}
@@ -1304,7 +1396,7 @@ components:
         delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
         min: {description: "For add, in the form of delta. A sum below it gives condition_failed.", oneOf: [{type: integer, format: int64}, {type: string}]}
         if_version: {$ref: "#/components/schemas/Timestamp"}
-        allow_year_zero: {type: boolean, description: For a put that writes back a time in the year 0000.}
+        allow_year_zero: {type: boolean, description: "For a put that writes back a time in the year 0000, which release 0.1 could store, and which PostgreSQL and Python cannot read."}
     Grant:
       type: object
       description: The slice of a table to which a partner is confined. In an export, only an admin is shown it.
@@ -1364,9 +1456,9 @@ components:
       properties:
         table: {type: string}
         format: {$ref: "#/components/schemas/Format"}
-        lease_s: {type: number, minimum: 1, default: 28800}
-        idle_s: {type: number, minimum: 1, default: 1800}
-        storage_budget_bytes: {type: integer, format: int64, minimum: 0}
+        lease_s: {type: number, minimum: 1, default: 28800, description: "The longest that the export lives. It is at most the snapshot's lease, and a partner's max_lease_s, which also caps the default."}
+        idle_s: {type: number, minimum: 1, default: 1800, description: The export ends after this long without use.}
+        storage_budget_bytes: {type: integer, format: int64, minimum: 0, description: The export ends once its held_bytes passes this. By default it has no budget.}
         snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
         since:
           type: string
@@ -1474,7 +1566,7 @@ components:
     SnapshotTime:
       type: string
       format: date-time
-      description: The instant by the wall clock, for people. It is missing only if the first release pinned the instant.
+      description: The instant by the wall clock, for people. It is missing only if release 0.1 pinned the instant.
     Load:
       type: object
       additionalProperties: false
@@ -1547,7 +1639,7 @@ components:
           waiting_for: {type: array, items: {type: integer}, description: The ids of their voters that are down.}
           vouch: {type: boolean, description: "They can do without those nodes, given a vouch, and the give-up if that is set too."}
           give_up: {type: boolean, description: "They can do without that node once it is given up, and after the vouch if that is set too."}
-          went_back: {type: array, items: {type: integer}, description: "The ids of voters whose disks have gone back together, so that acknowledged writes may be missing."}
+          went_back: {type: array, items: {type: integer}, description: "The ids of voters whose disks were rolled back together, so that acknowledged writes may be missing."}
           lost_state: {type: array, items: {type: integer}, description: "The ids of voters that have lost their saved states of these ranges to bad blocks, so that the ranges need a recovery."}
     Runs:
       type: object

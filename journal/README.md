@@ -28,6 +28,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | The precedence of sorts, by [settlement-speed](settlement-speed.md) |
 | [settlement-speed](settlement-speed.md) | Serving the shortest export first, and what else that night waits for | |
 | [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
+| [common-mistakes](common-mistakes.md) | Mistakes that such systems are prone to, and the test against each | |
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
 | [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |
 | [intermittent-tests](intermittent-tests.md) | Finding tests that fail only on a busy machine, and their causes | |

@@ -124,3 +124,25 @@ These runs are from before [buckets had files of their own](bugs/cleanup-out-of-
 | 128 MB, the bench's slow partner | 32 | 1.08 | 0.23 |
 | 256 MB | 27 | 1.14 | 0.26 |
 | 51 MB | 12 | 1.11 | 0.27 |
+
+## Releases in 0.4
+
+An idle store with 5.3 GB of history from two instants frees a third of it in 2.5 s when one ends, and the rest in 3.5 s when the other does. Its compactions read 372 and 175 MB.
+About 1.2 s of each time is a fixed wait. What grows with the bytes is the kernel's unlinking: 0.1 s for each GB, or 0.3 s if the files are in the page cache.
+
+In the next table, 40 instants are taken over a whole night, and 30 of them, chosen at random, end at once. The store's files and levels are a 32nd of their usual size. These are single runs.
+
+| Writes for each row | History | Freed | Read by compactions | Time |
+|--:|--:|--:|--:|--:|
+| 1.08 | 1.8 GB | 292 MB | 120 MB | 1.8 s |
+| 10 | 1.5 GB | 618 MB | 36 MB | 2.5 s |
+
+    go test ./internal/storage/store -run '^$' -bench 'Release/bucket-first|ReleaseOfForty' -benchtime 1x
+
+## What a steady partner holds
+
+Suppose that the table takes 1.08 uniformly spread writes for each row while a partner downloads it at a steady rate. If each row were released as soon as it was downloaded, the partner would hold 0.21 of the table's size at peak.
+A store that kept every version since the instant would hold 1.08 times the table. The target is 0.25. Release is by whole sections, which adds up to 0.4 times the largest range's share
+of the table, so **a table of under about 30 ranges can miss the target**. A lower `--split-bytes` gives such a table more ranges.
+
+The [measured](#figures-against-their-targets) peak was 0.23 with 32 ranges, and 0.27 with 12. The method is `pull --limit-rate` beside `bench --partners 0 --skew 0 --ranges 1`, on three nodes.

@@ -37,7 +37,7 @@ type partner struct {
 	client *client.Client
 
 	declines bool       // the link takes the request for patches off
-	columns  bool       // unless it is set, the link takes the request for columns off, as the first release's client makes none
+	columns  bool       // unless it is set, the link takes the request for columns off, as release 0.1's client makes none
 	drops    *rand.Rand // if set, it cuts a third of the answers short
 	cutAfter int        // if set, it cuts every answer that is longer
 	wrongWay bool       // it takes every request to the first node

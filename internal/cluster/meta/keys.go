@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// defaultMaxLease applies to a partner's key that has no limit of its own. That includes every key that the first release made.
+// defaultMaxLease applies to a partner's key that has no limit of its own. That includes every key that release 0.1 made.
 const defaultMaxLease = 8 * time.Hour
 
 // LongestLease returns the longest lease or idle limit that a key may ask for, or zero if there is no limit.

@@ -196,7 +196,7 @@ func TestADeletionByTagSparesWhatHasTheNameNow(t *testing.T) {
 			c.Origin.IfMatch = []ETag{tag}
 			r.expect(code, c)
 		}
-		r.expect("", k.create) // as the first release did, with no origin
+		r.expect("", k.create) // as release 0.1 did, with no origin
 		first := r.doomed(&k.remove)
 		remove(base.PreconditionFailed, "other")
 		want(true)

@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// The formats in this file are described in docs/formats-log-and-wire.md.
+// The formats in this file are described in format.go.
 
 const (
 	// magic starts with a byte that starts neither an HTTP request nor a TLS record.

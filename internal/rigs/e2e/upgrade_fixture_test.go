@@ -43,7 +43,7 @@ func (r release) isBeforeTheThird() bool {
 	return r.commit == releases[0].commit || r.commit == releases[1].commit
 }
 
-// todaysTransfers stands in for the programs of the first two releases. Their Go clients send no dates, so the manual has them updated before the nodes.
+// todaysTransfers stands in for the programs of releases 0.1 and 0.2. Their Go clients send no dates, so the manual has them updated before the nodes.
 var todaysTransfers = buildOnce("transfers", "./testdata/transfers")
 
 var errNoHistory = errors.New("this checkout has no git history, from which earlier releases are built")

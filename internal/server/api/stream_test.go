@@ -239,7 +239,7 @@ func TestStreamsAreRefusedOrClosedBeyondTheirLimits(t *testing.T) {
 	n.askForStream().answer().wantError(429, base.Busy, "streams")
 }
 
-// The first release's Go client sends this option with its reads.
+// Release 0.1's Go client sends this option with its reads.
 func TestAnUnknownConnectionOptionIsIgnored(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)

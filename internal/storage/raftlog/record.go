@@ -12,7 +12,7 @@ import (
 )
 
 // This file holds the payload of a record, and segment.go its frame. Both are described in
-// docs/formats-log-and-wire.md. The payload is encoded by hand because the index needs the file
+// format.go. The payload is encoded by hand because the index needs the file
 // offset of each entry.
 
 const maxKeptBuffer = 4 << 20

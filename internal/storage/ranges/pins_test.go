@@ -219,7 +219,7 @@ func TestWhatTheOldestOfManyPinsReleaseLiesBeforeAllThatStays(t *testing.T) {
 			must.Equal(t, "it owns the shelf", s.owns(shelf), true)
 			shelves[n] = append(shelves[n], shelf)
 		}
-		must.Equal(t, "it owns the first release's shelf, and the common one", []bool{s.owns(shelfOf(id, 0)), s.owns(commonShelf)}, []bool{true, false})
+		must.Equal(t, "it owns release 0.1's shelf, and the common one", []bool{s.owns(shelfOf(id, 0)), s.owns(commonShelf)}, []bool{true, false})
 	}
 	must.Equal(t, "in order of their newest pins", slices.IsSorted(slices.Concat(shelves[:]...)), true)
 }

@@ -207,7 +207,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 	}
 	outcome := errChanged
 	if d := r.machine.Descriptor(); d.Generation == binary.BigEndian.Uint32(decoded.Context) {
-		if len(decoded.Context) >= 8 { // the first release wrote only the generation
+		if len(decoded.Context) >= 8 { // release 0.1 wrote only the generation
 			d.Observer = base.NodeID(binary.BigEndian.Uint32(decoded.Context[4:]))
 		}
 		r.machine.SetMembers(membersAfter(d.Replicas, decoded), d.Observer)

@@ -10,7 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// One question to a node serves the reads of every range in which that node votes. docs/formats-log-and-wire.md has its format.
+// One question to a node serves the reads of every range in which that node votes. transport/format.go has its format.
 
 const (
 	itemBytes, revokedBytes = 24, 8

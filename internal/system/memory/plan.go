@@ -30,7 +30,7 @@ type Plan struct {
 func NewPlan(machine, limit, rows int64) (Plan, error) {
 	switch {
 	case limit == 0 && rows > 0:
-		// This is what the first release meant by a figure for rows: every other part has its full size.
+		// This is what release 0.1 meant by a figure for rows: every other part has its full size.
 		return Plan{Limit: limitBeside(machine, rows), Rows: rows}, nil
 	case limit == 0:
 		limit = max(machine/2, LeastLimit) // the kernel's page cache needs the other half

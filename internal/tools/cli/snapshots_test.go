@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A node of the second release answers with the snapshot that has the name, whatever its tables are.
+// A node of release 0.2 answers with the snapshot that has the name, whatever its tables are.
 func TestASnapshotThatLacksATableIsNoSuccess(t *testing.T) {
 	cluster, _ := useFakeCluster(t)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -193,7 +193,7 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(fields), c.refuseStray(record, fields), c.refuseSwallowedRows(record, fields))
 }
 
-// checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. The first release stored such times.
+// checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. Release 0.1 stored such times.
 func (c *converter) checkTimes(record []byte) error {
 	err := c.table.CheckWritable(c.row)
 	if c.yearZero = err != nil && (c.isExported(record, base.NDJSON) || c.isExported(record, base.CSV)); c.yearZero {

@@ -80,7 +80,7 @@ func laterBalances(t *testing.T) *fakeCluster {
 	return c
 }
 
-// The first release stored such times, and an export still has them.
+// Release 0.1 stored such times, and an export still has them.
 func TestAnExportWithTheYearZeroLoadsBack(t *testing.T) {
 	const export = "id,at\n0000-01-01T00:00:00.000000Z,\n0000-12-31T23:00:00.000000Z,0000-02-29T00:00:00.000001Z\n2027-01-05T00:00:00.000000Z,\n"
 	times := func() *fakeCluster { return newCluster("*id timestamp", "at timestamp?") }

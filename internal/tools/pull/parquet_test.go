@@ -138,7 +138,7 @@ func TestADamagedParquetPartIsNotContinued(t *testing.T) {
 	for name, damage := range map[string]func(p *pullTest, saved state){
 		"a page":    func(p *pullTest, saved state) { p.flipPartByte(saved.Mark.File.Size / 2) },
 		"a trailer": func(p *pullTest, saved state) { p.flipPartByte(saved.Mark.File.Size - 1) },
-		"the first release's": func(p *pullTest, _ state) {
+		"release 0.1's": func(p *pullTest, _ state) {
 			p.must(os.WriteFile(p.paths.state, bytes.Replace(p.read(p.paths.state), []byte(Parquet), []byte(firstParquet), 1), 0o600))
 		},
 	} {

@@ -39,7 +39,7 @@ const (
 	Parquet Container = "parquet-groups" // made from an NDJSON export
 	Parts   Container = "parquet-parts"  // those of a Parquet export, only for [ToFolder]
 
-	// firstParquet is how the first release's state names Parquet. Its part holds compressed text, not row groups.
+	// firstParquet is how release 0.1's state names Parquet. Its part holds compressed text, not row groups.
 	firstParquet Container = "parquet"
 )
 

@@ -39,7 +39,7 @@ type state struct {
 type mark struct {
 	client.Position
 	File   fingerprint `json:"file"`
-	Hashes *hashState  `json:"hashes,omitempty"` // the first release saved none
+	Hashes *hashState  `json:"hashes,omitempty"` // release 0.1 saved none
 }
 
 // serves reports whether the saved run asked for the same bytes as this one. Limits such as the lease may differ.

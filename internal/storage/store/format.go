@@ -1,0 +1,52 @@
+package store
+
+// The first byte of a key gives its kind, and no file mixes kinds. Integers are big-endian. A row key is the table's id (4 bytes)
+// and the encoded primary key. Structures are MessagePack, and may gain fields at their ends.
+//
+// The keys, and their values, are:
+//   - c, row key: The version's timestamp (8), the row.
+//   - h, shelf (12 or 28), newest pin (8), oldest pin (8), row key: The same, for an old version that just those pins, and the ones
+//     between, can see.
+//   - h, the common shelf (12), newest pin (8), oldest pin (8): A mark that the bucket waits for a sweep.
+//   - i, epoch (4), row key, digest of the request: The outcome of a transaction that may be repeated, once in each of its tables.
+//     Kept for 12 to 24 minutes of the cluster's time. Format 3 kept those of undated requests for a day, and set the epoch's
+//     highest bit for them.
+//   - m, then d or h: The result of each admin's change, by its request's id, and when each name, of a column too, was last created
+//     and deleted.
+//   - m, then m, pin (8), a recipe's id (16): The sections of a measurement, while an active export has it.
+//   - m, then l, a load's id: A mark that the load has finished.
+//   - m, then j, coordinator (4), serial (8): The verdict on an attempt that a fault has interrupted. Kept until every range has
+//     said that it will never need it, which is after about 15 minutes if none is down.
+//   - m, then v, place (2): The name of one of the last 4,096 snapshots of schedules that ended early by no request. Only these keep
+//     their reason, and an earlier one answers as if its lease had run out.
+//   - m, then e, n, s or c: The meta group's ended exports, ended snapshots, sections of each instant, and counts of partners'
+//     exports.
+//   - o, range id (8): The record with which a replica of a new table, or of a new cluster's meta group, began. The log is replayed
+//     from it if a bad block has the only later state.
+//   - p, pin (8), row key: A run of pieces from that key on, each with its span and totals. A pin writes one run for the range, and
+//     a split divides it.
+//   - s, zero (1): A mark that lost states are being restored, so that the next start finishes that.
+//   - s, range id (8): A replica's id, applied index and term (8 each), then its state. An observer's id is just its node's.
+//   - s, range id (8), !: A log index (8), while the replica's releases up to there are in the store and its other writes wait for
+//     room. After a crash, the replica is not scanned or copied until it has applied that far.
+//   - s, range id (8), #, a number from 1 (4): The next 256 KiB of a state that is longer than that, as it is while large
+//     transactions are prepared.
+//   - s, range id (8), +: The part of a range's state that writes do not change: its ready pins, and the buckets that cannot grow.
+//     It is rewritten only when the pins change.
+//   - x, range id (8): The id of a replica that was removed.
+//
+// A shelf is the key prefix under which buckets are stored. All ranges share the common shelf: the meta group's id (8) and zero (4).
+// Disk formats 2 and 3 put some buckets on a shelf of the range's own: zero (8), the newest pin (8), the range's id (8) and its
+// count of splits (4). Shelves of format 1 have only the last two of those. A split moves no row or history. Each half keeps the
+// buckets in which it has a version, with its share of their bytes. It measures up to two segments' worth of history for that, and
+// shares out the rest as the halves share the current rows. The left half goes on owning its shelves unless the right half has a
+// version on one.
+//
+// When releases come too quickly for a deletion each, they only mark their buckets. The node then sweeps those, deleting whatever no
+// replica's saved state lists, so a replica that lags keeps only its own part.
+//
+// The store's folder has these files besides Pebble's. The name of the empty file synced-M-N says that manifest M has been synced up
+// to byte N. A file whose name ends in .sst.rewritten replaces one with a bad block at the next start. The folder import is emptied
+// at each start. The folder before-salvage links to the store's files as they were before a lost state was restored, while some
+// replica is still missing. A later loss makes before-salvage-2, and so on. The file outdated in each lists, as a Go gob, the keys
+// that a replica has had since. A recovery takes each row as a replica last had it.
