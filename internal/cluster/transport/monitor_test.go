@@ -85,8 +85,8 @@ func TestOnlyOtherProgramsLowerTheBudgetOfWrites(t *testing.T) {
 		want       int64
 	}{
 		"alone and nearly full": {15, 1, 16000},
-		"half are idle":         {1, 8, 16000},
-		"few are idle":          {1, 2, 7000},
+		"a tenth are idle":      {1, 1.6, 16000},
+		"few are idle":          {1, 0.5, 6000},
 		"none is idle":          {1, 0, leastWrites},
 	} {
 		if got := writeBudget(16, c.busy, c.idle); got != c.want {

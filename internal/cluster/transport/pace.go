@@ -28,7 +28,7 @@ const (
 	// Above writesPerCore a second, or leastWrites on a small machine, writes are spaced.
 	writesPerCore = 1000
 	leastWrites   = 4000
-	idleWeight    = 3 // so a third of the cores, if they are idle, give the whole budget
+	idleWeight    = 10 // so a tenth of the cores, if they are idle, give the whole budget
 	minWriteGap   = 50 * time.Microsecond
 	firstWriteGap = 250 * time.Microsecond
 	maxWriteGap   = 5 * time.Millisecond
