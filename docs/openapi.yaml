@@ -432,6 +432,7 @@ paths:
     post:
       operationId: renewLoad
       summary: Start a load's lease again (admin)
+      description: A load that has finished gets 409 already_exists. Deleting a table ends its load too.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -654,7 +655,7 @@ paths:
                 properties:
                   token: {type: string, pattern: "^[A-Za-z0-9_-]+$"}
                   snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
-                  last_key: {type: object, nullable: true}
+                  last_key: {type: object, nullable: true, description: "The last whole row's. It is also null once progress has dropped that row."}
                   offset: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -1175,7 +1176,7 @@ components:
 
   parameters:
     Verified: {name: verified, in: query, description: "Reports a whole, checked copy.", schema: {type: boolean}}
-    SHA256: {name: sha256, in: query, description: "Does the same, and leaves the hash of the export's bytes for the cluster to keep.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
+    SHA256: {name: sha256, in: query, description: "Does the same, and leaves the hash of the export's bytes for the cluster to keep, unchecked.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
     Table: {name: table, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     LoadPartID: {name: part, in: path, required: true, schema: {type: string}}

@@ -51,7 +51,12 @@ the table over links that drop. It checks every copy and read against its own re
 acknowledged transactions, and reports the longest wait for a copy. It needs an admin key.
 
 It exits with 1 if the night fails a gate, and with 4 if the night is void because its
-baselines were disturbed. docs/benchmark.md has the method.`,
+baselines were disturbed. docs/benchmark.md has the method.
+
+With --load-cpus, give the other three flags for cores too, or those processes share the load's.
+With --cut-zone or --round-trip, traffic passes through relays in the bench, which count in the
+load's CPU and take about a core for each GB/s. With --base-changed, partners make their earlier
+copy up as they read it, which counts in theirs. With --compare they confirm no progress.`,
 		Example: `  tidemark bench --dev 5 --export-nodes 2
   tidemark bench --dev 5 --control 1m
   tidemark bench --dev 5 --start mixed --compare --kill-node 2
