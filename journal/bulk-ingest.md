@@ -55,6 +55,9 @@ The third and fourth are what the existing code would have done if left alone. `
 **A mistake.** `load` at first began its load only once the rows were sorted, so that it needed no lease until then. But a load takes only the changes of columns that come after it has begun.
 A model-run trial dropped a column and added it again during the sorting, and the dropped values came back. The load now begins first, and one that must begin again does so in the first one's place.
 
+**Another mistake.** A part's files are for a moment on the builder's disk alone, and Pebble reads none of their rows as it takes them. In a model-run review, one flipped bit there gave all four copies the same bad block.
+The builder now hashes each file as it writes it, and withholds the end of one that reads back otherwise, so the client sends that part again. The client's sorted runs had no check either, and each row there now has a checksum.
+
 ## What it gives up
 
 - A range that has never had a leader is not repaired. If two of its nodes are lost between its entry and its election, that load cannot finish, and must be run again.

@@ -175,11 +175,13 @@ func TestALoadKeepsItsLeaseWhileItsPartsAreSlow(t *testing.T) {
 	})
 }
 
+const loadDir = Dir + "/data/store/import"
+
 // loadFiles counts the files that a node has for parts that are not yet in its store.
 func (m *Machine) loadFiles() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(must.Get(m.process.disk.List(Dir + "/data/store/import")))
+	return len(must.Get(m.process.disk.List(loadDir)))
 }
 
 func TestAnAbandonedLoadLeavesNoReplicaAndNoFile(t *testing.T) {
@@ -242,6 +244,46 @@ func TestAPartMovesOnFromABuilderWhoseDiskFills(t *testing.T) {
 		}
 		c.Export[0].setFreeBytes(freeBytes)
 		b.check()
+	})
+}
+
+// flipLoadFiles flips a bit near the start of each file that [Machine.loadFiles] counts, and returns how many had come so far.
+func (m *Machine) flipLoadFiles() (flipped int) {
+	m.do("flip a bit in the files of a load", func() {
+		for _, path := range filesUnder(m.process.disk, loadDir) {
+			const at = 100
+			file, b := must.Get(m.process.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+			if _, err := file.ReadAt(b, at); err == nil {
+				flipped += must.Get(file.WriteAt([]byte{b[0] ^ 1}, at))
+			}
+			must.Do(file.Close())
+		}
+	})
+	return flipped
+}
+
+func TestABadBitOnABuildersDiskReachesNoReplica(t *testing.T) {
+	eachSeed(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
+		b, flipped := c.beginBulkLoad(1, 1, 0), 0
+		defer b.Close()
+		var rows strings.Builder
+		for id := range 50_000 {
+			rows.WriteString(countRow(id, c.Rand.Int()))
+		}
+		b.text = rows.String()
+		b.parts[0].Write = func(w io.Writer) error {
+			_, err := io.WriteString(w, b.text)
+			if b.reads.Add(1) == 1 {
+				for _, m := range c.Machines() {
+					flipped += m.flipLoadFiles()
+				}
+			}
+			return err
+		}
+		b.must("the load", b.run())
+		if b.check(); flipped != 1 || b.reads.Load() != 2 {
+			c.Fatalf("%d files were spoilt, and the part was sent %d times", flipped, b.reads.Load())
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,9 @@ func (s *Service) store(ctx context.Context, load meta.LoadID, part *builder) er
 	s.Ranges.Update(*entered.Range)
 	// A node that misses its copy is sent a snapshot later, like any other that lacks a replica.
 	missed := s.sendCopies(ctx, entered.Range.Descriptor, part)
+	if errors.Is(missed, store.ErrSpoiltDraft) {
+		return missed
+	}
 	first, cancel := context.WithTimeout(ctx, electionTime)
 	defer cancel()
 	if err := s.Cluster.Send(first, electionTime, ranges.Command{Key: part.Span.Start})[0].Err; err != nil {
@@ -65,28 +69,36 @@ func (s *Service) sendCopies(ctx context.Context, d base.Descriptor, part *build
 		senders.Go(func() { failures[i] = s.sendCopy(ctx, member.ID.Node(), head, part) })
 	}
 	senders.Wait()
+	if i := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, store.ErrSpoiltDraft) }); i >= 0 {
+		return failures[i]
+	}
 	return cmp.Or(failures...)
 }
 
 func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, part *builder) (err error) {
 	body, sink := io.Pipe()
-	var writer sync.WaitGroup
-	writer.Go(func() {
+	written := make(chan error, 1)
+	go func() {
 		_, err := sink.Write(head)
-		sink.CloseWithError(errors.Join(err, part.files.Copy(base.WriterFunc(func(p []byte) (int, error) {
+		err = errors.Join(err, part.files.Copy(base.WriterFunc(func(p []byte) (int, error) {
 			return len(p), s.Governor.Send(ctx, party, int64(len(p)), func(from, to int64) error {
 				_, err := sink.Write(p[from:to])
 				return err
 			})
-		}))))
-	})
-	defer writer.Wait()
-	defer body.Close()
+		})))
+		sink.CloseWithError(err)
+		written <- err
+	}()
 	var a answer
 	if to == s.Host.Node {
 		err = s.takeCopy(ctx, body)
 	} else if a, err = s.post(ctx, to, copyPath, body, int64(len(head))+sum(part.sizes)); a.Err != nil {
 		err = a.Err
+	}
+	body.Close()
+	if cause := <-written; errors.Is(cause, store.ErrSpoiltDraft) {
+		s.Logger.Warn("a part of a load must be built again", "error", cause)
+		return cause
 	}
 	if err != nil {
 		s.Logger.Debug("could not copy a part of a load", "node", to, "error", err)

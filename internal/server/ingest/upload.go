@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -185,7 +187,9 @@ func (u *upload) startStoring(ctx context.Context) (*attempt, error) {
 		defer close(a.done)
 		a.err = u.store(u.ctx, u.load, rows)
 		if a.err != nil && u.enter(u.ctx) == nil {
-			u.rows = rows
+			if u.rows = rows; errors.Is(a.err, store.ErrSpoiltDraft) {
+				a.err = u.failIf(a.err)
+			}
 			u.leave()
 			return
 		}

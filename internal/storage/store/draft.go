@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -22,7 +24,9 @@ type Draft struct {
 	store  *Store
 	paths  []string
 	sizes  []int64
+	sums   []uint64 // of what was written to each file
 	writer *sstable.Writer
+	hasher xxh3.Hasher
 }
 
 // NewDraft starts a draft. The caller must Discard it in the end.
@@ -45,7 +49,9 @@ func (d *Draft) Set(key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		d.paths, d.writer = append(d.paths, path), d.store.newTableWriter(unsynced{file, bufio.NewWriterSize(file, draftStep)})
+		d.hasher.Reset()
+		d.paths = append(d.paths, path)
+		d.writer = d.store.newTableWriter(unsynced{file, bufio.NewWriterSize(io.MultiWriter(file, &d.hasher), draftStep)})
 	}
 	if err := d.writer.Set(key, value); err != nil || d.writer.Raw().EstimatedSize() <= importFileBytes {
 		return err
@@ -67,7 +73,7 @@ func (d *Draft) closeFile() error {
 	}
 	table, err := w.Metadata()
 	if err == nil {
-		d.sizes = append(d.sizes, int64(table.Size))
+		d.sizes, d.sums = append(d.sizes, int64(table.Size)), append(d.sums, d.hasher.Sum64())
 	}
 	return err
 }
@@ -78,16 +84,36 @@ func (d *Draft) Finish() ([]int64, error) {
 	return d.sizes, err
 }
 
+// ErrSpoiltDraft says that a draft must be made again.
+var ErrSpoiltDraft = errors.New("the disk does not return the file that was written to it")
+
 // Copy writes the finished files to w, one after another. It is safe for concurrent use.
 func (d *Draft) Copy(w io.Writer) error {
 	buffer := make([]byte, draftStep)
-	for _, path := range d.paths {
-		file, err := d.store.cfg.FS.Open(path)
-		if err != nil {
+	for i := range d.paths {
+		if err := d.copyFile(w, i, buffer); err != nil {
 			return err
 		}
-		_, err = io.CopyBuffer(w, struct{ io.Reader }{file}, buffer)
-		if err := errors.Join(err, file.Close()); err != nil {
+	}
+	return nil
+}
+
+// copyFile withholds the end of a file that has changed, since every replica would get the same damage.
+func (d *Draft) copyFile(w io.Writer, i int, buffer []byte) error {
+	file, err := d.store.cfg.FS.Open(d.paths[i])
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrSpoiltDraft, err)
+	}
+	defer file.Close()
+	for left, sum := d.sizes[i], xxh3.New(); left > 0; {
+		step := buffer[:min(left, draftStep)]
+		if _, err := io.ReadFull(io.TeeReader(file, sum), step); err != nil {
+			return fmt.Errorf("%w: %w", ErrSpoiltDraft, err)
+		}
+		if left -= int64(len(step)); left == 0 && sum.Sum64() != d.sums[i] {
+			return ErrSpoiltDraft
+		}
+		if _, err := w.Write(step); err != nil {
 			return err
 		}
 	}

@@ -9,23 +9,26 @@ import (
 	"errors"
 	"io"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
 	runBufferBytes = 32 << 10
-	runHeadBytes   = 8
+	runHeadBytes   = 12
 )
 
 // markBytes is how far apart a run's marks are. It is a variable for the sake of tests.
 var markBytes int64 = 256 << 10
 
-// run is some rows with rising keys. Each is the lengths of its key and of its JSON, in four bytes each, and then those two.
+// run is some rows with rising keys. Each is the lengths of its key and of its JSON and a checksum, in four bytes each, and then those two.
 type run struct {
 	file    runFile
 	size    int64
 	marks   []mark
 	offsets []int64 // of the marks
 	last    []byte  // key
+	longest int     // key and JSON
 	merges  int     // that its rows have been through
 }
 
@@ -61,6 +64,7 @@ func (r *run) extend(fill func(add func(key, json []byte) error) error) error {
 		r.marks[len(r.marks)-1].bytes += int64(len(json) + 1)
 		r.size, r.last = r.size+int64(runHeadBytes+len(key)+len(json)), append(r.last[:0], key...)
 		head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(key))), uint32(len(json)))
+		head, r.longest = binary.LittleEndian.AppendUint32(head, checksumOf(key, json)), max(r.longest, len(key)+len(json))
 		_, _ = w.Write(append(head, key...)) // its errors are sticky
 		_, err := w.Write(json)
 		return err
@@ -68,8 +72,15 @@ func (r *run) extend(fill func(add func(key, json []byte) error) error) error {
 	return cmp.Or(err, w.Flush())
 }
 
+// checksumOf guards a row while the sorter's disk has it. No later check could tell a changed value from a true one.
+func checksumOf(key, json []byte) uint32 { return uint32(xxh3.Hash(key)>>32 ^ xxh3.Hash(json)) }
+
+var errSpoiltRun = errors.New("the disk does not return what was written to it")
+
 // cursor is a place in a run.
 type cursor struct {
+	longest   int   // as in its run
+	left      int64 // bytes
 	in        *bufio.Reader
 	age       int // a later run has a higher one
 	record    []byte
@@ -82,7 +93,8 @@ func (r *run) seek(key []byte) (*cursor, error) {
 	if !exact {
 		i = max(i-1, 0)
 	}
-	c := &cursor{in: bufio.NewReaderSize(io.NewSectionReader(r.file, r.offsets[i], r.size-r.offsets[i]), runBufferBytes)}
+	c := &cursor{longest: r.longest, left: r.size - r.offsets[i]}
+	c.in = bufio.NewReaderSize(io.NewSectionReader(r.file, r.offsets[i], c.left), runBufferBytes)
 	err := c.next()
 	for err == nil && c.key != nil && bytes.Compare(c.key, key) < 0 {
 		err = c.next()
@@ -92,16 +104,22 @@ func (r *run) seek(key []byte) (*cursor, error) {
 
 func (c *cursor) next() error {
 	head, err := c.in.Peek(runHeadBytes)
-	if c.key, c.json = nil, nil; errors.Is(err, io.EOF) && len(head) == 0 {
+	if c.key, c.json = nil, nil; c.left == 0 {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	keyEnd := runHeadBytes + int(binary.LittleEndian.Uint32(head))
 	end := keyEnd + int(binary.LittleEndian.Uint32(head[4:]))
-	c.record = slices.Grow(c.record[:0], end)[:end]
+	sum := binary.LittleEndian.Uint32(head[8:])
+	if end-runHeadBytes > c.longest {
+		return errSpoiltRun
+	}
+	c.record, c.left = slices.Grow(c.record[:0], end)[:end], c.left-int64(end)
 	c.key, c.json = c.record[runHeadBytes:keyEnd], c.record[keyEnd:]
-	_, err = io.ReadFull(c.in, c.record)
+	if _, err = io.ReadFull(c.in, c.record); err == nil && checksumOf(c.key, c.json) != sum {
+		return errSpoiltRun
+	}
 	return err
 }
 
