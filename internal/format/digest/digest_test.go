@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// The wanted values come from the reference implementation of XXH3, by the formula in docs/http.md.
+// The wanted values come from the reference implementation of XXH3, by the formula in docs/openapi.yaml.
 func TestDigestsAreAsDocumented(t *testing.T) {
 	var many []byte
 	for i := range 1000 {

@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// This is the example in docs/http.md.
+// This is the example in docs/openapi.yaml.
 func TestTheFormatStandsStill(t *testing.T) {
 	var b Builder
 	b.Keep(4)

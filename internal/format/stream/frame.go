@@ -1,5 +1,5 @@
 // Package stream is the wire format of a connection that carries many reads and transactions at once,
-// between the Go client and a node. It begins as an HTTP upgrade. docs/http.md describes the frames.
+// between the Go client and a node. It begins as an HTTP upgrade. docs/openapi.yaml describes the frames.
 package stream
 
 import (
