@@ -52,6 +52,8 @@ type Config struct {
 	// OnRetry, if set, is told of each failed attempt and of the wait before the next.
 	// It may be called from several goroutines at once.
 	OnRetry func(err error, wait time.Duration)
+	// OnStall is like OnRetry, but is told how much of RetryFor will have been used by the next attempt.
+	OnStall func(err error, stalled time.Duration)
 
 	// TLS configures https connections. Nil trusts the system's authorities.
 	TLS *tls.Config
@@ -69,6 +71,7 @@ type Client struct {
 	authorization []string
 	retryFor      time.Duration
 	onRetry       func(error, time.Duration)
+	onStall       func(error, time.Duration)
 	nodes         *nodeSet
 	budget        *budget
 	clock         clusterClock
@@ -91,6 +94,7 @@ func New(cfg Config) (*Client, error) {
 		closeIdle: func() {},
 		retryFor:  cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		onRetry:   cfg.OnRetry,
+		onStall:   cfg.OnStall,
 		budget:    newBudget(),
 	}
 	if cfg.Key != "" {

@@ -87,6 +87,9 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if r.client.onRetry != nil {
 		r.client.onRetry(err, wait)
 	}
+	if r.client.onStall != nil {
+		r.client.onStall(err, time.Since(r.since)+wait)
+	}
 	if r.pause(ctx, wait, f); ctx.Err() != nil {
 		return fmt.Errorf("%w, after: %w", ended(ctx), err)
 	}

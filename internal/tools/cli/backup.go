@@ -25,6 +25,7 @@ type backupFlags struct {
 func addBackupFlags(cmd *cobra.Command, leaseUsage string) *backupFlags {
 	f := &backupFlags{clientFlags: addClientFlags(cmd)}
 	f.setRetryDefault(cmd, backupRetryFor)
+	f.explainStalls()
 	cmd.Flags().TextVar(&f.shard, "shard", client.Shard{}, "take only every Nth part, as machine `I/N`; number the machines from 0 or from 1")
 	cmd.Flags().DurationVar(&f.lease, "lease", 0, leaseUsage)
 	return f

@@ -26,7 +26,8 @@ type clientFlags struct {
 	json     bool
 
 	stderr  func() io.Writer
-	onRetry func(err error, wait time.Duration) // optional
+	onRetry func(err error, wait time.Duration)    // optional
+	onStall func(err error, stalled time.Duration) // optional
 }
 
 // addClientFlags gives the flags to cmd and its subcommands.
@@ -89,12 +90,7 @@ func (f *clientFlags) retryReporter() func(error, time.Duration) {
 	var notice sync.Once
 	return func(err error, wait time.Duration) {
 		if (errors.Is(err, client.ErrNoContact) || client.CodeOf(err) == client.Pending) && time.Since(began) > noContactNotice {
-			notice.Do(func() {
-				if _, isTerminal := terminalOf(f.stderr()); isTerminal {
-					fmt.Fprint(f.stderr(), clearLine) // a progress bar may be there
-				}
-				fmt.Fprintf(f.stderr(), "tidemark: %v. Trying for up to %s.\n", err, f.retryFor)
-			})
+			notice.Do(func() { f.explainWait(err) })
 		}
 		if onRetry != nil {
 			onRetry(err, wait)
@@ -108,6 +104,7 @@ func (f *clientFlags) config() (client.Config, error) {
 		Key:      strings.TrimSpace(cmp.Or(f.key, os.Getenv("TIDEMARK_KEY"))),
 		RetryFor: f.retryFor,
 		OnRetry:  f.retryReporter(),
+		OnStall:  f.onStall,
 	}
 	for u := range strings.SplitSeq(cmp.Or(f.url, os.Getenv("TIDEMARK_URL")), ",") {
 		if u = strings.TrimSpace(u); u != "" {

@@ -51,6 +51,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	var opts load.Options
 	var own loadFlags
 	common := addClientFlags(cmd)
+	common.explainStalls()
 	key := cmd.PersistentFlags().Lookup("key")
 	key.Value, key.Usage = &own.key, key.Usage+"; with --create, also the primary key's comma-separated columns"
 	flags := cmd.Flags()

@@ -78,6 +78,7 @@ run (the next run starts a new export).`,
 	}
 	p.clientFlags = addClientFlags(cmd)
 	p.setRetryDefault(cmd, pullRetryFor)
+	p.explainStalls()
 	p.addExportFlags(cmd, "ndjson", "csv", "parquet")
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, - for stdout, or a folder if it ends with /")
