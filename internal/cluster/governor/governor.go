@@ -50,14 +50,11 @@ type Config struct {
 	Loopback bool
 	// Machine is nil for [ThisMachine].
 	Machine Machine
-	// OnCores, if it is set, is told during live traffic how many cores the process uses, and how many are idle. It must not block.
-	OnCores func(busy, idle float64)
 }
 
 // Governor paces one node's background work. It is safe for concurrent use.
 type Governor struct {
 	machine             Machine
-	onCores             func(busy, idle float64)
 	queue               queue
 	link                queue // sending passes through this one as well
 	disk                queue // and writing through this one
@@ -82,7 +79,7 @@ type samples struct {
 
 // Start runs a governor until ctx ends.
 func Start(ctx context.Context, cfg Config) *Governor {
-	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{}), onCores: cfg.OnCores}
+	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{})}
 	g.queue.init()
 	g.link.init()
 	g.disk.init()
@@ -230,9 +227,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			meter = idleMeter{}
 		} else if serial%cpuPeriods == 0 {
 			o.idle, o.idleKnown = meter.read(g.machine)
-			if o.cores = float64(runtime.GOMAXPROCS(0)); o.idleKnown && g.onCores != nil {
-				g.onCores(meter.busy, o.idle)
-			}
+			o.cores = float64(runtime.GOMAXPROCS(0))
 		}
 		pace := steering.step(o)
 		g.queue.setShare(pace, burstAt(pace))

@@ -11,7 +11,6 @@ type idleMeter struct {
 	own          time.Duration // CPU time of this process
 	machine      time.Duration // idle time of its cores
 	machineKnown bool
-	busy         float64 // the cores that this process used, between the last two readings
 }
 
 // read returns the average since the last call. The first call has no average to return.
@@ -20,9 +19,8 @@ func (m *idleMeter) read(on Machine) (cores float64, known bool) {
 	*m = idleMeter{at: time.Now(), own: on.ProcessCPU()}
 	m.machine, m.machineKnown = on.IdleTime()
 	elapsed := float64(m.at.Sub(last.at))
-	m.busy = float64(m.own-last.own) / elapsed
 	// GOMAXPROCS follows a container's CPU quota, of which the machine's figures know nothing.
-	cores = float64(runtime.GOMAXPROCS(0)) - m.busy
+	cores = float64(runtime.GOMAXPROCS(0)) - float64(m.own-last.own)/elapsed
 	if m.machineKnown && last.machineKnown {
 		cores = min(cores, float64(m.machine-last.machine)/elapsed)
 	}

@@ -25,7 +25,7 @@ func (t *Transport) monitor() {
 	last := t.now()
 	for t.sleep(tickInterval, nil) {
 		now, total := t.now(), t.counters.sharedWrites.Load()
-		load := float64(total-writes) / (now - last).Seconds() / float64(t.writeBudget.Load())
+		load := float64(total-writes) / (now - last).Seconds() / t.writeBudget
 		t.writeGap.Store(int64(nextWriteGap(time.Duration(t.writeGap.Load()), load)))
 		last, writes = now, total
 

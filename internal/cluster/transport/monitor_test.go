@@ -78,19 +78,3 @@ func TestWriteGapSettles(t *testing.T) {
 		t.Errorf("a node that has gone quiet keeps a gap of %v", gap)
 	}
 }
-
-func TestOnlyOtherProgramsLowerTheBudgetOfWrites(t *testing.T) {
-	for name, c := range map[string]struct {
-		busy, idle float64
-		want       int64
-	}{
-		"alone and nearly full": {15, 1, 16000},
-		"a tenth are idle":      {1, 1.6, 16000},
-		"few are idle":          {1, 0.5, 6000},
-		"none is idle":          {1, 0, leastWrites},
-	} {
-		if got := writeBudget(16, c.busy, c.idle); got != c.want {
-			t.Errorf("%s: a budget of %d, want %d", name, got, c.want)
-		}
-	}
-}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,6 @@ const (
 	// Above writesPerCore a second, or leastWrites on a small machine, writes are spaced.
 	writesPerCore = 1000
 	leastWrites   = 4000
-	idleWeight    = 10 // so a tenth of the cores, if they are idle, give the whole budget
 	minWriteGap   = 50 * time.Microsecond
 	firstWriteGap = 250 * time.Microsecond
 	maxWriteGap   = 5 * time.Millisecond
@@ -46,16 +44,6 @@ const (
 
 // SetPace sets the pace of a method. Both ends should set the same.
 func (t *Transport) SetPace(m Method, p Pace) { t.paces[m].Store(uint32(p)) }
-
-// SetCores says how many cores the node is using, and how many more are idle.
-func (t *Transport) SetCores(busy, idle float64) {
-	t.writeBudget.Store(writeBudget(float64(runtime.GOMAXPROCS(0)), busy, idle))
-}
-
-// writeBudget is whole unless other programs leave few cores idle. Packets buy latency with CPU, so more would then only make requests wait for a core.
-func writeBudget(cores, busy, idle float64) int64 {
-	return max(leastWrites, int64(writesPerCore*min(cores, busy+idleWeight*idle)))
-}
 
 func (t *Transport) paceOf(m Method) Pace { return Pace(t.paces[m].Load()) }
 

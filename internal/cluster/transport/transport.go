@@ -137,7 +137,7 @@ type Transport struct {
 	handlers    [256]atomic.Pointer[handler]
 	onRoundTrip atomic.Pointer[func(string, time.Duration)]
 	counters    counters
-	writeBudget atomic.Int64 // writes a second
+	writeBudget float64      // writes a second
 	writeGap    atomic.Int64 // the least time.Duration between two writes to one peer
 	paces       [256]atomic.Uint32
 	departures  departures
@@ -182,12 +182,12 @@ func New(cfg Config) (*Transport, error) {
 		latest:      cmp.Or(cfg.Latest, base.LatestVersion),
 		raising:     cfg.Raising,
 		started:     time.Now(),
+		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
 		peers:       make(map[target]*peer),
 		tunnels:     make(map[string]*tunnel),
 		links:       make(map[*link]struct{}),
 	}
 	t.version.Store(uint32(base.OldestVersion))
-	t.SetCores(0, float64(runtime.GOMAXPROCS(0)))
 	if t.dialer == nil {
 		t.dialer = new(net.Dialer).DialContext
 	}

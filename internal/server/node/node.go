@@ -241,7 +241,7 @@ func (n *Node) assemble() (err error) {
 	n.meta.Clock, n.meta.Crew = n.Clock, wait.NewCrew(n.life)
 	n.briefing.init()
 	n.governor = governor.Start(n.life, governor.Config{
-		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores, OnCores: n.transport.SetCores,
+		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.handlePeers()
