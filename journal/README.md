@@ -126,6 +126,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [live-floor](live-floor.md) | What packets and syncs cost with no work behind them, and attempts to wake less | |
 | [fewer-hand-offs](fewer-hand-offs.md) | Running Raft and writing sockets on the goroutine that is awake, and pausing only when busy | |
 | [cost-of-a-write](cost-of-a-write.md) | Where a row write's CPU goes, and which redesigns could save more | |
+| [fewer-packets](fewer-packets.md) | Pinging resting links less often, and five redesigns of a write that did not pay | |
 | [calm-ranges](calm-ranges.md) | Fewer heartbeats for ranges that are nearly idle | |
 | [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |
 

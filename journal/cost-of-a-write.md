@@ -62,7 +62,7 @@ A transfer takes up to six round trips: the client's, two to prepare, two for it
 
 ## What could save more
 
-None of these was built, and the gains are estimates.
+None of these was built, and the gains are estimates. [A later entry](fewer-packets.md) tries some of them.
 
 | Redesign | Gain | Against |
 |---|---|---|

@@ -88,7 +88,7 @@ package transport
 //     128 KiB more. A node with a small --memory-limit drops one-way messages sooner: at 512 MiB, once a lane has 16 MiB of them.
 //   - A command in a Raft log: At most 58 MiB, so that a frame can always carry it. A larger one is refused for good, and logged.
 //   - Spacing of writes to one peer: Writes go out at once while the node makes at most 1,000 a second for each core, or 4,000 if
-//     that is more. It counts at most the cores that it uses plus three times those that are idle. Above that rate they are up to 5
-//     ms apart, or a third of that on links that carry Raft's messages. A link waits only if it has lately had a frame in each such
-//     gap. Reads and their questions never wait, and are not counted. Method 24, which is a commit for the log that no client waits
-//     for, goes with the link's next write, or within 100 ms.
+//     that is more. Above that rate they are up to 5 ms apart, or a third of that on links that carry Raft's messages. A
+//     link waits only if it has lately had a frame in each such gap. Reads and their questions never wait, and are not
+//     counted. Method 24, which is a commit for the log that no client waits for, goes with the link's next write, or
+//     within 100 ms.
