@@ -1,8 +1,10 @@
 package client
 
 import (
+	"math"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
@@ -24,4 +26,10 @@ func (c *Client) Doubts() int {
 	c.doubts.mu.Lock()
 	defer c.doubts.mu.Unlock()
 	return len(c.doubts.open)
+}
+
+// ShareNoReads has each read of a table make its own calls, as if it were of a range of its own.
+func (c *Client) ShareNoReads(table string) {
+	reads := &must.Get(c.routesOf(c.background, table)).reads
+	reads.Fetches, reads.FetchesOfKey = math.MaxInt, math.MaxInt
 }

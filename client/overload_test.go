@@ -21,6 +21,7 @@ const outage = 5 * time.Second
 
 // offerReads makes so many reads of a row in the course of an outage, whatever becomes of the earlier ones, and waits for all to succeed.
 func offerReads(t *testing.T, c *client.Client, reads, id int) {
+	c.ShareNoReads("ledger")
 	var all sync.WaitGroup
 	for range reads {
 		all.Go(func() { readFrom(t, c, id) })

@@ -2,7 +2,10 @@ package route
 
 import (
 	"encoding/binary"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -40,4 +43,29 @@ func TestAProvisionalRowCountsOnlyWithAFollowersWord(t *testing.T) {
 		})
 		must.Equal(t, "the row, and the version to catch up to", []any{string(got.Row), got.Revoked}, want)
 	}
+}
+
+func TestTheReadsOfARowInDoubtPollTogether(t *testing.T) {
+	const reads = 1000
+	var asked atomic.Int32
+	settled := time.Now().Add(500 * time.Millisecond)
+	r := routerTo(t, func(respond func(response)) {
+		if asked.Add(1); time.Now().Before(settled) {
+			respond(response{Status: inDoubt})
+		} else {
+			respond(someRow)
+		}
+	})
+	var all sync.WaitGroup
+	for range reads {
+		all.Go(func() {
+			if got, err := r.Read(t.Context(), someKey); string(got.Row) != "row" {
+				t.Errorf("a read gave %+v and %v", got, err)
+			}
+		})
+	}
+	if all.Wait(); asked.Load() > reads+100 {
+		t.Errorf("%d reads asked the leader %d times", reads, asked.Load())
+	}
+	t.Log("questions:", asked.Load())
 }
