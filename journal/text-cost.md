@@ -67,3 +67,31 @@ A table that grows by inserts in key order still has half-full segments, and gai
 
 The rush's requests come over one second, and its instant is pinned 150 ms after the last. Pinning at the first request would give the others a second instant, whose pieces are patched, longer and checked row by row.
 We left that as it is.
+
+## Where it stands
+
+`3d4643c` and `0fec448` took turns on a 32-core AMD EPYC guest that ran nothing else. The baselines lasted 6 s, which is too short to judge the latency gates.
+The reference night had [the usual cores](one-machine.md#quicker-reads-and-pulls). The production night gave its 64 storage nodes 20 cores, its 4 export nodes 4, and its partners 6.
+
+| | `3d4643c` | `0fec448` | Target |
+|---|---|---|--:|
+| Reference night: longest wait, s | 12.1 | 8.7, 8.4, 9.3 | 8 |
+| Its partners' CPU, s a GB | 2.03 | 1.33, 1.30, 1.47 | 1.2 |
+| Its MB a copy | 123 | 119 | |
+| Its read p99, ms: baseline and night | 3.3 and 3.5 | 2.1 and 2.3; 1.9 and 2.0; 1.9 and **81** | |
+| Production night: longest wait, s | 7.5, 4.0 | 3.9, 3.8, 3.8 | |
+| Its read p99 | 14 and **119**; 15 and 25 | 11 and 7.0; 6.9 and **27**; 6.0 and 6.0 | |
+| `pull` of the ledger to a file, with TLS: CPU s a GB | | 2.28, 2.27, 2.23 | 2.2 |
+| Into `/dev/null`, GB/s | | 1.39, 1.40, 1.37 | 1.6 |
+| The same with `--no-sha256` | | 2.9, 3.1, 2.8 | 2 |
+| The export node's s a GB: a cold piece of the ledger | | 5.2, 6.1, 5.8 | 4 |
+| Of `orders`, `features` and `articles`, once each | | 11.2, 7.5, 10.3 | 11 |
+| A warm piece of the ledger, with TLS | | 0.25, 0.26, 0.26 | 0.15 |
+
+The host took CPU from the guest in the nights with 119 and 81 ms, but not in the one with 27, which we cannot explain. Every copy was right.
+
+Much of the fall in the cold figures is this machine. On the Xeon, in one pair, these changes took the ledger from 7.9 to 7.1, `orders` from 15.3 to 14.3 and `features` from 12.8 to 10.9, and left `tickets` at 10.7 and `articles` at 14.5.
+Nothing was done for warm pieces. Encrypting, reading the file and writing the socket take 0.12 s a GB, and the rest is requests, the scheduler and the node's other work.
+
+The production night had once taken 6.3 s against the third release's 4.8. We could not repeat that, so its cause is not known. Export nodes have since [stopped holding back their rendering](settlement-night.md) for other nodes' slow syncs, which may have been it.
+With no cores set aside, the governor's CPU limit binds, and that night took `3d4643c` 24 to 27 s and `4aa0795` 14 to 16.
