@@ -81,17 +81,17 @@ func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, inOffice func(
 	var stored statemachine.Records
 	refusal, err := ranges.OK, replica.ErrNotLeader
 	rep.Inspect(func(m statemachine.Machine) {
-		if !inOffice() { // it may have lost track of its proposals
-			return
-		}
 		machine := m.(*ranges.Range)
 		kept := machine.KeepsRecent()
 		records, status := machine.Begin(look)
-		if refusal, err = status, nil; status == ranges.OK {
-			stored = rep.Excerpt(records)
-		}
 		if !kept {
 			ageLater(rep, machine)
+		}
+		if !inOffice() { // asked last, since a leader that leaves office loses track of its proposals
+			return
+		}
+		if refusal, err = status, nil; status == ranges.OK {
+			stored = rep.Excerpt(records)
 		}
 	})
 	if stored == nil {

@@ -87,6 +87,7 @@ func (s *stepper) noteRulings(change func(*rulings)) {
 		if g.leading {
 			g.stepDown()
 		}
+		g.publishOffice()
 		g.failPending(math.MaxUint64, ErrUnknown)
 		g.wake()
 	}

@@ -109,6 +109,19 @@ func TestASurvivorAcknowledgesNoCommandThatOnlyItHas(t *testing.T) {
 	})
 }
 
+// A read of several rows takes it that a leader in office knows of every write that may yet commit.
+func TestASurvivorLeavesOfficeBeforeItGivesUpACommand(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		r.crash(2)
+		leader, inOffice := r.leader("k", 1), make(chan bool, 1)
+		term := leader.Leadership().Term
+		leader.Propose([]byte("k 2"), false, func([]byte, error) { inOffice <- leader.InOffice(term, leader.Descriptor().Generation) })
+		time.Sleep(tick)
+		r.expel(2, 1)
+		must.Equal(t, "whether it was still in office", <-inOffice, false)
+	})
+}
+
 func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
 	withDemotedVoter(t, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
