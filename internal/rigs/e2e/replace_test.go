@@ -78,8 +78,10 @@ func TestAnUnfinishedLoadShowsNothingAndLeavesNothing(t *testing.T) {
 	noError(t, load.Start())
 	must.Get(io.WriteString(pipe, countersAt(500_000, 2)))
 	must.Equal(t, "the table", must.Get(exportText(ctx, c, client.ExportRequest{Table: "t"})), old)
+	must.Equal(t, "the loads before the interrupt", len(must.Get(c.Loads(ctx))), 1)
 	noError(t, load.Process.Signal(os.Interrupt))
 	must.Equal(t, "the load succeeded", load.Wait() == nil, false)
+	must.Equal(t, "the loads after it", len(must.Get(c.Loads(ctx))), 0)
 	awaitRanges(t, c, 1)
 
 	hidden := must.Get(c.BeginLoad(ctx, client.LoadRequest{Table: "new", Definition: new(counters("new"))}))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -269,14 +270,25 @@ func TestEveryNodeShowsAnAddedColumnOnceThatIsAnswered(t *testing.T) {
 		oracle := c.Oracle()
 		behind := Without(c.holdersOf("counter"), oracle)[:2]
 		c.Isolate(behind...)
-		read := func() (row map[string]any) {
+		read := func(m *Machine) (row map[string]any) {
 			var answer struct{ Row map[string]any }
-			_ = behind[0].Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", &answer) // it may refuse
+			_ = m.Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", &answer) // it may refuse
 			return answer.Row
 		}
-		c.mustFail("adding a column", oracle.Call(http.MethodPatch, "/v1/tables/counter", string(must.Get(json.Marshal(addMemo))), nil), "202")
-		if row := read(); len(row) == 2 {
+		add := func(*Machine) error {
+			return oracle.Call(http.MethodPatch, "/v1/tables/counter", string(must.Get(json.Marshal(addMemo))), nil)
+		}
+		c.mustFail("adding a column", add(nil), "202")
+		if row := read(behind[0]); len(row) == 2 {
 			c.Fatalf("%v serves %v", behind[0], row)
+		}
+		c.Heal()
+		c.Must(add)
+		for _, m := range slices.Concat(behind, c.Storage) {
+			var row map[string]any
+			if Await(failoverTime, func() bool { row = read(m); return row != nil }); len(row) != 3 {
+				c.Fatalf("after the answer, %v serves %v", m, row)
+			}
 		}
 	})
 }

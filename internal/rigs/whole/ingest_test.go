@@ -347,6 +347,26 @@ func TestALoadedTableSurvivesAPowerCutAndAnOldDisk(t *testing.T) {
 	})
 }
 
+func TestPowerCutsDuringALoadAndAtItsEndNeedNoOperator(t *testing.T) {
+	needLongTests(t)
+	for _, storage := range []int{1, 2, 3, 5} {
+		eachSeed(t, Options{Storage: storage, Export: 1}, func(c *Cluster) {
+			b, done := c.beginBulkLoad(1, 20, 7*time.Millisecond), make(chan error, 1)
+			defer b.Close()
+			for _, m := range c.Machines() {
+				m.SetDelay(10 * time.Millisecond)
+			}
+			go func() { done <- b.send(b.parts...) }()
+			time.Sleep(time.Duration(30+c.Rand.IntN(400)) * time.Millisecond)
+			cutPower(time.Second, c.Machines()...)
+			b.must("the load", errors.Join(<-done, b.finish()))
+			cutPower(time.Second, c.Machines()...)
+			c.AwaitWhole()
+			b.check()
+		})
+	}
+}
+
 func TestLoadsInAStormResumeAndAreWhole(t *testing.T) {
 	needLongTests(t)
 	for _, storage := range []int{1, 3, 5} {

@@ -95,7 +95,11 @@ func (s *sliced) decoded(nodes []string, e client.Export) (text []byte, parts []
 		if text, err = s.resumed(ctx, nodes, e.URL, e.Bytes); err == nil {
 			decoder := must.Get(zstd.NewReader(nil))
 			defer decoder.Close()
-			size = int64(len(text))
+			for _, p := range parts {
+				if size += p.Bytes; size > int64(len(text)) || fmt.Sprintf("%x", sha256.Sum256(text[p.Offset:size])) != p.SHA256 {
+					return nil, nil, fmt.Errorf("the bytes up to %d are listed as %+v", size, p)
+				}
+			}
 			text, err = decoder.DecodeAll(text, nil)
 		}
 	}

@@ -68,6 +68,7 @@ type changingRow struct {
 
 type columnChecker struct {
 	*checker
+	events  []*ColumnEvent // in timestamp order
 	changes []Span
 	replay  map[int64]changingRow
 }
@@ -86,7 +87,7 @@ func (c *columnChecker) revisionsDuring(call Span) (least, most int) {
 }
 
 func (c *checker) checkColumns(events []*ColumnEvent) {
-	cc := columnChecker{checker: c, replay: map[int64]changingRow{}}
+	cc := columnChecker{checker: c, events: events, replay: map[int64]changingRow{}}
 	for _, e := range events {
 		if e.Revision != 0 {
 			if cc.changes = append(cc.changes, e.Span); !e.OK() {
@@ -130,18 +131,38 @@ func (c *columnChecker) apply(e *ColumnEvent) {
 // mayRefuse reports whether a transaction does not suit the columns of some revision, or adds to one that may be null.
 func (c *columnChecker) mayRefuse(e *ColumnEvent, least, most int) bool {
 	w := e.Writes[0]
+	blames := func(column string) bool { return strings.Contains(e.Message, `"`+column+`"`) }
 	for revision := least; revision <= most && e.Status == 400; revision++ {
 		names, _ := ColumnsAt(revision)
-		if _, put := w.Put["x"]; w.Put != nil && !put && names[0] == "x" { // the first x cannot be null
+		if _, put := w.Put["x"]; w.Put != nil && !put && names[0] == "x" && blames("x") { // the first x cannot be null
 			return true
 		}
 		for _, name := range [...]string{"x", "y"} {
-			if _, put := w.Put[name]; (put || w.AddTo == name) && !slices.Contains(names, name) {
+			if _, put := w.Put[name]; (put || w.AddTo == name) && !slices.Contains(names, name) && blames(name) {
 				return true
 			}
 		}
 	}
-	return e.Code == "condition_failed" && w.Put == nil && w.AddTo != "count"
+	return e.Code == "condition_failed" && w.Put == nil && w.AddTo != "count" && c.mayBeNull(w, e.Span, most)
+}
+
+// mayBeNull reports whether some put that an add may have met during its call left no value in the column, as that is at a revision.
+func (c *columnChecker) mayBeNull(add CellWrite, call Span, revision int) bool {
+	_, added := ColumnsAt(revision)
+	for _, e := range slices.Backward(c.events) {
+		i := slices.IndexFunc(e.Writes, func(w CellWrite) bool { return w.ID == add.ID && w.Put != nil })
+		if i < 0 || !e.OK() || e.Start > call.End {
+			continue
+		}
+		_, has := e.Writes[i].Put[add.AddTo]
+		if least, _ := c.revisionsDuring(e.Span); !has || least < added[add.AddTo] {
+			return true
+		}
+		if e.End < call.Start {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *columnChecker) checkRows(e *ColumnEvent) {
