@@ -135,6 +135,9 @@ type Host struct {
 	full            atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
 	stateless       atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
 	briefing        atomic.Pointer[[]base.Expulsion] // the last that [Host.Brief] was given
+	// disowned says that the host may have given up some keys without a flush, so a crash could bring back their records or their replica.
+	// Only damage leads to that: a split leaves every key with a replica, and a removal flushes.
+	disowned atomic.Bool
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	arriving  sync.Map   // see [Host.isArriving]

@@ -26,6 +26,7 @@ func (h *Host) load() error {
 	if err != nil {
 		return err
 	}
+	h.disowned.Store(h.Damaged || salvaged)
 	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
 	for id, rec := range h.records(0, math.MaxUint64) {
@@ -262,6 +263,7 @@ func (r *Replica) split(c *statemachine.Child) {
 	h := r.host
 	rec := record{r.id, origin, c.State}
 	if !r.Observes() && h.hasOutgrown(c.Descriptor.ID, rec) {
+		h.disowned.Store(true)
 		r.publish()
 		orphaned := h.open(c.Descriptor.ID, rec).machine.Intervals()
 		h.Store.NoteOrphaned(orphaned)

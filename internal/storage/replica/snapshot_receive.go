@@ -161,7 +161,9 @@ func (h *Host) makeWay(d base.Descriptor, rec record) error {
 	}
 	old := h.Replica(d.ID)
 	if old == nil {
-		h.Store.Flush() // a split that made room for this must not be replayed over it
+		if h.disowned.Load() || d.ID == base.MetaRange {
+			h.Store.Flush() // what made room for this must not be undone, or replayed over it
+		}
 		return nil
 	}
 	if err := old.halt(); err != nil {

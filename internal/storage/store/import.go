@@ -25,7 +25,8 @@ type Import struct {
 	store  *Store
 	paths  []string
 	writer *sstable.Writer
-	space  byte // of the writer's keys
+	space  byte   // of the writer's keys
+	epoch  string // the prefix of the last outcome
 
 	history  int64 // bytes of the finished files that are history
 	admitted int64 // the part of those for which room has been taken
@@ -121,7 +122,12 @@ func (im *Import) finishBefore(key string) error {
 }
 
 func (im *Import) set(key, value []byte) error {
-	if im.writer == nil || key[0] != im.space || !im.store.cfg.Damaged && im.writer.Raw().EstimatedSize() > importFileBytes {
+	// Between two epochs lie other ranges' newest outcomes, and a file that spans any record of a memtable forces its flush.
+	newEpoch := key[0] == statemachine.RepeatSpace[0] && len(key) > statemachine.EpochPrefixLen && im.epoch != string(key[:statemachine.EpochPrefixLen])
+	if newEpoch {
+		im.epoch = string(key[:statemachine.EpochPrefixLen])
+	}
+	if im.writer == nil || key[0] != im.space || !im.store.cfg.Damaged && (newEpoch || im.writer.Raw().EstimatedSize() > importFileBytes) {
 		if err := im.finishBefore(string(key)); err != nil {
 			return err
 		}
