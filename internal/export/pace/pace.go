@@ -87,11 +87,9 @@ func New(g Governor, m *metrics.Set) *Pacer {
 func (p *Pacer) Limited() bool { return p.governor.Limited() }
 
 // GiveWay lets live requests run in the middle of a slice of work, which should call it every 50 to 100 µs. It costs far less than asking the governor.
-// Idle cores are not enough for a request: the kernel may queue its thread behind this one, and Go may have no thread watching the network.
 func (p *Pacer) GiveWay() {
 	if p.governor.SharesCores() {
-		go func() {}() // wakes an idle thread, which takes any goroutine that waits and then polls the network
-		wait.YieldThread()
+		wait.GiveWay()
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 // BenchmarkAlter adds a column and drops one, under 2,000 adds and 2,000 reads a second. It logs how long each change and its conversion take,
 // and the latencies meanwhile. Run it with -benchtime 1x -v. TIDEMARK_ROWS and TIDEMARK_RANGES set the table.
 func BenchmarkAlter(b *testing.B) {
-	cluster := startWatched(b, localcluster.Config{Nodes: 3})
+	cluster := startWatched(b, localcluster.Config{Binary: *repairBinary, Nodes: 3})
 	c, ctx := newClient(b, cluster, client.Config{RetryFor: time.Minute}), b.Context()
 	rows := must.Get(strconv.ParseInt(cmp.Or(os.Getenv("TIDEMARK_ROWS"), "500000"), 10, 64))
 	ranges := must.Get(strconv.ParseInt(cmp.Or(os.Getenv("TIDEMARK_RANGES"), "12"), 10, 64))
@@ -46,7 +46,11 @@ func BenchmarkAlter(b *testing.B) {
 	noError(b, loaders.Wait())
 
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, uint64(rows-1))
+	phase := 0
 	under := func(what string, work func()) {
+		if phase++; what != "change" {
+			defer profile(b, cluster, cluster.Nodes(), fmt.Sprint(phase, "-", what))()
+		}
 		cpu := -sumOverNodes(b, cluster, "process_cpu_seconds_total")
 		began, done := time.Now(), make(chan struct{})
 		go func() { defer close(done); work() }()

@@ -22,7 +22,7 @@ import (
 var (
 	rebootFor    = flag.Duration("reboot-for", 10*time.Minute, "how long BenchmarkReboot keeps a node away; each minute takes 2 GB of disk")
 	rebuildRows  = flag.Int("rebuild-rows", 2_000_000, "the rows of 1,667 bytes in BenchmarkRebuild")
-	repairBinary = flag.String("repair-binary", "", "another executable for the nodes of BenchmarkRebuild and BenchmarkResize")
+	repairBinary = flag.String("repair-binary", "", "another executable for the nodes of BenchmarkRebuild, BenchmarkResize and BenchmarkAlter")
 	repairFlags  = flag.String("repair-flags", "", "further flags for the nodes of BenchmarkReboot and BenchmarkRebuild")
 )
 
@@ -185,6 +185,7 @@ func BenchmarkRebuild(b *testing.B) {
 	c.cluster.NodeAt(victim.URL).Kill()
 	time.Sleep(deadAfter)
 	load.report(b, "failover")
+	defer profile(b, c.cluster, rest, "rebuild")()
 	began := time.Now()
 	c.untilWhole()
 	took := time.Since(began).Seconds()

@@ -19,7 +19,7 @@ const (
 	// convertBytes is how much NDJSON one command converts. The range's writes wait for that, so it is more only while there are none.
 	convertBytes, idleConvertBytes = 32 << 10, 512 << 10
 	// convertCost is a core's time for a kibibyte, on three replicas. A node applies as many commands of other leaders as they do of its own.
-	convertCost = 35 * time.Microsecond
+	convertCost = 70 * time.Microsecond
 	// convertAtOnce is how many of a node's ranges have a command under way.
 	convertAtOnce = 2
 )
@@ -70,7 +70,8 @@ func (k *Keeper) convert(ctx context.Context, r *replica.Replica, command ranges
 // propose returns a replica's answer to a command, or the zero result if it gives none.
 func propose(ctx context.Context, r *replica.Replica, command ranges.Command) ranges.Result {
 	done := make(chan ranges.Result, 1)
-	r.Propose(statemachine.Encode(nil, &command), true, func(reply []byte, _ error) {
+	structural := command.Convert == 0 || command.Alter != nil // reads wait for such a command, and a conversion changes nothing that they see
+	r.Propose(statemachine.Encode(nil, &command), structural, func(reply []byte, _ error) {
 		var result ranges.Result
 		_, _ = result.UnmarshalMsg(reply) // after an error there is no reply
 		done <- result

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -68,9 +69,14 @@ func (s *hintedStore) Get(key string) []byte {
 	return value
 }
 
-// Scan implements [statemachine.Store].
+// Scan implements [statemachine.Store]. No read waits for a command, so none should wait for its core either.
 func (s *hintedStore) Scan(start, end string, yield func(key, value []byte) bool) {
-	s.check(s.TryScan(start, end, yield))
+	var stint wait.Stint
+	stint.GiveWayIfOver()
+	s.check(s.TryScan(start, end, func(key, value []byte) bool {
+		stint.GiveWayIfOver()
+		return yield(key, value)
+	}))
 }
 
 // ScanEach implements [statemachine.MultiScanner].

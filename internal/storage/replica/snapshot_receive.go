@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // maxSnapshotField allows for a state with many large prepared transactions.
@@ -75,7 +76,9 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	files := h.Store.NewImport()
 	defer files.Discard()
 	var key, value []byte
+	var stint wait.Stint
 	for key = in.next(key); len(key) > 0; key = in.next(key) {
+		stint.GiveWayIfOver()
 		value = in.next(value)
 		if err := errors.Join(in.err, files.Set(key, value)); err != nil {
 			return err

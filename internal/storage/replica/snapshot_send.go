@@ -303,7 +303,9 @@ type snapshot struct {
 
 func (s snapshot) writeTo(sink io.Writer) error {
 	w := bufio.NewWriterSize(sink, snapshotSlice)
+	var stint wait.Stint
 	field := func(b []byte) error { // the writer's errors are sticky, so the last tells all
+		stint.GiveWayIfOver()
 		_, _ = w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(b))))
 		_, err := w.Write(b)
 		return err

@@ -11,6 +11,8 @@ const (
 	keptPart = 4
 	// longestKept is about as long as Go lets a goroutine run. It bounds what a pause of the whole process can earn.
 	longestKept = 10 * time.Millisecond
+	// stintTime is a fifth of what a read takes on a quiet machine.
+	stintTime = 50 * time.Microsecond
 )
 
 var (
@@ -28,6 +30,24 @@ func Yield() {
 		runtime.Gosched()
 		yieldThread()
 	})
+}
+
+// GiveWay lets requests run in the middle of long work. Idle cores are not enough for a request: the
+// kernel may queue its thread behind this one, and Go may have no thread watching the network.
+func GiveWay() {
+	go func() {}() // wakes an idle thread, which takes any goroutine that waits and then polls the network
+	YieldThread()
+}
+
+// Stint is the time for which a loop has kept its core. The zero value is over.
+type Stint struct{ began time.Time }
+
+// GiveWayIfOver calls [GiveWay] and begins another stint, if this one has lasted long enough.
+func (s *Stint) GiveWayIfOver() {
+	if time.Since(s.began) >= stintTime {
+		GiveWay()
+		s.began = time.Now()
+	}
 }
 
 // courtesy bounds the time that work loses by yielding. A request needs the core only briefly, but a busy thread keeps
