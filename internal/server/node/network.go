@@ -17,9 +17,10 @@ import (
 
 const (
 	snapshotPath = "/snapshot"
-	// repairCost is what the governor at either end charges for a byte of a snapshot. That is a third of its true cost,
-	// because a range that lacks a replica is more urgent than any export.
-	repairCost = time.Nanosecond
+	// repairCost is what a byte of a snapshot costs either end. A repair has a rate of its own, so the pace charges it in full.
+	repairCost = 4 * time.Nanosecond
+	// copyCost is the charge for other snapshots. It is less than they cost, since they have only the pace.
+	copyCost = time.Nanosecond
 )
 
 var errNoAddress = errors.New("the node has no address")
@@ -39,14 +40,14 @@ func (n network) Send(to base.NodeID, lane transport.Lane, frame []byte) bool {
 func (n network) Alive(id base.NodeID) bool { return n.book.Alive(id) }
 
 func (n network) Pace(ctx context.Context, bytes int) error {
-	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*repairCost)
+	return n.governor.Wait(ctx, governor.Everyone, time.Duration(bytes)*copyCost)
 }
 
 func (n *Node) paceCopy(ctx context.Context, c replica.Copy, bytes int) error {
 	if c.Repairs {
 		return n.governor.Repair(ctx, c.Sending, bytes, time.Duration(bytes)*repairCost)
 	}
-	return n.governor.Wait(ctx, governor.Balancing, time.Duration(bytes)*repairCost)
+	return n.governor.Wait(ctx, governor.Balancing, time.Duration(bytes)*copyCost)
 }
 
 func (n network) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {
