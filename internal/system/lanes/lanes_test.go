@@ -27,10 +27,10 @@ func TestReadsOfASlowRangeAreBoundedSharedAndFresh(t *testing.T) {
 		ls := &testLanes{Limits: Limits{Fetches: 3, FetchesOfKey: 2, Waiting: 5000, Patience: time.Second}}
 		var sent, answered atomic.Int64
 		answer := make(chan struct{})
-		fetch := func(context.Context) (int64, error) { // each request sees a newer version than the last
+		fetch := func(ctx context.Context) (int64, error) { // each request sees a newer version than the last
 			version := sent.Add(1)
 			<-answer
-			return version, nil
+			return version, ctx.Err()
 		}
 		read := func(lane uint64, key, count int) {
 			before := sent.Load()
