@@ -33,14 +33,13 @@ func newCommitRoom() *commitRoom {
 	}
 }
 
-// places are given out in the order in which commits came, except that a range may have only twice as many as are free.
+// places are given out in the order in which commits began, except that a range may have only twice as many as are free.
 // So ranges that are hot or stuck, however many, leave some for the others. A commit counts against the most wanted of its ranges.
 type places struct {
 	size int
 
 	mu      sync.Mutex
 	used    int
-	serial  uint64
 	wanted  map[rangeName]int // by the commits that have a place, or wait for one
 	held    map[rangeName]int
 	waiting map[rangeName]*list.List // of *seat, oldest first
@@ -50,8 +49,8 @@ type places struct {
 type seat struct {
 	among   *places
 	ranges  []rangeName
-	against rangeName // zero if none is known, and it then needs only a free place
-	serial  uint64
+	against rangeName     // zero if none is known, and it then needs only a free place
+	began   time.Time     // its commit, and not this attempt
 	queued  *list.Element // nil once it has been given
 	given   chan struct{} // nil if it did not have to wait
 }
@@ -72,8 +71,8 @@ func adjust(counts map[rangeName]int, by int, names ...rangeName) {
 }
 
 // ask returns a place, which may have yet to be given. While there are plenty, it does not work out the commit's ranges.
-func (p *places) ask(ranges func() []rangeName) *seat {
-	me := &seat{among: p}
+func (p *places) ask(began time.Time, ranges func() []rangeName) *seat {
+	me := &seat{among: p, began: began}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.held == nil {
@@ -99,9 +98,20 @@ func (p *places) ask(ranges func() []rangeName) *seat {
 	if p.waiting[me.against] == nil {
 		p.waiting[me.against] = list.New()
 	}
-	p.serial++
-	me.serial, me.given, me.queued = p.serial, make(chan struct{}), p.waiting[me.against].PushBack(me)
+	me.given, me.queued = make(chan struct{}), me.joinByAge(p.waiting[me.against])
 	return me
+}
+
+// joinByAge searches from both ends, since a new commit belongs near the back and a repeat near the front.
+func (me *seat) joinByAge(line *list.List) *list.Element {
+	for front, back := line.Front(), line.Back(); front != nil; front, back = front.Next(), back.Prev() {
+		if !me.began.Before(back.Value.(*seat).began) {
+			return line.InsertAfter(me, back)
+		} else if me.began.Before(front.Value.(*seat).began) {
+			return line.InsertBefore(me, front)
+		}
+	}
+	return line.PushBack(me)
 }
 
 func (p *places) dequeue(w *seat) {
@@ -115,7 +125,7 @@ func (p *places) dequeue(w *seat) {
 // next returns the oldest waiting commit that may have a place, or nil.
 func (p *places) next() (oldest *seat) {
 	for name, line := range p.waiting {
-		if first := line.Front().Value.(*seat); (oldest == nil || first.serial < oldest.serial) && p.allows(name) {
+		if first := line.Front().Value.(*seat); (oldest == nil || first.began.Before(oldest.began)) && p.allows(name) {
 			oldest = first
 		}
 	}
@@ -143,12 +153,12 @@ func (me *seat) leave() {
 
 // enter waits for a place, which the caller must leave. It returns nil at until, or once too little of ctx is left for a commit.
 // In a standing queue every commit would otherwise be sent just before its deadline, and none would be answered in time.
-func (r *commitRoom) enter(ctx context.Context, streamed bool, ranges func() []rangeName, until time.Time) *seat {
+func (r *commitRoom) enter(ctx context.Context, streamed bool, ranges func() []rangeName, began, until time.Time) *seat {
 	among := &r.plain
 	if streamed {
 		among = &r.streamed
 	}
-	taken := among.ask(ranges)
+	taken := among.ask(began, ranges)
 	if taken.given == nil {
 		return taken
 	}
@@ -169,7 +179,7 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	if call.path != txnPath {
 		return c.attempt(ctx, n, call, retry)
 	}
-	taken := n.room.enter(ctx, c.useStreams && n.own.Load(), func() []rangeName { return c.rangesOf(call.ops) }, retry.since.Add(c.retryFor))
+	taken := n.room.enter(ctx, c.useStreams && n.own.Load(), func() []rangeName { return c.rangesOf(call.ops) }, retry.since, retry.since.Add(c.retryFor))
 	if taken == nil {
 		return nil, &failure{code: Busy, err: &Error{Code: Busy, Message: fmt.Sprintf("too many of this client's transactions are waiting for %s", n.url.Host)}}
 	}

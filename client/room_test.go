@@ -110,9 +110,9 @@ func TestRangesThatAreStuckLeavePlacesForOthers(t *testing.T) {
 	var stuck []*seat
 	for _, start := range []string{"x", "y"} {
 		for i := range 1000 {
-			stuck = append(stuck, p.ask(in(string(rune('a'+i%10)), start)))
+			stuck = append(stuck, p.ask(time.Unix(int64(len(stuck)), 0), in(string(rune('a'+i%10)), start)))
 		}
-		other := p.ask(in("a", "b"))
+		other := p.ask(time.Now(), in("a", "b"))
 		must.Equal(t, "a commit of other ranges has to wait", other.given != nil, false)
 		other.leave()
 	}
@@ -139,4 +139,15 @@ func TestAStallSaysNothingOfHowLongCommitsTake(t *testing.T) {
 		}
 		must.Equal(t, "the usual time later", time.Duration(room.usual.Load()).Round(time.Millisecond), each)
 	})
+}
+
+func TestARepeatKeepsItsAgeInTheQueue(t *testing.T) {
+	p, seats := &places{size: 1}, map[int64]*seat{}
+	for _, began := range []int64{0, 5, 6, 8, 1, 3, 7, 2, 4} {
+		seats[began] = p.ask(time.Unix(began, 0), func() []rangeName { return nil })
+	}
+	for began := range int64(len(seats)) {
+		must.Equal(t, "the oldest still waits", seats[began].queued != nil, false)
+		seats[began].leave()
+	}
 }
