@@ -82,6 +82,9 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 		return *refusal
 	}
 	l := HiddenTable{ID: c.ID, Table: Table{Definition: c.Definition}, Replace: c.Replace, Lease: c.Lease, Deadline: m.Now.Add(c.Lease)}
+	if !c.Create { // the columns may have changed since the node saw them
+		l.Table.Definition = m.table(c.Definition.Name).Definition
+	}
 	if c.InsteadOf != "" {
 		earlier := m.Catalog.Load(c.InsteadOf)
 		if earlier == nil || earlier.Restore != "" || c.InsteadOf.Table() != c.Definition.Name {

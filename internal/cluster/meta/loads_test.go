@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -164,4 +165,14 @@ func TestALoadReplacesOnlyIfAskedAndOnlyItsLike(t *testing.T) {
 	r.createTableNamed("u")
 	r.expect(base.AlreadyExists, Command{FinishLoad: "u~2"})
 	r.expect(base.AlreadyExists, Command{FinishLoad: "u~3"})
+}
+
+func TestALoadWithNoDefinitionTakesTheColumnsOfItsStart(t *testing.T) {
+	r := newRig(t)
+	late := beginning("t~1", "t", false, true)
+	r.expect("", r.from("alter", Command{Format: CurrentFormat, AlterTable: &AlterTable{
+		Name: "t", Change: schema.Change{Add: []schema.Column{{Name: "added", Type: schema.Bool, Nullable: true}}},
+	}}))
+	r.expect("", late)
+	must.Equal(t, "the load's columns", len(r.Catalog.Load("t~1").Table.Definition.Columns), len(definition.Columns)+1)
 }

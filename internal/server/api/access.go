@@ -152,6 +152,9 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 	if !c.key.MayUse(name) {
 		return nil, mayNotUse(c.key, name)
 	}
+	if c.named != nil {
+		c.named[name] = true
+	}
 	if t := c.view.Table(name); t != nil {
 		return t, nil
 	}
@@ -170,6 +173,9 @@ const mostTries = 4
 func (s *server) onCurrentTables(c *call, work func() error) error {
 	c.retries = true
 	for try := 1; ; try++ {
+		if try == mostTries {
+			c.named = map[string]bool{}
+		}
 		seen := c.view
 		err := work()
 		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest && !errors.Is(err, base.ErrColumnsChanged) {
@@ -178,8 +184,10 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 		if err := s.refresh(c); err != nil {
 			return err // the refusal may be that of a table which has gone
 		}
-		if try == mostTries && !slices.EqualFunc(seen.Tables, c.view.Tables, sameTable) { // the refusal may no longer be true
-			return base.Errorf(base.Unavailable, "the tables keep changing: send the request again")
+		for name := range c.named {
+			if !sameTable(seen.Table(name), c.view.Table(name)) { // the refusal may no longer be true
+				return base.Errorf(base.Unavailable, "the request's tables keep changing: send it again")
+			}
 		}
 		if c.view.Edition == seen.Edition || try == mostTries {
 			return err
@@ -187,7 +195,7 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 	}
 }
 
-func sameTable(a, b meta.Table) bool { return a.ID == b.ID && a.Revision() == b.Revision() }
+func sameTable(a, b *meta.OpenTable) bool { return a == b || a != nil && b != nil && a.ETag == b.ETag }
 
 // findExport returns any export that ever existed. If it is active, this node's view has it.
 // It asks the meta leader, since a node that was frozen with its clocks cannot tell how old its view is.

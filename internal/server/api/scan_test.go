@@ -100,4 +100,5 @@ func TestATableThatKeepsBeingReplacedIsNotCalledMissing(t *testing.T) {
 	n.do("GET", "/v1/tables/nope/row?id=30", "").wantError(404, base.TableNotFound, "nope")
 	atEveryWait(func(c *meta.Catalog) { c.Tables[0].ID++ })
 	n.do("GET", "/v1/tables/ledger/row?id=30", "").wantError(503, base.Unavailable, "keep changing")
+	n.do("GET", "/v1/tables/nope/row?id=30", "").wantError(404, base.TableNotFound, "nope")
 }
