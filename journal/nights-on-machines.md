@@ -60,3 +60,22 @@ On 64 machines `d640cd5` committed all of 466,404 transactions, where `3d4643c` 
 
 The sweep also found what no run on one machine had. Its last line overloaded the cluster, and **the overload outlasted its cause by over a minute**, with 15% committed.
 Starving every node of CPU for 5 s, with the usual constants, had effects for 24 s more. The clients' retries drew 150,000 refusals a second, against 33,000 transactions offered and a capacity of about 50,000.
+
+## The production night
+
+These ran on 64 + 16 machines, with 18 more for the load and 40 for the partners, and each on other machines. The table had 200 million rows, and a copy 51 GB. Every copy and read was right.
+
+| Build | Committed | Longest wait | Median wait | Reads | Writes | Loading | Verdict |
+|---|--:|--:|--:|---|---|--:|---|
+| `3d4643c` | 47% | 100.5 s | 94.8 s | 4,686, 7,569 | Most failed | 74 s | Failed |
+| `7bbeee3`, with the first [rules for overload](ending-an-overload.md) | 92.6% | 61.8 s | 55.1 s | 63, failures | 1,999, failures | 19 s | Failed |
+| `090350b`, with those for reads and hot keys too | 100% | 51.7 s | 47.4 s | 10.1, 50.9 | 126, 283 | 22 s | Void |
+
+The second collapsed for its first 90 s, as the load stepped onto the new table, and was then healthy. A repeat showed thousands of reads in each node, waiting to be forwarded.
+The third was void because its baseline's read p99 was over 50 ms, and its second baseline had 10 s in which that reached 2 s. During the night read p99 was 1.04 times the baseline's.
+
+The export nodes sent 7.3 GB/s together, or 460 MB/s each, which is what each of four sends in the reference night. So they do scale, and their links bound the wait.
+
+## The settlement night
+
+On one machine its live load [fills the storage nodes' cores](settlement-speed.md#the-full-night), so that night cannot be judged. With 12 + 3 machines, do the partners meet their deadlines, and what does a lost zone cost?
