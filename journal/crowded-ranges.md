@@ -27,4 +27,4 @@ Bounding that only once a stream had been opened was not enough, since a new cli
 A refused client is now told to come back within 3 s, where it was 5.
 
 **What is left.** The benchmark's relays share a process with its clients. If that process runs out of CPU, the modelled network stops too, and such a run can still fail to recover.
-Reads of a range that has just gone down still count against their node's limit of calls, until the range is known to be down.
+Reads of a range that has just gone down still counted against their node's limit of calls. [They now have a share of it](ending-an-overload.md#a-cold-start-on-64-machines).

@@ -46,11 +46,36 @@ The two stalls then failed 346 and 2,021 transactions, and took a second or two 
 - **Refusing less of the backlog, and having the client return before `Retry-After` while its budget lasts,** drained the hot load a second sooner. But 1,769 and 119 transactions failed, against 1,173 and 26. It was not kept.
 - **Serving new transactions first** was not built. They would be quick at once, but at two thirds of capacity the backlog would wait twice as long as the stall had lasted, and miss its deadlines.
 
+## A cold start on 64 machines
+
+With those changes, production's load still collapsed a freshly loaded table for 90 s, with up to 400,000 refusals a second. The cluster was then healthy at the same load.
+We first blamed the hot key's leader, and the rule that unseats slow nodes. But one second into a repeat of that load, hundreds of reads were already waiting for a row that was in doubt, as after a split or a handover.
+Replicas were also being copied throughout. The table had 381 ranges, and a busy range splits until there are 512.
+
+| What happened | Now | By itself |
+|---|---|---|
+| A range with a hot key could split every 2 s, which cannot divide that load. Each split put the key in doubt, outdated the routes, and set off moves of replicas. | A leader samples keys, and the hottest one's load splits nothing. | On 16 local nodes, reads' p99 passed 100 ms in five of the first 16 seconds, and now in one. The changes below were in that run too. |
+| Each read of a row in doubt polled its leader 40 times a second. | The reads of one key share their polls, and at most two requests to another node. | In 0.5 s of doubt, 1,000 reads asked 3,855 times, and now 27. |
+| A stuck key's reads filled the client's stream to its leader, then the streams to other nodes, and then those nodes' places. | A client has four reads of a key under way, and 256 of a range. The rest wait and share. A node holds 2,048 for a range. | 3,030 reads made under 100 calls, and another key never waited. |
+| A full node refused routes, metrics and streams. After that a client made plain requests for a minute. | Calls that touch no rows have places of their own. | Not measured. |
+| 15 nodes were marked as slow in 20 s, for stalls of 16 to 28 ms. | Each slow node raises the limit by a quarter. | Where the stall follows the load, a model marked 31 of 64, and now 3. |
+
+A read shares only a request that is sent after it began, so it is as fresh as its own would be. At 40,000 reads a second the client took 1.28 cores with or without this.
+Its p99 was 6.9 and 4.5 ms, against 3.5 and 5.3 without, on a busy host. One client now reads one range no faster than 256 rows in a round trip.
+
+**In one run on machines with all of these, all 6.0 million transactions committed.** No node refused a call, was marked as slow, or was sent a replica, and no range split in the 95 s for which we recorded the map.
+So the other changes were hardly tried there, and we did not prove that the splits alone were the trigger. Reads took 10 and 51 ms at p50 and p99, which misses the target of 15 ms. Writes took 126 and 283.
+
+- **The p99 is not a hot key's.** Within nodes, the median read took about 5 ms, and 0.4% took over 32 ms. The node with most reads had 1% of those. Two whose hosts stole a fifth of their CPU or more had 30%, and the meta leader 16%.
+- **A spike of 2 s was in the load.** Reads waited up to 2.4 s in the benchmark's own queue, which fits only those two windows. We do not know what held that machine up.
+- **A spike of 192 ms is unexplained.** No leader changed then.
+
 ## What is left
 
 A backlog drains only at the spare capacity. At the rates of the 64 machines, that takes twice as long as the stall. Meanwhile new transactions wait behind it, if they need a leader that has one.
 
-The transactions that still fail are mostly given up with 2 or 3 s left. We think that the client judges that too little, from the commits that have just waited in a node's queue.
+Most transactions that still fail end with an unknown outcome, so they had been sent. A repeat went to the back of the client's queue, and now keeps its age there.
+Of about 110,000 in the hot model, 354, 296 and 41 failed before that, and **6,226,** 134 and none after. The host was busy, and in the worst run three nodes were marked as slow. So the gain is not shown, and we kept the rule because it is the nodes' rule too.
 
 A node's stalls do not count against it while its own process fills its cores. If its packets or its neighbours fill them, an overload can still mark it as slow. In the small model that moved the meta leader twice.
 
