@@ -57,7 +57,7 @@ A bank of 270 rows takes 0.11 s alone, and 0.15 to 0.25 s behind six large slice
 
 ## The full night
 
-All of these were void, and none passed. Every copy that finished was right. Steal is a share of all 32 cores, of which about two thirds were busy.
+All of these failed, and none could judge latency. Every copy that finished was right. Steal is a share of all 32 cores, of which a half to three quarters were busy. So no night has yet shown these changes on a quiet host.
 
 | Build | Night | Steal | Baseline read p99 | Longest wait | In time | Serving again |
 |---|---|--:|--:|--:|--:|--:|
@@ -65,9 +65,10 @@ All of these were void, and none passed. Every copy that finished was right. Ste
 | | Undisturbed, with 15 storage cores | 10% | 61 ms | Over 90 s | 0 | |
 | `93b11064` | Undisturbed | 18% | 4,391 ms | 78 s | 0 | |
 | | A zone killed, under a third of the writes | 27% | 103 ms | 64 s | 12 | 4.8 s |
+| `a29c6d62` | A zone killed | 39% | Over half failed | Over 90 s | 0 | 18.7 s |
 
 - **The live load alone filled the storage nodes:** 11.1 of 12 cores, or 13.6 of 15. In the third night a quarter of the writes failed, and the snapshot took 6 s.
-- In the last night the table was sorted by 12 s, and the small slices were ready after 12.4 to 14 s, against 37 s in the first. Most had yet to take their second table when the zone was lost.
+- In the last night the table was sorted by 12 s, and the small slices were ready after 12.4 to 14 s. Most had yet to take their second table when the zone was lost.
 - **Every unfinished slice then waits until the lost third is sorted again.** That took 13 s, with the voters at half of their rate, so those slices ended at 28 to 36 s. Even the full rate would miss a deadline of 21 s.
   So the slices must be done before the fault, or the sorted copies need a second home. That would double their memory and send the whole table between export nodes every night, and was not built.
 
