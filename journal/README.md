@@ -113,6 +113,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [replica-sets](replica-sets.md) | Placing replicas on a ring | Even sets, and the ring from 20 nodes on, by [least-moves](least-moves.md) |
 | [zones](zones.md) | Spreading replicas over zones, with few peers for each node | Its counts of copies, by least-moves |
 | [least-moves](least-moves.md) | Copying the least when nodes come and go, and rebuilding a node from many | |
+| [cost-of-a-repair](cost-of-a-repair.md) | What a repaired byte costs, and installing a replica without a flush | |
 | [spilling-the-log](spilling-the-log.md) | Keeping what a node misses during a reboot | |
 | [catching-up](catching-up.md) | Catching up by snapshot | Snapshots after a reboot, by [spilling the log](spilling-the-log.md) |
 | [returning-node](returning-node.md) | Bringing a node back without slowing the others | |

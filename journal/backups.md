@@ -65,6 +65,11 @@ Three tables of 100 rows take 0.2 s to back up and 0.05 s to restore. A thousand
 
 Nothing near 5 TB was run. By arithmetic it is 37,000 parts, a manifest of about 10 MB, and 18 to 28 core-hours to restore, of which about 4 are in the commands.
 
+## Waiting in silence
+
+On full disks a backup waited for minutes without a word. It was within its `--retry-for` of ten minutes, and only the progress bar, which needs a terminal, showed the cause. So it was with `restore` and `pull`, and `load` never showed it.
+Printing each failed attempt would have made cron send mail about every election. So these commands speak once one call has stood still for a sixtieth of `--retry-for`, and then once a minute.
+
 ## What is left
 
 - The snapshot holds all old row versions until the backup ends, where a download releases them as it goes.

@@ -61,9 +61,24 @@ Before that, two of eight exports of a small table that came straight after a ch
 | 128 KiB | 12 µs | 1, with twice the rows | 10 s; 1.4 ms | Not finished | 0.4 ms |
 | 32 KiB | 12 µs | 2 | 7 and 38 s; 1.2 and 1.3 ms | 16 and 12 s; 0.9 and 2.8 ms | 0.5 and 0.9 ms |
 | The same, on another machine | | 3 | 5 to 13 s; 1.9 to 4.4 ms | 12, 12 and 41 s; 4.9, 5.6 and 44 ms | 1.0 to 3.0 ms |
-| **32 KiB** | **35 µs, and 70 to erase** | 1 | 14 s; 1.4 ms | 27 s; 2.2 ms | 0.7 ms |
+| 32 KiB | 35 µs, and 70 to erase | 1 | 14 s; 1.4 ms | 27 s; 2.2 ms | 0.7 ms |
 
 The run with 44 ms had lost a quarter of its CPU to its host. The first charge was a guess, which left out each step's Raft round: the nodes' CPU time showed about 40 µs to count a KiB on three replicas, and 70 to 100 to erase it.
-Smaller steps gained less than expected. Median latencies barely move, but the p99 of reads still doubles while totals are counted, and triples while values are erased. The cause was not found.
+Smaller steps gained less than expected. Median latencies barely move, but the p99 of reads still doubles while totals are counted, and triples while values are erased.
+
+Reads take no lock that a step holds, which had made us look elsewhere. They waited for two things. Each step was proposed as a structural command, like a split, and a leader serves no read between committing one and applying it.
+And a step kept its core for some hundreds of microseconds, while [the kernel queued other threads behind it](one-machine.md#what-does-the-harm-on-four-cores). These runs have 150,000 rows (200,000 in the first), and each line is one run.
+
+| Build | Read p99 at rest, before and after | Adding | Dropping |
+|---|---|--:|--:|
+| As above, while profiled | 0.43 to 0.45 ms | 1.00 | 1.24 |
+| Steps are ordinary commands | 0.43 to 0.47 | 1.60 | 1.10 |
+| And a command's scan gives way every 50 µs | 0.44 to 0.46 | 0.81 | 0.71 |
+| And a save after each erasing step (not kept) | 0.49 to 0.67 | 0.76 | 0.80 |
+| And steps of 16 KiB (not kept) | 0.47 to 0.51 | 1.01 | 0.88 |
+| **The third, charged the 70 µs that a KiB was seen to cost** | 0.34 to 0.57 | 0.41 | 0.52 |
+| Again, disturbed | 0.40 to 2.5 | 1.23 | 0.47 |
+
+So the cause that was plain from the code gained nothing by itself, and giving way gained most. The higher charge halves the rate of a conversion that the pace holds back. Two more runs had 1.6 to 3.5 ms at rest, and show nothing.
 
 For a table that has never changed, applying a put of four rows takes 5.57 µs before and 5.60 µs after, at best of seven runs, with medians of 6.6 and 6.9 and the same allocations. A command is three bytes longer.

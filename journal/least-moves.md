@@ -44,7 +44,7 @@ Repairs have 50 MB/s each way at each node, besides the governor's pace. Only a 
 | `4341514`, 640 MB | 2.1, 1.9, 1.6 | 305, 338, 383 | 10 to 11, 15 to 19 | 1.0 | 2.2, 2.1, 1.7 | 4.7, 1.5, 2.5 |
 
 The aim was 400 MB/s with reads within 1.5 times, and neither was reached. Read p99 was 3.2 to 4.6 ms during the larger repairs, where the old build's was over 5 ms even without one. These repairs are too short to show a steady rate.
-The changes were not measured one by one. `BenchmarkResize` added a ninth process to three zones with 0.97 times the least copies, and drained it with 1.00.
+The changes were not measured one by one. [A later entry](cost-of-a-repair.md) has what a byte costs. `BenchmarkResize` added a ninth process to three zones with 0.97 times the least copies, and drained it with 1.00.
 
 ## Balancing at night
 
