@@ -21,6 +21,9 @@ Both builds ran on the same 32 machines, with the same seed. Every copy and read
 | `3d4643c` | 58.6 s | 41.9 s | 22.5, 71 | 62, 189 | 15.7 |
 | `bf0c986` | 46.1 s | 44.6 s | 6.3, 38 | 45, 118 | 15.7 |
 
+`931ae81`, which has [cheaper text](text-cost.md), then ran on quieter machines with another seed. Its longest wait was 39.8 s, and its median 36.3. Reads took 4.6 and 18, and writes 35 and 72, on 17.7 cores.
+It passed every gate, and was void because its second baseline ended with a read p99 of 55.
+
 ## The gaps
 
 A throwaway build read its constants from a file. Each line is 10 s of the live load, in the order given, on a table of one or two million rows.
@@ -79,3 +82,72 @@ The export nodes sent 7.3 GB/s together, or 460 MB/s each, which is what each of
 ## The settlement night
 
 On one machine its live load [fills the storage nodes' cores](settlement-speed.md#the-full-night), so that night cannot be judged. With 12 + 3 machines, do the partners meet their deadlines, and what does a lost zone cost?
+
+`931ae81` ran both nights, with 50 million rows, 40,000 row writes and 20,000 reads a second, 8 whole copies and 592 slices. All 1,200 copies were right, every transaction committed, and no export started over.
+
+| Night | Longest wait | Median wait | Partners in time | Reads without exports | Read p99 in the night |
+|---|--:|--:|--:|---|--:|
+| Undisturbed | 129 s | 39 s | 8 of 600 | 5.0, 30 | 20 |
+| A zone killed at 15 s, for a minute | 205 s | 76 s | 0 | 5.4, 34 | 40, and 938 in the 5 s of the kill |
+
+**No slice met its deadline,** which is about 21 s for most. The first was ready after 32 s, since all 20 GB must first be scanned and sorted on 12 cores that also carry the tunnels. At 4 s a GB, that alone is 7 s.
+In a profile of those first seconds, an export node used 2.5 cores. A third of that sorted, and a quarter rendered pieces of the whole copies, which had time to wait. So sorting does not keep the cores that it is entitled to. That is the first thing to try.
+
+## The earlier releases' nights
+
+These have the machines and loads of [the performance page](../docs/performance.md). Unless a line says otherwise, it is from the second release.
+
+**Each line is one run, and these machines are noisy.** Their hosts take 5 to 45% of some machine's CPU in every night, and a night with no exports has failed the gates.
+Some baselines were shorter than the method asks, and no night has yet been run five times. So the times are much surer than the verdicts.
+
+| Night | Storage and export nodes | Target | Longest wait | Read p99 without exports | Reads | Writes | Verdict |
+|---|---|---|--:|--:|---|---|---|
+| All at once | 12 + 4 | 65 s | 58 s | 14.8 ms | 0.88, 0.92, 0.89 | 0.94, 1.00, 0.56 | Passed |
+| Again, on other machines | 12 + 4 | 65 s | 57 s | 13.3 ms | 0.99, 1.04, 1.06 | 1.00, 1.06, 1.04 | Passed |
+| Forty instants over 267 s | 12 + 4 | 40 s | 25 s | 13.3 ms | 1.05, 1.18, 1.27 | 1.26, 1.64, 1.76 | Passed |
+| All at once | 16 + 4 | 45 s | **59 s** | 8.5 ms | 0.98, 1.00, 0.93 | 0.99, 1.01, 1.12 | Passed |
+| Uniform keys | 16 + 4 | 45 s | **68 s** | 11.1 ms | 1.20, 1.34, 1.25 | 1.08, 1.12, 0.96 | Void |
+| Again, with a disturbed baseline | 16 + 4 | 45 s | **84 s** | 18.4 ms | 0.71, 0.73, 0.61 | 0.83, 0.87, 0.72 | Void |
+| Wide rows\* | 16 + 4 | 68 s | **84 s** | 24.7 ms | 0.90, 1.25, 1.27 | 1.34, 1.88, 1.48 | Void |
+| An export node killed | 16 + 4 | 82 s | 69 s | 15.4 ms | **1.51, 1.90, 2.40** | 1.05, 1.09, 1.20 | Void |
+| A storage node killed, and back after 20 s | 12 + 4 | 64 s | 60 s | 12.8 ms | 1.33, 1.45, **1.53** | 1.55, 1.66, 1.00 | Void |
+| No export nodes | 16 + 0 | | 285 s | 17.4 ms | 1.05, 1.28, 1.22 | 1.29, 1.62, 1.69 | Void |
+| The first release, all at once | 16 + 0 | | 341 s | 18.1 ms | | | Failed |
+
+\* 9 million rows of 1,667 bytes, and 6,750 row writes a second. A copy is 15 GB, and 3.1 on the wire. Each storage node had 1.6 GB of memory, page cache included, for about 2.8 GB of rows.
+
+The targets for a rush are 1.15 times what the links allow, which is 39 s at their sustained 2.1 GB/s. The export nodes' CPU is the bottleneck, and most of it goes to sending and to the tunnels.
+Twelve storage nodes may take a tenth longer than sixteen, a killed export node 40% longer, and a killed storage node 10%.
+
+In the 5 s after the storage node was killed, which the gates leave out, read p99 was 0.3 s and write p99 1.2 s. [Its return](returning-node.md) took write p99 to 0.2 s at most. In the night with the killed export node, the worst reads came before the kill,
+and a machine that made the live load lost a quarter of its CPU to its host. [The journal](export-nodes.md) has every night, and what each change gained.
+
+| Build | Partners' cores | Longest wait, s | Read p99 without exports, ms | With them, ms | Verdicts |
+|---|--:|---|---|---|---|
+| `2d55d9d`, with two export nodes, and baselines of 25 s ([method](one-machine.md#quicker-reads-and-pulls)) | 6 | 13, 10, 11 | 1.52, 1.49, 1.46 | **5.76**, 1.76, 1.66 | The first **failed**, while the host took CPU |
+| The third release, in turn with those | 6 | 16, 13, 13 | 3.63, 3.49, 3.29 | **6.62**, 3.71, 3.68 | The same |
+| An earlier build of that with no export nodes, and 19 cores for the storage nodes | 6 | 63, 43, 36 | 2.99, 3.13, 3.12 | 3.63, 3.81, 3.58 | All passed |
+| The second release, with two export nodes | 6 | 13, 13, 14 | 0.97, 0.85, 0.89 | 1.05, 1.03, **1.39** | Two passed, and one **failed** |
+| The same with no export nodes | 6 | 40, 54, 32 | 0.86, 1.20, 0.90 | 0.93, 1.18, 0.94 | All passed |
+| The first release | 6 | 41, 30, 35 | 1.74, 1.08, 1.06 | 2.13, 1.11, 1.47 | All failed its own gates, in their worst 5 s |
+| The second release, with two export nodes | 10 | 9.7, 10, 11 | 0.96, 0.88, 1.33 | **2.5, 2.9, 5.1** | Two **failed**, and one was void |
+| The baseline, `38ff094` | 10 | 10, 8.6, 8.6 | 6.2, 2.1, 1.8 | 23, 7.1, 6.4 | All failed |
+
+The first release and the baseline had the same 19 cores for their nodes, and each alternated with the nights that have export nodes and as many cores for the partners.
+With export nodes, the partners' CPU is the bottleneck, and the wait **misses its target of 8 s**: with [today's client](text-cost.md#where-it-stands) and short baselines it was 8.4 to 9.3 s. With ten cores for the partners, **nights often fail the gates.**
+The guest's host takes CPU from it once many of its cores are busy, and reads slowed in step with that. On another guest, two nights with ten cores passed, in 9.3 s.
+A copy costs the nodes 0.6 to 0.9 s of CPU, and takes 119 MB on the wire. [The journal](one-machine.md) has every run.
+
+| Cluster | Targets for read and write p99 | Read p99 | Write p99 | Storage nodes' cores |
+|---|---|--:|--:|--:|
+| 16 machines, Zipf 0.99 | 5 and 30 ms | **8.5 to 15 ms** | **74 to 104 ms** | 19 to 21 of 64 |
+| 16 machines, uniform | The same | **11 to 18 ms** | **85 to 110 ms** | 21 to 22 of 64 |
+| 12 machines, Zipf 0.99 | The same | **13 to 15 ms** | **125 to 159 ms** | 17 to 18 of 48 |
+| Five processes on one machine, with `2d55d9d` | Reads 2 ms | 1.5 ms | 9.5 to 9.6 ms | 7.9 to 8.4 of 16 |
+| The same with the third release | The same | **3.3 to 3.6 ms** | 10.2 to 11.0 ms | 10.8 to 11.2 of 16 |
+| The same with the second release | The same | 0.9 to 1.0 ms | 9.6 to 10.3 ms | 7.5 to 8.2 of 16 |
+| The same with the first release, in alternating runs | | 1.1 to 1.7 ms | 14 to 18 ms | 9.5 to 10.3 of 16 |
+
+With `2d55d9d` on one machine, the median read takes 0.6 ms, and the median write 6 ms.
+The median write takes 38 to 50 ms on 16 machines, and 50 to 61 on 12. The machines are up to 75% busy, tunnels included. The limits are packets and syncs, which [alone cost 7 to 11 cores](live-floor.md).
+Loading the 50 million rows takes 62 to 102 s. [Scale](../docs/scale.md#from-4-nodes-to-64) has higher rates, and [operations](../docs/overload.md) says what happens beyond them.
