@@ -35,6 +35,14 @@ These runs had 24 nodes on only eight cores of a busy machine, and each line is 
 
 The traces show no wait for a lock, so we take the slow reads to wait for cores. Changes 3 and 4 were not measured by themselves.
 
+These alternated on 32 cores that ran nothing else, with baselines of 5 s. In the last run of the new build, the host took much of the CPU.
+
+| Build | MB/s | Read p99, times that before | Write p99, likewise |
+|---|---|---|---|
+| `090350b` | 120, 225, 192 | 2.10, 1.58, 1.58 | 2.5, 2.2, 2.4 |
+| `102e4ba`, with all four changes | 219, 629, 241 | 1.72, 1.65, 2.06 | 1.6, 1.4, 1.9 |
+
 ## What is left
 
+**Neither aim has been shown to be met, and reads gained nothing.** These repairs moved about 170 MB in 0.3 to 0.8 s, which includes up to 0.5 s until an idle planner next looks. Runs with 2,000,000 rows met a limit of 90 s before they gave figures.
 A replica's history lies in many buckets, so a repair during exports will mostly still force a flush.

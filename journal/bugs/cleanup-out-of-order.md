@@ -49,5 +49,6 @@ We take most of those 120 MB to be level 0, whose compaction the release's flush
 
 **Test.** `store.TestBucketsThatEndOutOfOrderAreUnlinkedUnread`, `store.TestAPartThatIsBegunDuringASweepStays`, `store.TestASweepIsTakenUpAfterARestart` and `whole.TestInstantsThatOutliveASweepKeepTheirRows`.
 `TestALargeReleaseOutOfOrderIsGoneWithinAMinute` releases as many gigabytes as it is told to.
+It was run once, with `TIDEMARK_CLEANUP_GB=6`, on three cores of a busy machine, and took 11 GB of disk. The files went from 8.6 GB to 4.0 in 3.8 s, and to 2.9 in 15 s, which passes. It has not been run with 10.
 
 **Cost.** With 40 instants, a flush writes up to 40 more files. Buckets that an earlier release wrote stay where they are, and are still rewritten.
