@@ -145,7 +145,8 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		bytes += dataBytes(jobs[n].entries)
 	}
 	began := w.host.now()
-	durable := len(w.writes) == 0 || w.append(w.writes) && (!unwitnessed || w.persist(w.host.Log.Attest))
+	// A job with nothing to write answers for the writes before it, and a host that stops may have skipped one.
+	durable := w.host.ctx.Err() == nil && (len(w.writes) == 0 || w.append(w.writes) && (!unwitnessed || w.persist(w.host.Log.Attest)))
 	took := w.host.now() - began
 	if w.unlogged.Add(-bytes); durable {
 		w.respond(jobs[:n])
