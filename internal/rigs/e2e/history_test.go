@@ -163,6 +163,7 @@ func TestFilesGoThoughARestartInterruptsTheCleanup(t *testing.T) {
 	c.write(3)
 	second := c.export(client.ExportRequest{})
 	c.write(3)
+	c.untilKept(first, second) // a range applies a commit after it is answered, and its rows must be in the files that are measured
 	noError(t, errors.Join(node.Stop(), node.Restart(t.Context())))
 	both, history := c.storeBytes(), int64(c.historyFileBytes())
 
