@@ -77,4 +77,5 @@ All of these failed, and none could judge latency. Every copy that finished was 
 - **We thought it enough to hold back only the writing when syncs are slow.** Everything that is sorted or rendered is also written, so the work stopped just the same. It was worse, since a sorted copy shared that pace with a hundred pieces.
   Leaving the bytes in the page cache would have the kernel write them in one burst after 30 s, which is the harm that the pace prevents.
 - **We did not expect clients to defeat the order.** A whole copy that waited 1.5 s took every export node for slow, and went through the storage nodes.
+- **We thought that ranks made the slots for short work needless.** A rank cannot take a slot back, and a node with two cores has one. So a stalled scan held up every small slice. Those now wait at most a second for it at each sorted copy, which is still slow for a large table.
 - **Short stripes exposed a fault in probing.** A probe on a connection that the link had forgotten kept a sound home out of use. It now begins again when old connections are given up.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
@@ -32,7 +33,7 @@ func (id copyID) request() piece.Request {
 var spareReaders = sync.Pool{New: func() any { return new(sorted.Reader) }}
 
 // sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
-// First it says about how long they will be. It takes a core, which the caller leaves.
+// First it says about how long they will be. It may take a core, which the caller leaves.
 func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, expect func(bytes int), yield func(schema.Row) error) error {
 	b := new(piece.Buffer)
 	defer func() { piece.SpareFrames.Put(b.Frames) }()
@@ -72,6 +73,24 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 	return errors.Join(changes.finishKey(nil), sifting.Finish(ctx))
 }
 
+// Sifting up to briefBytes takes about a millisecond. It goes on without a core after briefWait, since scans that wait for a slow disk may hold them all.
+const briefBytes, briefWait = 64 << 10, time.Second
+
+// awaitCore waits for a core on which to sift some bins.
+func (s *Supplier) awaitCore(ctx context.Context, core *place, bins patch.Layout) error {
+	var length int64
+	for _, some := range bins {
+		length += some.End - some.Start
+	}
+	if length > briefBytes {
+		return core.enter(ctx, s.renderer.Cores())
+	}
+	brief, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
+	_ = core.enter(brief, s.renderer.Cores()) // it fails only because a context has ended
+	return context.Cause(ctx)
+}
+
 // loadBins puts into b those bins of a batch's sorted copy that may have a request's rows. It makes the copy if the cache lacks it.
 func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, b *piece.Buffer) error {
 	spans := recipe.sortKeys
@@ -89,7 +108,8 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 				s.directories.Add(id, known)
 			}
 		}
-		return known.Find(spans, first, end), core.enter(ctx, s.renderer.Cores())
+		bins := known.Find(spans, first, end)
+		return bins, s.awaitCore(ctx, core, bins)
 	}
 	for made := false; !made; {
 		if found, err := s.cache.Select(ctx, id.request(), known.Encoded, b, pick); found || err != nil {
