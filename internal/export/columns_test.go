@@ -171,6 +171,14 @@ func (c *cuttingConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
+// Write drops a request for a batch. Whether a download makes one depends on timing, and its table would count among the bytes.
+func (c *cuttingConn) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte(piece.BatchParameter+"=")) {
+		return 0, errors.Join(syscall.ECONNRESET, c.Close())
+	}
+	return c.Conn.Write(p)
+}
+
 func TestCutsCostColumnsNoBytes(t *testing.T) {
 	t.Parallel()
 	l := newLiveTable(t, narrowRows(12_000))
