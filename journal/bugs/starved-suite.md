@@ -46,3 +46,8 @@ After pieces and the live path had become cheaper, one run on three cores kept t
 
 **Cost.** On crowded cores, background work now takes the share that it was meant to have, and can keep a core for a quarter as long as it last had to wait for one.
 The second fix at first made work [swamp a slow link after each rest](slow-link-pacing-worse.md).
+
+## Full export disks
+
+With `export-full-disk` on both export nodes, the longest pause of a download was 15.6 s on roomy cores and 90 s on starved ones. With both killed it was 0.8 and 5 s.
+Meanwhile a storage node scanned only 3 to 60 kB/s, on 3 of the 50 millicores that its governor allowed. We have not found the cause.
