@@ -25,7 +25,7 @@ count both ends.
 Ours takes 2.4 to 11 times less CPU. It loses two cells, the rate with 16 callers and the p99 with one. Both runs reach
 the write budget, where writes are spaced on purpose: a closed loop on loopback pays for that and gains nothing from it.
 The budget was then 3,000 writes a core. It is 1,000 now: see [the live path](live-path.md).
-`go test -bench Call ./internal/cluster/transport` repeats our half, against one server.
+`go test -bench Call ./internal/system/transport` repeats our half, against one server.
 
 We also needed things that gRPC would have left to us: one connection for both directions, so that TCP's
 acknowledgements ride on data; noticing a silent peer within a second; and a budget of writes across all peers.

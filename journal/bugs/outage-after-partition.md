@@ -10,7 +10,7 @@ every node's heartbeat came too late. Calls that had timed out stayed in the que
 
 **Fix.**
 
-- A link has [three lanes](../../internal/cluster/transport/format.go). Raft's votes, heartbeats and acknowledgements, and calls to the meta leader, wait for one write at most. Large frames go in parts, and share the link with small ones.
+- A link has [three lanes](../../internal/system/transport/format.go). Raft's votes, heartbeats and acknowledgements, and calls to the meta leader, wait for one write at most. Large frames go in parts, and share the link with small ones.
 - The kernel may hold only 128 KiB that it has not sent, since nothing can overtake that.
 - A request whose caller has gone is dropped from the queue, even halfway through.
 

@@ -6,9 +6,9 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 )
 
 func TestACallTriesTheLeaderAndEveryReplica(t *testing.T) {

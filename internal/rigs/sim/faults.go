@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 // weather is how badly the world behaves. Each seed has its own,

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 const severalRead = "several rows are read"

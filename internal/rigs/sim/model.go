@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 )
 
 // The model is the interface's rules, written as plainly as can be. It shares no logic with the system.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/server/admission"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 var errStranded = base.Errorf(base.Unavailable, "most replicas of a range that the request needs are down, or do not answer")

@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/admission"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 func TestWorkOnARangeThatIsDownLeavesTheGatesToOthers(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/input"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 // These are the hot paths, so they write their replies by hand into pooled buffers.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 const deleteOne = `{"ops":[{"op":"delete","table":"ledger","key":{"id":1}}]}`

@@ -24,8 +24,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
 )
 
 const (

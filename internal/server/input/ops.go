@@ -12,7 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/txn"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 )
 
 // MaxOps is the most operations that a transaction may have.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/route"
-	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
 // listeningNode returns a node that only hears calls back.

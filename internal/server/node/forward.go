@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
 // An export node coordinates no transaction, since rows would stay locked whenever it was slow or paused.

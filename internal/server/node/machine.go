@@ -9,8 +9,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
-	"github.com/quarrytide/tidemark/internal/cluster/transport"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
+	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
 // Machine is what a node takes from the computer that it runs on, apart from its listener and Go's timers.

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/transport"
+	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
 // Only appends and hints carry rows. All of Raft's other messages are urgent, and may overtake them.
