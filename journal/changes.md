@@ -24,7 +24,7 @@ The totals then only check the result: the earlier ones, less the old versions a
 **Pieces differ between the instants.** The unit of work therefore runs between two boundaries that both have. Those can be far apart, as when one piece has grown into many ranges.
 The totals of a part of a piece then come from a cached copy of that piece. Scanning it for each part would cost the square of the growth. After a change of columns all totals are found in that way, for the columns that both instants have, so that night costs two scans.
 
-**Slices share the work.** Old and new versions go into the same [sorted copies](measured-exports.md#sharing-the-work) as rows do, each under its own values. A slice that finds only an old version of a key has a delete, and one that finds both compares the columns that it shows.
+**Slices share the work.** Old and new versions go into the same [sorted batches](measured-exports.md#sharing-the-work) as rows do, each under its own values. A slice that finds only an old version of a key has a delete, and one that finds both compares the columns that it shows.
 A copy of finished changes could not have been shared, since one slice's upsert is another's delete.
 
 ## Holding two instants

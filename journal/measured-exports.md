@@ -78,7 +78,7 @@ Most of the rest was the 450 smallest banks, each of which read a bin of a thous
 
 [One rule](settlement-speed.md) has since replaced the lanes, slots and lines of this section. That entry also has the later work on the first four points under "What is left".
 
-Reading sorted copies had separate lanes for small and large reads from the start, and I took that to be enough. But with twelve large slices downloading, on nodes limited to 512 MiB,
+Reading sorted batches had separate lanes for small and large reads from the start, and I took that to be enough. But with twelve large slices downloading, on nodes limited to 512 MiB,
 a small one took 1.6 to 5.7 s, against 0.08 s alone. It waited for a buffer behind the hundreds of pieces that the others had asked for, and then for a slot to render in.
 With buffers and slots of its own it takes 0.4 to 1.4 s, on cores that the large ones keep full. In the same rig, 560 slices came right through a killed and a paused export node, within 16 s and 415 MB a node.
 
@@ -95,7 +95,7 @@ And each creation of an export, and each look at one, surveyed every range to fi
 
 ## What is left
 
-- When an export node is lost, its sections' rows come from the voters, [at a repair's rate](settlement-night.md#what-the-full-night-waits-for): once for the sorted copies, and again for whole copies. Every slice needs every section, so all of them wait.
+- When an export node is lost, its sections' rows come from the voters, [at a repair's rate](settlement-night.md#what-the-full-night-waits-for): once for the sorted batches, and again for whole copies. Every slice needs every section, so all of them wait.
   At their governors' pace, with a zone of three cut off for 20 s under live load, 188 slices of a table of 160 MB took 33 and 37 s. A second observer, or one fetch for both uses, would shorten that.
 - Each creation and end of an export has the whole catalog encoded and decoded again. With 1,200 exports that is about an eighth of what the nodes spend on them.
 - A slice asks for each section in a request of its own. One request for all of a node's sections would save about a tenth on small tables.

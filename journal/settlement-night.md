@@ -50,7 +50,7 @@ Our first guess, that observers were missing or behind, was wrong. None was miss
 
 | Other ways to do without a lost observer | Why not now |
 |---|---|
-| Fetch once, for both the sorted copy and the piece | It halves the bytes, which still leaves a minute at the floor. It is worth adding. |
+| Fetch once, for both the sorted batch and the piece | It halves the bytes, which still leaves a minute at the floor. It is worth adding. |
 | A second observer in another zone | It would spare the voters altogether, but doubles the export nodes' disk and their work for every write. |
 
 The price of the second change is up to a quarter of a core on each storage node, beyond what its governor would allow, while an export node is away during a night.

@@ -38,7 +38,7 @@ The small night has all 200 partners, 1.6 million rows, and 2,000 row writes a s
 | [Stripes at once](download-window.md#small-exports) | 6.1 s for a far partner's two tables | 3.2 s |
 | Memory in place of a shared disk, and no yielding on a node's own cores | At full size, sorting all but stopped at a third, and no slice came in 90 s | Nothing was written, and all slices came. The small night gained nothing. |
 | One request for all of a home's sections | Two requests for each section on another node | 5 in all for 41 sections on three nodes |
-| A whole copy reads a lost observer's rows from the sorted copy | The voters scanned them twice | Once, if the slices asked first |
+| A whole copy reads a lost observer's rows from the sorted batch | The voters scanned them twice | Once, if the slices asked first |
 | Nodes are sent only the exports and keys that changed | Heartbeats took 1.6 to 2.1 s of the storage nodes' CPU | 0.85 s |
 | A client waits for a home that is busy | Three whole copies took a third of their requests to storage nodes | None, in a test |
 
@@ -70,12 +70,12 @@ All of these failed, and none could judge latency. Every copy that finished was 
 - **The live load alone filled the storage nodes:** 11.1 of 12 cores, or 13.6 of 15. In the third night a quarter of the writes failed, and the snapshot took 6 s.
 - In the last night the table was sorted by 12 s, and the small slices were ready after 12.4 to 14 s. Most had yet to take their second table when the zone was lost.
 - **Every unfinished slice then waits until the lost third is sorted again.** That took 13 s, with the voters at half of their rate, so those slices ended at 28 to 36 s. Even the full rate would miss a deadline of 21 s.
-  So the slices must be done before the fault, or the sorted copies need a second home. That would double their memory and send the whole table between export nodes every night, and was not built.
+  So the slices must be done before the fault, or the sorted batches need a second home. That would double their memory and send the whole table between export nodes every night, and was not built.
 
 ## Wrong guesses
 
-- **We thought it enough to hold back only the writing when syncs are slow.** Everything that is sorted or rendered is also written, so the work stopped just the same. It was worse, since a sorted copy shared that pace with a hundred pieces.
+- **We thought it enough to hold back only the writing when syncs are slow.** Everything that is sorted or rendered is also written, so the work stopped just the same. It was worse, since a sorted batch shared that pace with a hundred pieces.
   Leaving the bytes in the page cache would have the kernel write them in one burst after 30 s, which is the harm that the pace prevents.
 - **We did not expect clients to defeat the order.** A whole copy that waited 1.5 s took every export node for slow, and went through the storage nodes.
-- **We thought that ranks made the slots for short work needless.** A rank cannot take a slot back, and a node with two cores has one. So a stalled scan held up every small slice. Those now wait at most a second for it at each sorted copy, which is still slow for a large table.
+- **We thought that ranks made the slots for short work needless.** A rank cannot take a slot back, and a node with two cores has one. So a stalled scan held up every small slice. Those now wait at most a second for it at each sorted batch, which is still slow for a large table.
 - **Short stripes exposed a fault in probing.** A probe on a connection that the link had forgotten kept a sound home out of use. It now begins again when old connections are given up.

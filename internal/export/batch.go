@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 )
 
-// SendBatch writes a table, and then the frames of those pieces at some ascending offsets that the node has cached, as a [Consent] with
+// SendBatch writes a table, and then the frames of those pieces at some ascending offsets that the node has cached, as an [Accept] with
 // the same key would get them as columns. It leaves the others out, so that no piece waits behind one that has yet to be rendered.
 // announce is told how much it is about to write.
 func (f *File) SendBatch(ctx context.Context, client Client, offsets []int64, key meta.KeyID, announce func(bytes int64)) error {

@@ -22,7 +22,7 @@ var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those
 // the piece from start up to end, and otherwise the frames of the answer. It writes nothing if the piece is better fetched whole.
 // If has shows that the client has the start of this same reply, that start is left out. announce is told the reply's tag, and how much it is about to write.
 //
-// It works from the rendering that a [Consent] with the same key would get as columns, but sends rows of no other instant.
+// It works from the rendering that an [Accept] with the same key would get as columns, but sends rows of no other instant.
 func (f *File) SendDelta(
 	ctx context.Context, client Client, start, end int64, key meta.KeyID, question []byte, has piece.Progress, announce func(tag piece.Tag, bytes int),
 ) error {

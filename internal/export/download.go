@@ -35,9 +35,9 @@ func (f *File) Send(ctx context.Context, client Client, start, end int64, compre
 	return f.send(ctx, client, start, end, compress, nil)
 }
 
-// Consent says in which forms a client takes a piece, besides its own
+// Accept says in which forms a client takes a piece, besides its own
 // compressed text. A client that takes another form checks each piece itself.
-type Consent struct {
+type Accept struct {
 	// Key, unless it is zero, allows another instant's text and patches on it. The client has shown it, and it may export the table.
 	Key meta.KeyID
 	// Stack says how much the client has already received of a stack that was sent as text.
@@ -57,13 +57,13 @@ type Encoding struct {
 	Bytes   int64       // as they are sent, or zero if that is not known
 }
 
-// SendPiece is [File.Send] with compression. If the bytes are one whole piece, it may send them as patches or columns, as the client's [Consent] allows.
+// SendPiece is [File.Send] with compression. If the bytes are one whole piece, it may send them as patches or columns, as the client's [Accept] allows.
 // It leaves out whatever the client has already received of the same stack or columns.
-func (f *File) SendPiece(ctx context.Context, client Client, start, end int64, consent Consent) error {
-	return f.send(ctx, client, start, end, true, &consent)
+func (f *File) SendPiece(ctx context.Context, client Client, start, end int64, accept Accept) error {
+	return f.send(ctx, client, start, end, true, &accept)
 }
 
-func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, consent *Consent) (err error) {
+func (f *File) send(ctx context.Context, client Client, start, end int64, compress bool, accept *Accept) (err error) {
 	s := f.service
 	s.metrics.Downloads.Inc()
 	defer s.metrics.Downloads.Dec()
@@ -75,13 +75,13 @@ func (f *File) send(ctx context.Context, client Client, start, end int64, compre
 	switch {
 	case !compress:
 		defer s.unpacker.join()()
-		err = d.sendSlices(w.ctx, sameOffset)
+		err = d.sendPortions(w.ctx, sameOffset)
 	case start == end:
 		_, err = client.Write(s.codec.AppendPacked(nil, nil))
-	case consent != nil:
-		err = d.sendPiece(w.ctx, consent)
+	case accept != nil:
+		err = d.sendPiece(w.ctx, accept)
 	default:
-		err = d.sendSlices(w.ctx, sameOffset)
+		err = d.sendPortions(w.ctx, sameOffset)
 	}
 	if err == nil && compress && start < end && end < f.Size() { // a client that takes the file piece by piece, or page by page
 		f.renderAhead(w.ctx, end, r.form)
@@ -116,10 +116,10 @@ func (d *download) close() {
 	d.reader.close()
 }
 
-func (d *download) sendPiece(ctx context.Context, consent *Consent) error {
+func (d *download) sendPiece(ctx context.Context, accept *Accept) error {
 	s, r := d.file.service, d.reader
 	start, end := r.offset, r.end
-	whole, err := r.takeWhole(ctx, s.entitled.of(consent.Key), consent)
+	whole, err := r.takeWhole(ctx, s.entitled.of(accept.Key), accept)
 	if err != nil {
 		return err
 	}
@@ -133,24 +133,24 @@ func (d *download) sendPiece(ctx context.Context, consent *Consent) error {
 		total := r.holds.Tag.Bytes
 		progress = func(offset int64) int64 { return (end - start) * (offset - start) / total }
 		encoding.Bytes = total - (r.offset - start)
-		if r.columns && r.holds.Tag == consent.Columns.Of && consent.ColumnsEnd > 0 {
-			r.end = start + consent.ColumnsEnd
+		if r.columns && r.holds.Tag == accept.Columns.Of && accept.ColumnsEnd > 0 {
+			r.end = start + accept.ColumnsEnd
 			encoding.Bytes = r.end - r.offset
 		}
 	}
 	if r.columns {
 		encoding.Columns = r.holds.Tag
 	}
-	consent.Announce(encoding)
+	accept.Announce(encoding)
 	if whole == nil {
-		return d.sendSlices(ctx, progress)
+		return d.sendPortions(ctx, progress)
 	}
 	defer whole.Close()
 	return d.sendVerbatim(ctx, whole, r.offset-start, encoding.Bytes, func(sent int64) int64 { return progress(start + sent) })
 }
 
-// sendSlices sends all that the reader has. progress turns its offsets into a count of the file's bytes.
-func (d *download) sendSlices(ctx context.Context, progress func(offset int64) int64) error {
+// sendPortions sends all that the reader has. progress turns its offsets into a count of the file's bytes.
+func (d *download) sendPortions(ctx context.Context, progress func(offset int64) int64) error {
 	for r := d.reader; r.offset < r.end; {
 		from := r.offset
 		if err := d.advance(ctx); err != nil {
@@ -180,23 +180,23 @@ func (d *download) countSent(bytes int64) {
 	d.file.service.metrics.Sent.Add(float64(bytes))
 }
 
-// advance sends the next slice.
+// advance sends the next portion.
 func (d *download) advance(ctx context.Context) error {
 	s := d.file.service
-	slice, err := d.reader.next(ctx, d.compress)
+	portion, err := d.reader.next(ctx, d.compress)
 	if err == nil && d.reader.unpacked > 0 {
 		err = s.pacer.Wait(ctx, pace.Unpacking, d.reader.unpacked)
 	}
 	if err != nil {
 		return err
 	}
-	return d.write(ctx, slice)
+	return d.write(ctx, portion)
 }
 
-func (d *download) write(ctx context.Context, slice []byte) error {
-	return d.file.service.pacer.Send(ctx, pace.ToClient, int64(len(slice)), func(from, to int64) error {
+func (d *download) write(ctx context.Context, portion []byte) error {
+	return d.file.service.pacer.Send(ctx, pace.ToClient, int64(len(portion)), func(from, to int64) error {
 		return d.onClientTime(ctx, func() error {
-			_, err := d.client.Write(slice[from:to])
+			_, err := d.client.Write(portion[from:to])
 			return err
 		})
 	})

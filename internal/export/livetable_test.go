@@ -122,7 +122,7 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 	return l
 }
 
-// change shows the nodes a changed copy of the catalog.
+// change shows the nodes a changed clone of the catalog.
 func (l *liveTable) change(change func(*meta.Catalog)) {
 	next := l.view.Load().Catalog
 	next.Version, next.Ceiling = next.Version+1, l.now+1

@@ -17,11 +17,11 @@ import (
 // readAhead is how many pieces a reader fetches beyond the one that it is in.
 const readAhead = 2
 
-// reader yields part of a file, a slice at a time. A slice is a copy, so the pieces
+// reader yields part of a file, a portion at a time. A portion has its own memory, so the pieces
 // behind it can be taken away while a slow client is still being sent it.
 type reader struct {
 	file *File
-	slicer
+	cutter
 
 	// A reader that takes patches or columns reads one piece. Its offsets then count
 	// through that piece's stack or, for columns, through the bytes of its frames.
@@ -55,16 +55,16 @@ type fetch struct {
 
 func (f *File) newReader(start, end int64) *reader {
 	if f.export.Encoder != "" {
-		return &reader{file: f, slicer: newSlicer(nil, start, end), arrived: true} // a chunk has no digest
+		return &reader{file: f, cutter: newCutter(nil, start, end), arrived: true} // a chunk has no digest
 	}
-	return &reader{file: f, slicer: newSlicer(&f.service.unpacker, start, end)}
+	return &reader{file: f, cutter: newCutter(&f.service.unpacker, start, end)}
 }
 
 // takeWhole lets the reader yield a stack or columns in place of its bytes, if those are one whole piece. It goes on
 // from what the client has, if that is of the same stack or columns. It must come before any other call.
 //
 // If the piece can be sent verbatim, it returns that, and has no more to do. The caller closes the file.
-func (r *reader) takeWhole(ctx context.Context, client piece.Entitlement, has *Consent) (whole *cache.Opened, err error) {
+func (r *reader) takeWhole(ctx context.Context, client piece.Entitlement, has *Accept) (whole *cache.Opened, err error) {
 	p, err := r.file.awaitPiece(ctx, r.offset)
 	if err != nil || p.start != r.offset || p.end != r.end {
 		return nil, err
@@ -110,12 +110,12 @@ func (r *reader) next(ctx context.Context, compress bool) ([]byte, error) {
 		return r.nextUnopened(current.cursor), nil
 	}
 	r.fetchAhead(ctx)
-	slice, err := r.slicer.next(&current.cursor, compress)
+	portion, err := r.cutter.next(&current.cursor, compress)
 	if err == nil && len(current.unread) == 0 {
 		current.discard()
 		r.fetches = r.fetches[1:]
 	}
-	return slice, err
+	return portion, err
 }
 
 // await returns the piece that holds r.offset.
@@ -244,7 +244,7 @@ func (r *reader) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.discardFrom(0)
-	r.slicer.close()
+	r.cutter.close()
 }
 
 func (r *reader) discardFrom(i int) {

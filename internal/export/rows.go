@@ -110,14 +110,14 @@ func (f *File) walk(ctx context.Context, p filePiece, accept func(rowStart, rowE
 		if r.offset == p.end {
 			return 0, nil, fmt.Errorf("the piece at offset %d does not end with a whole row", p.start)
 		}
-		slice, err := r.next(ctx, false)
+		portion, err := r.next(ctx, false)
 		if err == nil {
-			err = f.service.pacer.Wait(ctx, pace.Inspecting, len(slice))
+			err = f.service.pacer.Wait(ctx, pace.Inspecting, len(portion))
 		}
 		if err != nil {
 			return 0, nil, err
 		}
-		buf, last = append(append(buf[:0], buf[last:]...), slice...), 0
+		buf, last = append(append(buf[:0], buf[last:]...), portion...), 0
 	}
 	if lastLen == 0 {
 		return end, nil, nil

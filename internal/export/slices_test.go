@@ -191,7 +191,7 @@ func TestASmallSliceIsPreparedWhileManyOthersWaitForScans(t *testing.T) {
 	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
 	prepare(t, c, share(0, 20))
 	c.Nodes[0].ScanDelay.Store(int64(time.Hour))
-	for i := range 64 { // these need copies in another order
+	for i := range 64 { // these need batches in another order
 		c.Slice(base.NDJSON, schema.Slice{Where: []schema.Condition{{Column: "memo", Op: schema.Greater, Value: fmt.Appendf(nil, `"%d"`, i)}}})
 	}
 	eventually(t, "they wait for the scan", func() bool { return c.Nodes[0].Fillers() >= 16 })

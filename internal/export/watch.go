@@ -46,7 +46,7 @@ type watch struct {
 
 func (f *File) watch(ctx context.Context, request watched) *watch {
 	w := &watch{done: make(chan struct{}), started: time.Now()}
-	w.ctx, w.cancel = context.WithCancelCause(f.withParty(ctx))
+	w.ctx, w.cancel = context.WithCancelCause(f.withConsumer(ctx))
 	s := f.service
 	w.count = func(requests, writing int) { s.activity.count(f.export.ID, requests, writing) }
 	w.count(1, 0)

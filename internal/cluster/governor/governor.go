@@ -3,7 +3,7 @@
 // There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit leaves most of the
 // machine's idle time unused. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
 // Sending passes a second I/O limit too, which only sending can raise. On a dedicated node, writing to the disk has a third.
-// Background work asks for permission in slices of under a millisecond, and parties that wait take fair turns.
+// Background work asks for permission in slices of under a millisecond, and consumers that wait take fair turns.
 // Repairs have a rate of their own besides. With no live traffic there is no limit. The reasons are in journal/one-pace.md.
 package governor
 
@@ -44,7 +44,7 @@ const (
 
 // Config says what a governor has to protect.
 type Config struct {
-	// Dedicated says that the node exists for background work, so there is a pace only as [Governor.Share] says. Parties always share its link fairly.
+	// Dedicated says that the node exists for background work, so there is a pace only as [Governor.Share] says. Consumers always share its link fairly.
 	Dedicated bool
 	// Loopback says that the node is reached without a link, so the I/O limit need not start low.
 	Loopback bool
@@ -89,7 +89,7 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g.measureUntil.Store(new(time.Time))
 	g.report.Store(&Report{Share: unlimited})
 	if cfg.Dedicated {
-		g.streams = &streams{parties: map[Party]*partyStreams{}}
+		g.streams = &streams{consumers: map[Consumer]*consumerStreams{}}
 		go g.disk.run(ctx, g.machine.NewAlarm())
 	}
 	go g.queue.run(ctx, g.machine.NewAlarm())
@@ -99,26 +99,26 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	return g
 }
 
-// Wait blocks until a party may do a piece of work. cost is about how much of a core's time that work takes.
-func (g *Governor) Wait(ctx context.Context, party Party, cost time.Duration) error {
-	if party == StandIn {
+// Wait blocks until a consumer may do a piece of work. cost is about how much of a core's time that work takes.
+func (g *Governor) Wait(ctx context.Context, consumer Consumer, cost time.Duration) error {
+	if consumer == StandIn {
 		return g.atLeast(ctx, g.standIn, int(cost/standInCost), cost)
 	}
-	return g.queue.wait(ctx, party, cost)
+	return g.queue.wait(ctx, consumer, cost)
 }
 
 // Store is [Governor.Wait] for work that writes to the disk.
-func (g *Governor) Store(ctx context.Context, party Party, cost time.Duration) error {
-	if err := g.Wait(ctx, party, cost); err != nil {
+func (g *Governor) Store(ctx context.Context, consumer Consumer, cost time.Duration) error {
+	if err := g.Wait(ctx, consumer, cost); err != nil {
 		return err
 	}
-	return g.disk.wait(ctx, party, cost)
+	return g.disk.wait(ctx, consumer, cost)
 }
 
 // Send divides a transfer of the given length into parts, and calls write for each part once the pace allows it.
-func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write func(from, to int64) error) error {
-	if g.streams != nil && party != Everyone {
-		leave, err := g.streams.enter(ctx, party)
+func (g *Governor) Send(ctx context.Context, consumer Consumer, bytes int64, write func(from, to int64) error) error {
+	if g.streams != nil && consumer != Everyone {
+		leave, err := g.streams.enter(ctx, consumer)
 		if err != nil {
 			return err
 		}
@@ -127,11 +127,11 @@ func (g *Governor) Send(ctx context.Context, party Party, bytes int64, write fun
 	for from := int64(0); from < bytes; {
 		to := min(from+g.writeBytes.Load(), bytes)
 		cost := time.Duration(to-from) * SendCost
-		if err := g.Wait(ctx, party, cost); err != nil {
+		if err := g.Wait(ctx, consumer, cost); err != nil {
 			return err
 		}
-		if party != StandIn {
-			if err := g.link.wait(ctx, party, cost); err != nil {
+		if consumer != StandIn {
+			if err := g.link.wait(ctx, consumer, cost); err != nil {
 				return err
 			}
 		}

@@ -9,15 +9,15 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// Party is whoever a piece of background work is for. Parties that wait get equal shares,
+// Consumer is whoever a piece of background work is for. Consumers that wait get equal shares,
 // however many goroutines each has.
-type Party string
+type Consumer string
 
-// Everyone is the party of work that is done once for all, such as rendering a piece.
-// All other parties depend on that work, so its share is as large as all of theirs together.
-const Everyone Party = ""
+// Everyone is the consumer of work that is done once for all, such as rendering a piece.
+// All other consumers depend on that work, so its share is as large as all of theirs together.
+const Everyone Consumer = ""
 
-// queue is a token bucket of CPU time, which it shares between parties by weighted fair queueing.
+// queue is a token bucket of CPU time, which it shares between consumers by weighted fair queueing.
 type queue struct {
 	nudge chan struct{}
 
@@ -28,8 +28,8 @@ type queue struct {
 	burst    time.Duration
 	credit   time.Duration // negative after a grant that it did not cover
 	filledAt time.Time
-	lines    map[Party]*line // of the parties that wait
-	turn     time.Duration   // the served time of the last grant, at which a newly waiting party starts
+	lines    map[Consumer]*line // of the consumers that wait
+	turn     time.Duration      // the served time of the last grant, at which a newly waiting consumer starts
 	used     time.Duration
 }
 
@@ -44,20 +44,20 @@ type waiter struct {
 }
 
 func (q *queue) init() {
-	q.nudge, q.lines, q.share = make(chan struct{}, 1), map[Party]*line{}, unlimited
+	q.nudge, q.lines, q.share = make(chan struct{}, 1), map[Consumer]*line{}, unlimited
 }
 
-func (q *queue) wait(ctx context.Context, party Party, cost time.Duration) error {
+func (q *queue) wait(ctx context.Context, consumer Consumer, cost time.Duration) error {
 	q.mu.Lock()
 	if q.share == unlimited {
 		q.used += cost // no debt is recorded, or it would have to be paid once live traffic began
 		q.mu.Unlock()
 		return nil
 	}
-	l := q.lines[party]
+	l := q.lines[consumer]
 	if l == nil {
 		l = &line{served: q.turn}
-		q.lines[party] = l
+		q.lines[consumer] = l
 	}
 	w := &waiter{cost, make(chan struct{})}
 	l.waiters = append(l.waiters, w)
@@ -104,14 +104,14 @@ func (q *queue) grant() time.Duration {
 		if !q.refill() {
 			return time.Duration(float64(-q.credit)/q.share) + time.Microsecond
 		}
-		party, l := q.next()
-		// A party's empty line is kept until its turn comes round. Otherwise the party could jump the queue by leaving it and joining again.
+		consumer, l := q.next()
+		// A consumer's empty line is kept until its turn comes round. Otherwise the consumer could jump the queue by leaving it and joining again.
 		if len(l.waiters) == 0 {
-			delete(q.lines, party)
+			delete(q.lines, consumer)
 			continue
 		}
 		w, weight := l.waiters[0], 1
-		if party == Everyone {
+		if consumer == Everyone {
 			weight = len(q.lines)
 		}
 		q.turn, l.served, l.waiters = l.served, l.served+w.cost/time.Duration(weight), l.waiters[1:]
@@ -121,13 +121,13 @@ func (q *queue) grant() time.Duration {
 	return 0
 }
 
-func (q *queue) next() (party Party, next *line) {
+func (q *queue) next() (consumer Consumer, next *line) {
 	for p, l := range q.lines {
 		if next == nil || l.served < next.served {
-			party, next = p, l
+			consumer, next = p, l
 		}
 	}
-	return party, next
+	return consumer, next
 }
 
 // run grants work as credit allows. It always sleeps on an alarm first, which only rings once the

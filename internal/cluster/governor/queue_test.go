@@ -10,16 +10,16 @@ import (
 	"time"
 )
 
-// crowd is a party's goroutines, which ask for one slice after another.
+// crowd is a consumer's goroutines, which ask for one slice after another.
 type crowd struct {
-	party      Party
+	consumer   Consumer
 	goroutines int
 	slice      time.Duration
 	from       time.Duration // when they begin
 	want       float64       // their part of all that is handed out in the last second
 }
 
-func TestPartiesTakeFairTurns(t *testing.T) {
+func TestConsumersTakeFairTurns(t *testing.T) {
 	const share, us = 0.25, time.Microsecond
 	for name, crowds := range map[string][]crowd{
 		"however many goroutines":  {{"a", 1, 200 * us, 0, 0.5}, {"b", 64, 200 * us, 0, 0.5}},
@@ -35,7 +35,7 @@ func TestPartiesTakeFairTurns(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				for i, got := range serve(t.Context(), share, crowds) {
 					if want := share * crowds[i].want; math.Abs(got.Seconds()/want-1) > 0.02 {
-						t.Errorf("party %q got %v of a second, want %.3fs", crowds[i].party, got, want)
+						t.Errorf("consumer %q got %v of a second, want %.3fs", crowds[i].consumer, got, want)
 					}
 				}
 			})
@@ -55,7 +55,7 @@ func serve(ctx context.Context, share float64, crowds []crowd) []time.Duration {
 	for i, c := range crowds {
 		for range c.goroutines {
 			working.Go(func() {
-				for time.Sleep(c.from); q.wait(ctx, c.party, c.slice) == nil; {
+				for time.Sleep(c.from); q.wait(ctx, c.consumer, c.slice) == nil; {
 					if mu.Lock(); time.Since(began) >= time.Second {
 						got[i] += c.slice
 					}

@@ -14,8 +14,8 @@ const (
 	repairBurst                 = 512 << 10
 )
 
-// Balancing is the party of the replicas that move though their ranges lack none. It has the share of one partner.
-const Balancing Party = "balancing"
+// Balancing is the consumer of the replicas that move though their ranges lack none. It has the share of one partner.
+const Balancing Consumer = "balancing"
 
 // Repair blocks until some bytes may be sent or taken in for a range that lacks a replica: once either the rate for repairs or the pace allows it.
 func (g *Governor) Repair(ctx context.Context, sending bool, bytes int, cost time.Duration) error {
@@ -26,9 +26,9 @@ func (g *Governor) Repair(ctx context.Context, sending bool, bytes int, cost tim
 	return g.atLeast(ctx, limiter, bytes, cost)
 }
 
-// StandIn is the party of the rows that a voter scans and sends in place of an observer. Every partner waits for those,
+// StandIn is the consumer of the rows that a voter scans and sends in place of an observer. Every partner waits for those,
 // so they may go as fast as a repair, and give way as that does. They take nothing from the rate for repairs.
-const StandIn Party = "stand-in"
+const StandIn Consumer = "stand-in"
 
 // standInCost is what scanning and sending a byte costs, so the full rate takes a quarter of a core.
 const standInCost = 5 * time.Nanosecond

@@ -8,32 +8,32 @@ import (
 )
 
 const (
-	// The parties that are sending share allStreams equally, but each may always have at least minStreams.
+	// The consumers that are sending share allStreams equally, but each may always have at least minStreams.
 	allStreams, minStreams = 64, 2
-	// A stream that takes longer than streamTenure is held back by its own client, so it no longer counts against its party's share.
+	// A stream that takes longer than streamTenure is held back by its own client, so it no longer counts against its consumer's share.
 	streamTenure = time.Second
 )
 
 // streams shares a link fairly when no pace is set. TCP gives each connection an equal part of a full link,
-// so each party may write to only a few connections at a time, however many it has opened.
+// so each consumer may write to only a few connections at a time, however many it has opened.
 type streams struct {
-	mu      sync.Mutex
-	parties map[Party]*partyStreams // that are sending, or waiting to
+	mu        sync.Mutex
+	consumers map[Consumer]*consumerStreams // that are sending, or waiting to
 }
 
-type partyStreams struct {
+type consumerStreams struct {
 	sending int
 	waiting []chan struct{}
 }
 
-// enter waits until the party may use one more stream. The caller must call leave when it has sent.
-func (s *streams) enter(ctx context.Context, party Party) (leave func(), err error) {
+// enter waits until the consumer may use one more stream. The caller must call leave when it has sent.
+func (s *streams) enter(ctx context.Context, consumer Consumer) (leave func(), err error) {
 	admitted := make(chan struct{})
-	s.change(party, func(p *partyStreams) { p.waiting = append(p.waiting, admitted) })
+	s.change(consumer, func(p *consumerStreams) { p.waiting = append(p.waiting, admitted) })
 	select {
 	case <-admitted:
 	case <-ctx.Done():
-		s.change(party, func(p *partyStreams) {
+		s.change(consumer, func(p *consumerStreams) {
 			if i := slices.Index(p.waiting, admitted); i >= 0 {
 				p.waiting = slices.Delete(p.waiting, i, i+1)
 			} else {
@@ -42,7 +42,7 @@ func (s *streams) enter(ctx context.Context, party Party) (leave func(), err err
 		})
 		return nil, context.Cause(ctx)
 	}
-	uncount := func() { s.change(party, func(p *partyStreams) { p.sending-- }) }
+	uncount := func() { s.change(consumer, func(p *consumerStreams) { p.sending-- }) }
 	tenure := time.AfterFunc(streamTenure, uncount)
 	return func() {
 		if tenure.Stop() {
@@ -51,20 +51,20 @@ func (s *streams) enter(ctx context.Context, party Party) (leave func(), err err
 	}, nil
 }
 
-// change applies f to a party's streams, and admits as many of those that wait as there is then room for.
-func (s *streams) change(party Party, f func(*partyStreams)) {
+// change applies f to a consumer's streams, and admits as many of those that wait as there is then room for.
+func (s *streams) change(consumer Consumer, f func(*consumerStreams)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.parties[party] == nil {
-		s.parties[party] = new(partyStreams)
+	if s.consumers[consumer] == nil {
+		s.consumers[consumer] = new(consumerStreams)
 	}
-	p := s.parties[party]
+	p := s.consumers[consumer]
 	f(p)
-	for len(p.waiting) > 0 && p.sending < max(allStreams/len(s.parties), minStreams) {
+	for len(p.waiting) > 0 && p.sending < max(allStreams/len(s.consumers), minStreams) {
 		close(p.waiting[0])
 		p.waiting, p.sending = p.waiting[1:], p.sending+1
 	}
 	if p.sending == 0 {
-		delete(s.parties, party)
+		delete(s.consumers, consumer)
 	}
 }

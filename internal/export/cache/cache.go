@@ -295,7 +295,7 @@ func (c *Cache) Size() int64 {
 }
 
 // Clear empties the cache.
-func (c *Cache) Clear() { c.Retain(func(Standing) bool { return false }) }
+func (c *Cache) Clear() { c.Retain(func(Info) bool { return false }) }
 
 // Close empties the cache, and keeps fetches that are still in flight from adding to it.
 func (c *Cache) Close() {

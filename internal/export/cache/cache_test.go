@@ -26,16 +26,16 @@ import (
 // gate is a governor that lets one piece of work go for each value that it is sent. A nil gate is always open.
 type gate chan struct{}
 
-func (g gate) Wait(context.Context, governor.Party, time.Duration) error {
+func (g gate) Wait(context.Context, governor.Consumer, time.Duration) error {
 	if g != nil {
 		<-g
 	}
 	return nil
 }
-func (g gate) Store(ctx context.Context, p governor.Party, cost time.Duration) error {
+func (g gate) Store(ctx context.Context, p governor.Consumer, cost time.Duration) error {
 	return g.Wait(ctx, p, cost)
 }
-func (gate) Send(context.Context, governor.Party, int64, func(from, to int64) error) error {
+func (gate) Send(context.Context, governor.Consumer, int64, func(from, to int64) error) error {
 	return errors.ErrUnsupported
 }
 func (gate) Limited() bool     { return false }
@@ -120,7 +120,7 @@ func BenchmarkPrune(b *testing.B) {
 	var holds []time.Duration
 	for b.Loop() {
 		walked, began := 0, time.Now()
-		c.Retain(func(Standing) bool {
+		c.Retain(func(Info) bool {
 			if walked++; walked == 1 {
 				began = time.Now()
 			} else if walked == (walkStep+39)/40*40 { // a step ends with the piece in which it reaches walkStep
@@ -146,7 +146,7 @@ func TestPruningLetsGoOfTheLockBetweenSteps(t *testing.T) {
 	}
 	// Files are removed only while the lock is free, so the walk sees them go as it proceeds.
 	walked, left := 0, 0
-	c.Retain(func(Standing) bool {
+	c.Retain(func(Info) bool {
 		if walked++; walked == pieces {
 			left = len(must.Get(filepath.Glob(c.prefix + "*")))
 		}

@@ -57,7 +57,7 @@ func (c *Cache) WriteBack(ctx context.Context) {
 		return
 	}
 	c.dropIf(func(e *Entry) bool {
-		if e.file.held.Load() != nil && time.Since(c.standingOf(e).Used) >= heldFor {
+		if e.file.held.Load() != nil && time.Since(c.infoOf(e).Used) >= heldFor {
 			due = append(due, e.file)
 		}
 		return false

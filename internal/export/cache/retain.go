@@ -12,8 +12,8 @@ import (
 // walkStep is how many renderings are looked at under one hold of the lock: well under a millisecond's work.
 const walkStep = 64
 
-// Standing describes a rendering to the function that decides whether [Cache.Retain] keeps it.
-type Standing struct {
+// Info describes a rendering to the function that decides whether [Cache.Retain] keeps it.
+type Info struct {
 	Piece piece.ID
 	TS    base.Timestamp
 	Until base.Timestamp // for instants from this one on, another rendering is better to build on; [Forever] if there is none
@@ -23,22 +23,22 @@ type Standing struct {
 // Forever is later than every instant.
 const Forever = base.Timestamp(math.MaxUint64)
 
-// standingOf describes an entry. The caller holds mu.
-func (c *Cache) standingOf(e *Entry) Standing {
+// infoOf describes an entry. The caller holds mu.
+func (c *Cache) infoOf(e *Entry) Info {
 	used, _ := c.recent.Peek(e)
 	entries := c.pieces[e.piece]
 	i, _ := findInstant(entries, e.ts)
 	for _, later := range entries[i+1:] {
 		if e.holds.Shape.Patched() || !later.holds.Shape.Patched() {
-			return Standing{e.piece, e.ts, later.ts, used}
+			return Info{e.piece, e.ts, later.ts, used}
 		}
 	}
-	return Standing{e.piece, e.ts, Forever, used}
+	return Info{e.piece, e.ts, Forever, used}
 }
 
 // Retain drops every rendering for which keep is false. It may miss those that are added meanwhile.
-func (c *Cache) Retain(keep func(Standing) bool) {
-	c.dropIf(func(e *Entry) bool { return !keep(c.standingOf(e)) })
+func (c *Cache) Retain(keep func(Info) bool) {
+	c.dropIf(func(e *Entry) bool { return !keep(c.infoOf(e)) })
 }
 
 // SetLimit drops the least recently used renderings until the files fit in so many bytes. What is being written cannot go yet.

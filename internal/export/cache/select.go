@@ -7,7 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
-// Select puts some frames of a sorted copy into b: those that pick chooses by the copy's index. It reports false if the copy is not cached, or is not sound.
+// Select puts some frames of a sorted batch into b: those that pick chooses by its index. It reports false if the batch is not cached, or is not sound.
 // pick may keep the index. It is not read again if it is passed as known.
 func (c *Cache) Select(ctx context.Context, req piece.Request, known []byte, b *piece.Buffer, pick func(index []byte) (patch.Layout, error)) (found bool, err error) {
 	e := c.exact(req)
@@ -27,7 +27,7 @@ func (c *Cache) Select(ctx context.Context, req piece.Request, known []byte, b *
 		if chosen, err = pick(known); err != nil || len(chosen) == 0 {
 			return true, err
 		}
-		// A sorted copy is never edited, so its frames begin its file.
+		// A sorted batch is never edited, so its frames begin its file.
 		b.Frames, err = e.file.readFrames(ctx, piece.SpareFrames.Grow(b.Frames, chosen.Len()), chosen, c.disk)
 	}
 	if err == nil {

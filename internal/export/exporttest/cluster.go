@@ -189,7 +189,7 @@ func (c *Cluster) Lines(f base.Format) (lines [][]byte) {
 // File returns the bytes that an export must have.
 func (c *Cluster) File(f base.Format) []byte { return bytes.Join(c.Lines(f), nil) }
 
-// Change replaces the catalog with a changed copy.
+// Change replaces the catalog with a changed clone.
 func (c *Cluster) Change(change func(*meta.Catalog)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -23,7 +23,7 @@ type Governor struct {
 }
 
 // Wait implements [pace.Governor].
-func (g *Governor) Wait(ctx context.Context, _ governor.Party, cost time.Duration) (err error) {
+func (g *Governor) Wait(ctx context.Context, _ governor.Consumer, cost time.Duration) (err error) {
 	g.Charged.Add(int64(cost))
 	if g.Shut.Load() {
 		g.Waiting.Add(1)
@@ -36,12 +36,12 @@ func (g *Governor) Wait(ctx context.Context, _ governor.Party, cost time.Duratio
 }
 
 // Store implements [pace.Governor].
-func (g *Governor) Store(ctx context.Context, party governor.Party, cost time.Duration) error {
-	return g.Wait(ctx, party, cost)
+func (g *Governor) Store(ctx context.Context, consumer governor.Consumer, cost time.Duration) error {
+	return g.Wait(ctx, consumer, cost)
 }
 
 // Send implements [pace.Governor].
-func (g *Governor) Send(_ context.Context, _ governor.Party, bytes int64, write func(from, to int64) error) (err error) {
+func (g *Governor) Send(_ context.Context, _ governor.Consumer, bytes int64, write func(from, to int64) error) (err error) {
 	for from, to := int64(0), int64(0); from < bytes && err == nil; from = to {
 		if to = min(from+governor.MaxWrite, bytes); g.NarrowLink.Load() {
 			to = min(from+8<<10, bytes)

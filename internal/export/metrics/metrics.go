@@ -9,7 +9,7 @@ import (
 // Set is a node's figures for exports. [New] says what each means.
 type Set struct {
 	Rendered, Scanned, Compared, Unpacked, Inspected prometheus.Counter
-	Sorted, Sifted, Measured, Encoded, Parts         prometheus.Counter
+	Sorted, Filtered, Measured, Encoded, Parts       prometheus.Counter
 	CacheRead, CacheWritten, ToPeers, ToClients      prometheus.Counter
 
 	Sent       prometheus.Counter
@@ -34,8 +34,8 @@ func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
 		Rendered:     counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
 		Scanned:      counter("scanned_bytes_total", "Bytes of stored rows scanned for an export node to render."),
 		Compared:     counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
-		Sorted:       counter("sorted_bytes_total", "Bytes of stored rows checked and put into sorted copies, for slices."),
-		Sifted:       counter("sifted_bytes_total", "Bytes of stored rows read from sorted copies."),
+		Sorted:       counter("sorted_bytes_total", "Bytes of stored rows checked and put into sorted batches, for slices."),
+		Filtered:     counter("sifted_bytes_total", "Bytes of stored rows read from sorted batches."),
 		Measured:     counter("measured_bytes_total", "Bytes of slices measured while their exports were preparing, as NDJSON."),
 		Encoded:      counter("encoded_bytes_total", "Bytes of stored rows made into parts."),
 		Parts:        counter("parts_made_total", "Parts made, or made again."),

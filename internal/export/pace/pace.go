@@ -16,10 +16,10 @@ import (
 
 // Governor says when background work may go on.
 type Governor interface {
-	Wait(ctx context.Context, party governor.Party, cost time.Duration) error
+	Wait(ctx context.Context, consumer governor.Consumer, cost time.Duration) error
 	// Store is Wait for work that writes to the disk.
-	Store(ctx context.Context, party governor.Party, cost time.Duration) error
-	Send(ctx context.Context, party governor.Party, bytes int64, write func(from, to int64) error) error
+	Store(ctx context.Context, consumer governor.Consumer, cost time.Duration) error
+	Send(ctx context.Context, consumer governor.Consumer, bytes int64, write func(from, to int64) error) error
 	// Limited reports whether there is live traffic to make way for.
 	Limited() bool
 	// SharesCores reports whether that traffic may run on the node's cores.
@@ -36,8 +36,8 @@ const (
 	Scanning        // rows, which another node renders
 	Passing         // over rows that are later than the instant; it is charged, and not counted
 	Sorting         // stored rows, which are checked against their totals first
-	Packing         // them into a sorted copy; it is charged, and not counted
-	Sifting         // the rows of a sorted copy
+	Packing         // them into a sorted batch; it is charged, and not counted
+	Filtering       // the rows of a sorted batch
 	Measuring       // a slice's rows, as NDJSON
 	Encoding        // stored rows as a part, and checking them
 	Comparing
@@ -53,7 +53,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Sifting: 1, Measuring: 1.5, Encoding: 7,
+	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7,
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
@@ -78,7 +78,7 @@ type Pacer struct {
 func New(g Governor, m *metrics.Set) *Pacer {
 	return &Pacer{governor: g, counters: [workKinds]prometheus.Counter{
 		Rendering: m.Rendered, Formatting: m.Rendered, Scanning: m.Scanned, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
-		Sorting: m.Sorted, Sifting: m.Sifted, Measuring: m.Measured, Encoding: m.Encoded,
+		Sorting: m.Sorted, Filtering: m.Filtered, Measuring: m.Measured, Encoding: m.Encoded,
 		FromCache: m.CacheRead, ToCache: m.CacheWritten, ToPeer: m.ToPeers, ToClient: m.ToClients,
 	}}
 }
@@ -93,17 +93,17 @@ func (p *Pacer) GiveWay() {
 	}
 }
 
-type partyKey struct{}
+type consumerKey struct{}
 
-// WithParty returns a context under which the work done for a client is charged to a party.
-func WithParty(ctx context.Context, party governor.Party) context.Context {
-	return context.WithValue(ctx, partyKey{}, party)
+// WithConsumer returns a context under which the work done for a client is charged to a consumer.
+func WithConsumer(ctx context.Context, consumer governor.Consumer) context.Context {
+	return context.WithValue(ctx, consumerKey{}, consumer)
 }
 
 // Send divides a transfer to a client or a peer into parts, and calls write for each part once the governor allows it.
 func (p *Pacer) Send(ctx context.Context, w Work, bytes int64, write func(from, to int64) error) error {
 	defer Waiting(ctx)()
-	return p.governor.Send(ctx, w.party(ctx), bytes, func(from, to int64) error {
+	return p.governor.Send(ctx, w.consumer(ctx), bytes, func(from, to int64) error {
 		p.count(w, to-from)
 		return write(from, to)
 	})
@@ -178,15 +178,15 @@ func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
 	defer Waiting(ctx)()
 	cost := time.Duration(nanosPerByte[w] * float64(bytes))
 	if w == ToCache {
-		return p.governor.Store(ctx, w.party(ctx), cost)
+		return p.governor.Store(ctx, w.consumer(ctx), cost)
 	}
-	return p.governor.Wait(ctx, w.party(ctx), cost)
+	return p.governor.Wait(ctx, w.consumer(ctx), cost)
 }
 
-// party returns the party that the work is charged to. That is the client's, unless the work serves all clients.
-func (w Work) party(ctx context.Context) governor.Party {
-	if party, known := ctx.Value(partyKey{}).(governor.Party); known && (party == governor.StandIn || w == ToClient || w == Inspecting || w == Unpacking) {
-		return party
+// consumer returns the consumer that the work is charged to. That is the client's, unless the work serves all clients.
+func (w Work) consumer(ctx context.Context) governor.Consumer {
+	if consumer, known := ctx.Value(consumerKey{}).(governor.Consumer); known && (consumer == governor.StandIn || w == ToClient || w == Inspecting || w == Unpacking) {
+		return consumer
 	}
 	return governor.Everyone
 }

@@ -17,7 +17,7 @@ type ID struct {
 	Revision base.Revision
 	// Recipe is set for a piece of a measured export, so that it is never taken for one with other rows or columns.
 	Recipe base.RecipeID
-	// SortedBy is set for a sorted copy of some pieces, which no client is ever sent. It names the order.
+	// SortedBy is set for a sorted batch of some pieces, which no client is ever sent. It names the order.
 	SortedBy string
 	// Encoder is set for a chunk of a part. Sum begins the hash of that part, so no other bytes are ever taken for it.
 	Encoder base.Encoder

@@ -15,7 +15,7 @@ var ErrNotHere = errors.New("no replica on this node holds that instant")
 
 // Source is what rendering needs from its node.
 type Source interface {
-	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
+	// View returns the node's cached catalog, without I/O. It fails with Unavailable
 	// if the node has not heard from the meta group lately.
 	View() (*meta.View, error)
 	// Refresh returns a view that shows every change made before the call.

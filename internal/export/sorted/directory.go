@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
-// Directory says where a copy's bins are. It never changes.
+// Directory says where a sorted batch's bins are. It never changes.
 type Directory struct {
 	// Encoded is the directory as it is stored.
 	Encoded []byte
@@ -33,7 +33,7 @@ func ReadDirectory(encoded []byte) Directory {
 // AllKeys has every sort key.
 var AllKeys = []base.Span{{End: base.Key(bytes.Repeat([]byte{0xff}, maxKeyBytes+1))}}
 
-// Find returns the stretches of a copy's frames that have all its rows with a sort key in some spans, which are in order, and a number from one up to another.
+// Find returns the stretches of a sorted batch's frames that have all its rows with a sort key in some spans, which are in order, and a number from one up to another.
 func (d Directory) Find(spans []base.Span, from, to int64) (found patch.Layout) {
 	next := 0
 	for _, span := range spans {

@@ -1,6 +1,6 @@
 // Package sorted keeps some consecutive rows of an instant in the order of other columns than their key, so that a slice can read its own rows and few others.
 //
-// A sorted copy is frames, each of which is one bin of rows, and a directory of the bins. A row's number is its place in key order.
+// A sorted batch is frames, each of which is one bin of rows, and a directory of the bins. A row's number is its place in key order.
 //
 //	directory = (length of sort key | the bin's least sort key | length of the frame (4) | least row number (4) | greatest (4))...
 //	bin       = (row number | length of the row | stored row)...
@@ -34,7 +34,7 @@ const (
 	sampleBytes = 32 << 10
 )
 
-// Builder makes a sorted copy. Its zero value is ready.
+// Builder makes a sorted batch. Its zero value is ready.
 type Builder struct {
 	data   []byte // each row as a bin holds it
 	keys   []byte // the groups' sort keys
@@ -124,13 +124,13 @@ func (b *Builder) sort() []placed {
 	return b.order
 }
 
-// Finish appends the copy's frames and directory to out. It tells worked of each bin's length, and stops at its error.
+// Finish appends the sorted batch's frames and directory to out. It tells worked of each bin's length, and stops at its error.
 func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error {
 	rows, least := b.sort(), int32(1)
 	if len(b.groups) > mostBins {
 		least += int32(len(rows) / (mostBins / 2))
 	}
-	out.Frames = slices.Grow(out.Frames, cap(b.data)) // so that it need not grow again for a slightly longer copy
+	out.Frames = slices.Grow(out.Frames, cap(b.data)) // so that it need not grow again for a slightly longer batch
 	most := max(len(rows)/leastBins, 2*int(least))
 	bin, compress := b.bin, b.compresses()
 	defer func() { b.bin = bin }()
@@ -193,7 +193,7 @@ type numbered struct {
 	row    schema.Row
 }
 
-// Read calls yield, in key order, with the rows that keep accepts in some frames of a copy, which have passed their check.
+// Read calls yield, in key order, with the rows that keep accepts in some frames of a sorted batch, which have passed their check.
 func (r *Reader) Read(frames piece.Frames, keep func(schema.Row) (bool, error), yield func(schema.Row) error) error {
 	return r.read(frames, 0, math.MaxInt64, keep, yield)
 }

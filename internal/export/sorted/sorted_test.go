@@ -13,7 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// build returns the sorted copy of rows that are their own sort keys, and then a space and their numbers.
+// build returns the sorted batch of rows that are their own sort keys, and then a space and their numbers.
 func build(t *testing.T, keys []string) *piece.Buffer {
 	var b Builder
 	for i, key := range keys {

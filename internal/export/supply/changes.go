@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// For the changes between two instants, a sorted copy holds each [render.Version] that only one of them sees, in place of rows.
+// For the changes between two instants, a sorted batch holds each [render.Version] that only one of them sees, in place of rows.
 // So all slices share it, and each finds a row that has entered or left it under its own values.
 
 // changedBatches is [Supplier.batchesOf] for a recipe of changes, given the section's pieces at the later instant.
@@ -63,7 +63,7 @@ func (s *Supplier) total(ctx context.Context, ts base.Timestamp, recipe *Recipe,
 }
 
 // totalsAt returns a stretch's totals at one instant. Those that the write path lacks, as for a part of a piece, come from
-// a sorted copy of the piece. That is made and checked once, however many parts the piece has been cut into since.
+// a sorted batch that holds the piece. That is made and checked once, however many parts the piece has been cut into since.
 func (s *Supplier) totalsAt(ctx context.Context, ts base.Timestamp, recipe *Recipe, st *stretch, instant int) (sum base.Totals, _ error) {
 	columns, counted, err := recipe.checkedColumns(st, instant)
 	if err != nil {
@@ -82,7 +82,7 @@ func (s *Supplier) totalsAt(ctx context.Context, ts base.Timestamp, recipe *Reci
 			continue
 		}
 		req := piece.Request{TS: ts, Span: part, From: part.Start}
-		if err := s.sift(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &core, func(int) {}, add); err != nil {
+		if err := s.filterBatch(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &core, func(int) {}, add); err != nil {
 			return sum, err
 		}
 	}
@@ -101,10 +101,10 @@ func (s *Supplier) scanVersions(ctx context.Context, ts base.Timestamp, recipe *
 		Unconverted: !counted,
 		Want:        piece.Tally{Rows: want.Rows, Size: base.Size{Bytes: sum.In[base.CSV].Bytes + want.In[base.CSV].Bytes}},
 	}
-	sieve := columns.NewSieve()
+	filter := columns.NewFilter()
 	count := func(row schema.Row) error {
 		v := render.Version(row)
-		if totals := columns.Table().Measure(sieve.Project(v.Row())); v.IsLater() {
+		if totals := columns.Table().Measure(filter.Project(v.Row())); v.IsLater() {
 			sum.Add(totals)
 		} else {
 			sum.Sub(totals)
@@ -122,10 +122,10 @@ func (s *Supplier) scanVersions(ctx context.Context, ts base.Timestamp, recipe *
 	return sum, nil
 }
 
-// netter turns the versions that a slice selects, in their order, into its changes.
-type netter struct {
-	sieve *schema.Sieve
-	yield func(schema.Row) error
+// changeMerger turns the versions that a slice selects, in their order, into its changes.
+type changeMerger struct {
+	filter *schema.Filter
+	yield  func(schema.Row) error
 
 	was         schema.Row // an earlier version, whose key may yet come again
 	wasKey, key []byte
@@ -133,9 +133,9 @@ type netter struct {
 }
 
 // add takes the next version, which must stay valid until the next call.
-func (n *netter) add(row schema.Row) error {
+func (n *changeMerger) add(row schema.Row) error {
 	v := render.Version(row)
-	if n.key = n.sieve.Source().AppendKey(n.key[:0], v.Row()); !bytes.Equal(n.key, n.wasKey) {
+	if n.key = n.filter.Source().AppendKey(n.key[:0], v.Row()); !bytes.Equal(n.key, n.wasKey) {
 		if err := n.finishKey(nil); err != nil {
 			return err
 		}
@@ -148,8 +148,8 @@ func (n *netter) add(row schema.Row) error {
 }
 
 // finishKey yields a key's change, if it has one. now is nil if the slice has no such row at the later instant.
-func (n *netter) finishKey(now schema.Row) error {
-	if n.change, n.was = n.sieve.AppendChange(n.change[:0], n.was, now), nil; len(n.change) == 0 {
+func (n *changeMerger) finishKey(now schema.Row) error {
+	if n.change, n.was = n.filter.AppendChange(n.change[:0], n.was, now), nil; len(n.change) == 0 {
 		return nil
 	}
 	return n.yield(n.change)

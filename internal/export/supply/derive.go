@@ -71,7 +71,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 	if err != nil {
 		return res, err
 	}
-	unsorted := func(b batch) bool { return !s.cache.Has(copyID{req.TS, b.Span, recipe.orderName}.request()) }
+	unsorted := func(b batch) bool { return !s.cache.Has(sortedID{req.TS, b.Span, recipe.orderName}.request()) }
 	if !maySort && slices.ContainsFunc(batches, unsorted) {
 		return res, errNotSorted
 	}
@@ -100,7 +100,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 			res.End = batch.Span.Start
 			break
 		}
-		if err := s.sift(ctx, req, recipe, batch, core, expect, take); err != nil {
+		if err := s.filterBatch(ctx, req, recipe, batch, core, expect, take); err != nil {
 			return piece.Result{}, err
 		}
 	}
@@ -119,8 +119,8 @@ func (s *Supplier) sectionOf(ctx context.Context, req piece.Request) (base.Exten
 	return sections.Extent(sections.Holding(req.From)), nil
 }
 
-// batchBytes is about how much of a table makes one sorted copy: its NDJSON, and sortBytes for each row.
-// Each slice opens each copy twice, so longer ones cost less, but a copy is sorted in memory.
+// batchBytes is about how much of a table makes one sorted batch: its NDJSON, and sortBytes for each row.
+// Each slice opens each sorted batch twice, so longer ones cost less, but a batch is sorted in memory.
 const batchBytes, sortBytes = 16 << 20, 64
 
 func sortingWeight(t base.Totals) int64 { return t.In[base.NDJSON].Bytes + sortBytes*t.Rows }

@@ -40,7 +40,7 @@ func (s *Supplier) Divide(ctx context.Context, ts base.Timestamp, whole base.Ext
 		return []base.Extent{whole}, nil
 	}
 	req := piece.Request{TS: ts, Format: base.NDJSON, Span: whole.Span, Want: want, From: whole.Span.Start, Divide: true}
-	ctx, end := s.outlast(ctx, req)
+	ctx, end := s.detach(ctx, req)
 	defer end()
 	for ; req.Round < scanRounds; req.Round++ {
 		if pieces, err = s.divide(ctx, req); err != nil {

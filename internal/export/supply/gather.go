@@ -67,7 +67,7 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 	if section.Totals.In[base.NDJSON].Bytes <= piece.MaxBytes {
 		return []base.Extent{section}, nil
 	}
-	ctx, end := s.outlast(ctx, piece.Request{TS: at.TS, Recipe: at.Recipe, Span: section.Span})
+	ctx, end := s.detach(ctx, piece.Request{TS: at.TS, Recipe: at.Recipe, Span: section.Span})
 	defer end()
 	_, sources, err := s.Sources(ctx, at.TS, at.Recipe, section.Span)
 	if err != nil {
@@ -218,7 +218,7 @@ func (s *Supplier) askInTurn(ctx context.Context, best func() meta.Node, ask fun
 
 func (s *Supplier) itself() meta.Node { return meta.Node{ID: s.source.Self()} }
 
-// sectionHome returns the node that keeps a section's sorted copies. That is the one with its observer if that works, so that no row crosses the network to be sorted.
+// sectionHome returns the node that keeps a section's sorted batches. That is the one with its observer if that works, so that no row crosses the network to be sorted.
 func (s *Supplier) sectionHome(section base.Span) meta.Node {
 	located, _ := s.source.Locate(section.Start)
 	for _, node := range s.source.LiveNodes() {

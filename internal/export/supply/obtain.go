@@ -22,11 +22,11 @@ func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer,
 		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
-		if got, err := s.borrowed.Obtain(ctx, s.lasting(borrow), req, b, leaveCached); err == nil {
+		if got, err := s.borrowed.Obtain(ctx, s.detached(borrow), req, b, leaveCached); err == nil {
 			return got, nil
 		}
 	}
-	return s.cache.Obtain(ctx, s.lasting(s.fill), req, b, leaveCached)
+	return s.cache.Obtain(ctx, s.detached(s.fill), req, b, leaveCached)
 }
 
 // Cached returns a piece that this node has, and leaves it in its cache. It does no I/O.
@@ -39,7 +39,7 @@ func (s *Supplier) Cached(req piece.Request) (_ cache.Obtained, ok bool) {
 
 // Prefetch puts a piece into this node's cache, unless it is there. b is room to work in.
 func (s *Supplier) Prefetch(ctx context.Context, req piece.Request, b *piece.Buffer) error {
-	_, err := s.cache.FillInTurn(ctx, s.lasting(s.fill), req, b)
+	_, err := s.cache.FillInTurn(ctx, s.detached(s.fill), req, b)
 	return err
 }
 
@@ -51,7 +51,7 @@ func (s *Supplier) servePiece(ctx context.Context, req piece.Request, b *piece.B
 			return piece.Result{}, err
 		}
 	}
-	got, err := s.cache.Obtain(ctx, s.lasting(s.fill), req, b, false)
+	got, err := s.cache.Obtain(ctx, s.detached(s.fill), req, b, false)
 	return piece.Result{End: req.Span.End, Tally: req.Want, Holds: got.Holds}, err
 }
 
@@ -144,7 +144,7 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 	return whole, err
 }
 
-// renderAnywhere appends the first part of a span to b, from the other format's columns, a sorted copy, or else the first replica that can render it.
+// renderAnywhere appends the first part of a span to b, from the other format's columns, a sorted batch, or else the first replica that can render it.
 func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
 	var failures error
 	rewind := b.Mark()
@@ -153,7 +153,7 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 	}
 	rewind()
 	nodes := s.replicasFor(req)
-	if whole, ok := s.recall(ctx, nodes[0], req, b); ok {
+	if whole, ok := s.askSortedBatch(ctx, nodes[0], req, b); ok {
 		return whole, s.source.Self(), nil
 	}
 	rewind()

@@ -29,7 +29,7 @@ const (
 	piecePath    = "/export/v4/piece"    // a whole, checked piece from its home
 	renderPath   = "/export/v4/render"   // the first part of a span from a replica
 	derivePath   = "/export/v4/derive"   // a recipe's rows in a section, or their runs, from the section's home
-	recallPath   = "/export/v4/recall"   // a piece's stored rows, from a sorted copy at its section's home
+	readBackPath = "/export/v4/recall"   // a piece's stored rows, from a sorted batch at its section's home
 	describePath = "/export/v4/describe" // a part's length and hash, from its home
 	encodePath   = "/export/v4/encode"   // a whole part, from the node that has its rows
 
@@ -169,7 +169,7 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 		ctx, unfollow := s.pacer.Follow(wait.WithRank(r.Context(), wait.Rank(req.Rank)))
 		defer unfollow()
 		if req.StandIn {
-			ctx = pace.WithParty(ctx, governor.StandIn)
+			ctx = pace.WithConsumer(ctx, governor.StandIn)
 		}
 		out := peerWriter{w}
 

@@ -35,12 +35,12 @@ type unread struct {
 	encoder base.Encoder
 }
 
-// takesForm reports whether the export has the format and the encoder of a piece. A sorted copy has neither, and a Parquet part no format.
+// takesForm reports whether the export has the format and the encoder of a piece. A sorted batch has neither, and a Parquet part no format.
 func (f unread) takesForm(id piece.ID) bool {
 	return id.SortedBy != "" || f.encoder == id.Encoder && (f.format == id.Format || id.Encoder.IsParquet())
 }
 
-// serves reports whether a piece or a sorted copy can be of use to an export with a recipe, or with none.
+// serves reports whether a piece or a sorted batch can be of use to an export with a recipe, or with none.
 func serves(id piece.ID, recipe base.RecipeID) bool {
 	if id.SortedBy != "" {
 		return recipe != ""
@@ -89,7 +89,7 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 		}
 	}
 	s.layouts.Retain(v)
-	s.cache.Retain(func(is cache.Standing) bool {
+	s.cache.Retain(func(is cache.Info) bool {
 		if is.Piece.Recipe != "" || is.Piece.SortedBy != "" { // no other instant builds on it
 			return named[is.TS] || now.Sub(is.Used) < lingerFor || d.needs(is.Piece, is.TS, is.TS+1)
 		}
@@ -97,5 +97,5 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 		spare := unused < lingerFor || unused < spareFor && len(d[is.Piece.Span.Start.Table()]) > 0
 		return named[is.TS] || is.Until == cache.Forever && spare || d.needs(is.Piece, is.TS, is.Until)
 	})
-	s.borrowed.Retain(func(is cache.Standing) bool { return now.Sub(is.Used) < borrowFor && d.needs(is.Piece, is.TS, is.TS+1) })
+	s.borrowed.Retain(func(is cache.Info) bool { return now.Sub(is.Used) < borrowFor && d.needs(is.Piece, is.TS, is.TS+1) })
 }

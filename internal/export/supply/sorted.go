@@ -16,10 +16,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// sortingLanes bound the copies that are being made, and so their memory. Those that wait for another node's rows do not keep the others from the cores.
+// sortingLanes bound the batches that are being sorted, and so their memory. Those that wait for another node's rows do not keep the others from the cores.
 type sortingLanes struct{ own, fetched *wait.Line }
 
-// newSortingLanes allows more copies than there are slots, so that the cores go on sorting while some copies are written.
+// newSortingLanes allows more batches than there are slots, so that the cores go on sorting while some batches are written.
 func newSortingLanes(slots int64) sortingLanes {
 	return sortingLanes{wait.NewLine(slots + max(slots/3, 1)), wait.NewLine(slots)}
 }
@@ -52,7 +52,7 @@ func (p *place) leave() {
 	}
 }
 
-// sorter is the memory for making one copy, which is more than a piece's.
+// sorter is the memory for sorting one batch, which is more than a piece's.
 type sorter struct {
 	sorted.Builder
 	made piece.Buffer
@@ -60,20 +60,20 @@ type sorter struct {
 
 var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
 
-// sortAhead starts on the missing copies of all batches but the first, so that one section can keep all cores at work. Whoever reads a copy learns of its failure.
+// sortAhead starts sorting all batches but the first, unless they are cached, so that one section can keep all cores at work. Whoever reads one learns of its failure.
 func (s *Supplier) sortAhead(ctx context.Context, ts base.Timestamp, recipe *Recipe, batches []batch) (stop func()) {
 	ctx, stop = context.WithCancel(pace.Apart(ctx))
 	for i, from := range batches {
-		if i > 0 && !s.cache.Has(copyID{ts, from.Span, recipe.orderName}.request()) && !s.cache.TooSmall() {
+		if i > 0 && !s.cache.Has(sortedID{ts, from.Span, recipe.orderName}.request()) && !s.cache.TooSmall() {
 			contain.Go(func() error { return s.sort(ctx, ts, recipe, from, func(*piece.Buffer) {}) }, s.logPanic)
 		}
 	}
 	return stop
 }
 
-// sort puts a batch's sorted copy into the cache, unless someone else does so first. If it makes the copy, it shows that to made.
+// sort puts a sorted batch into the cache, unless someone else does so first. If it sorts the batch, it shows the result to made.
 func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, made func(*piece.Buffer)) error {
-	id := copyID{ts, from.Span, recipe.orderName}
+	id := sortedID{ts, from.Span, recipe.orderName}
 	fill := func(ctx context.Context, whole piece.Request, _ *piece.Buffer) (*piece.Contents, error) {
 		if v, err := s.source.View(); err == nil && recipe.order != nil && v.IsReady(ts, from.Span.Start.Table()) {
 			ctx = wait.WithRank(ctx, wait.RankOf(v.Pinned(ts, from.Span.Start.Table()).Totals.In[base.NDJSON].Bytes/sharingSlices))
@@ -103,11 +103,11 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 		}
 		return nil, nil
 	}
-	_, err := s.cache.FillInTurn(ctx, s.lasting(fill), id.request(), new(piece.Buffer))
+	_, err := s.cache.FillInTurn(ctx, s.detached(fill), id.request(), new(piece.Buffer))
 	return err
 }
 
-// sortBatch appends to b a batch's sorted copy, in a recipe's order.
+// sortBatch appends a batch to b, sorted in a recipe's order.
 func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, builder *sorted.Builder, b *piece.Buffer) error {
 	builder.Reset()
 	builder.Expect(from.Totals.Rows, from.Totals.In[base.CSV].Bytes)

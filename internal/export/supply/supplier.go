@@ -38,7 +38,7 @@ import (
 type Source interface {
 	// Self returns this node's id.
 	Self() base.NodeID
-	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
+	// View returns the node's cached catalog, without I/O. It fails with Unavailable
 	// if the node has not heard from the meta group lately.
 	View() (*meta.View, error)
 	// Refresh returns a view that shows every change made before the call.
@@ -72,7 +72,7 @@ type Config struct {
 // one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
 	homePieces   = 48   // being sent to peers from their home
-	derivedParts = 4096 // being taken from sorted copies for peers; these are empty until they have had a lane, so they do not shrink with the memory
+	derivedParts = 4096 // being taken from sorted batches for peers; these are empty until they have had a lane, so they do not shrink with the memory
 	renderPieces = 16   // being rendered for peers
 )
 
@@ -98,8 +98,8 @@ type Supplier struct {
 	sorting           sortingLanes
 	encoding, holding *wait.Line // of parts
 	descriptions      *lru.Cache[partID, piece.Encoded]
-	directories       *lru.Cache[copyID, sorted.Directory]
-	places            *lru.Cache[pieceAt, placeInCopy]
+	directories       *lru.Cache[sortedID, sorted.Directory]
+	places            *lru.Cache[pieceAt, rowNumbers]
 	measurements      *lru.Cache[measurementID, piece.Result]
 }
 
@@ -121,7 +121,7 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
-	directories, err := lru.New[copyID, sorted.Directory](cfg.Memory.Count(keptDirectories))
+	directories, err := lru.New[sortedID, sorted.Directory](cfg.Memory.Count(keptDirectories))
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
-	places, err := lru.New[pieceAt, placeInCopy](cfg.Memory.Count(keptPlaces))
+	places, err := lru.New[pieceAt, rowNumbers](cfg.Memory.Count(keptPlaces))
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func New(cfg Config) (*Supplier, error) {
 	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))
 	cfg.Mux.Handle("POST "+encodePath, s.peerHandler(piece.NewPool(derivedParts), s.encode))
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
-	cfg.Mux.Handle("POST "+recallPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.readBack))
+	cfg.Mux.Handle("POST "+readBackPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.readBack))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
 }

@@ -50,10 +50,10 @@ type stringRun interface {
 	next(n int) *cells
 }
 
-// atHand is a run of strings that have been read already.
-type atHand struct{ rest, batch cells }
+// readStrings is a run of strings that have been read already.
+type readStrings struct{ rest, batch cells }
 
-func (s *atHand) next(n int) *cells {
+func (s *readStrings) next(n int) *cells {
 	s.batch, s.rest.spans = cells{s.rest.data, s.rest.spans[:n]}, s.rest.spans[n:]
 	return &s.batch
 }

@@ -22,7 +22,7 @@ func (r *reader) strings(c *column, n int) source {
 	}
 	size := r.count(n)
 	distinct, indexes := r.distinct(c, size).next(size), r.integers(n)
-	if short := r.labels(&copied{margins: &c.margins, strings: &atHand{rest: *distinct}}, size, n); short != nil {
+	if short := r.labels(&copied{margins: &c.margins, strings: &readStrings{rest: *distinct}}, size, n); short != nil {
 		return &labels{short, indexes}
 	}
 	return &copied{margins: &c.margins, strings: &dictionary{distinct: distinct, indexes: indexes}}

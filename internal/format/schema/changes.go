@@ -77,7 +77,7 @@ func (s *Selection) Changes() (_ *Selection, err error) {
 }
 
 // AppendChange is [Table.AppendChange] for two rows of the source, of which only the selected columns count.
-func (s *Sieve) AppendChange(dst []byte, was, now Row) Row {
+func (s *Filter) AppendChange(dst []byte, was, now Row) Row {
 	start := len(dst)
 	if was != nil {
 		dst = append(dst, s.Project(was)...) // since the next projection takes its memory

@@ -18,16 +18,16 @@ func TestATablesOwnOpColumnMustBeLeftOutOfItsChanges(t *testing.T) {
 	_, err := must.Get(table.Select()).Changes()
 	must.Equal(t, "refusal", base.AsError(err).Message, `changes begin with a column "_op", and table "t" has one of its own: name the columns that you want, without that one`)
 
-	sieve := must.Get(must.Get(table.Select(Slice{Columns: []string{"id", "memo"}})).Changes()).NewSieve()
+	filter := must.Get(must.Get(table.Select(Slice{Columns: []string{"id", "memo"}})).Changes()).NewFilter()
 	row := func(op bool, memo string) Row {
 		return must.Get(table.ParseRow(nil, fmt.Appendf(nil, `{"id":1,"_op":%t,"memo":%q}`, op, memo)))
 	}
 	line := func(was, now Row) string {
-		return string(sieve.Table().AppendLine(nil, base.CSV, sieve.AppendChange(nil, was, now)))
+		return string(filter.Table().AppendLine(nil, base.CSV, filter.AppendChange(nil, was, now)))
 	}
 	must.Equal(t, "an update", line(row(true, "a"), row(true, "")), "upsert,\"\",1\n")
 	must.Equal(t, "a delete", line(row(true, "a"), nil), "delete,,1\n")
-	must.Equal(t, "bytes of a hidden change", len(sieve.AppendChange(nil, row(true, "a"), row(false, "a"))), 0)
+	must.Equal(t, "bytes of a hidden change", len(filter.AppendChange(nil, row(true, "a"), row(false, "a"))), 0)
 }
 
 func TestTablesAndRowsAtTheLimitsHaveChanges(t *testing.T) {

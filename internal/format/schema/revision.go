@@ -11,8 +11,8 @@ import (
 // maxPlaces bounds the cells of a stored row, which has one for each column that its table has ever had, and one for each change that added none.
 const maxPlaces = 2 * MaxColumns
 
-// lineage is a table's first definition with all changes to it. Its revisions share it.
-type lineage struct {
+// evolution is a table's first definition with all changes to it. Its revisions share it.
+type evolution struct {
 	first     Definition
 	changes   []Change
 	places    []place
@@ -52,7 +52,7 @@ func (t *Table) Alter(changes ...Change) (*Table, error) {
 	if len(changes) == 0 {
 		return t, nil
 	}
-	l := &lineage{first: t.First(), changes: slices.Concat(t.History(), changes)}
+	l := &evolution{first: t.First(), changes: slices.Concat(t.History(), changes)}
 	live := map[string]int{}
 	for i, c := range l.first.Columns {
 		live[c.Name], l.places = i, append(l.places, place{Column: c})
@@ -66,7 +66,7 @@ func (t *Table) Alter(changes ...Change) (*Table, error) {
 }
 
 // apply makes the change that leads to a revision. live has the places of the columns that exist.
-func (l *lineage) apply(c Change, r base.Revision, live map[string]int) error {
+func (l *evolution) apply(c Change, r base.Revision, live map[string]int) error {
 	for _, name := range c.Drop {
 		i, exists := live[name]
 		switch {
@@ -93,7 +93,7 @@ func (l *lineage) apply(c Change, r base.Revision, live map[string]int) error {
 	return nil
 }
 
-func (l *lineage) compile(r base.Revision) (*Table, error) {
+func (l *evolution) compile(r base.Revision) (*Table, error) {
 	shown, all := l.first, &Table{def: l.first}
 	shown.Columns, all.def.Columns = nil, nil
 	for i := 0; i < len(l.places) && l.places[i].added <= r; i++ {
@@ -111,7 +111,7 @@ func (l *lineage) compile(r base.Revision) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.lineage, t.revision, t.stored = l, r, all
+	t.evolution, t.revision, t.stored = l, r, all
 	for i := range all.columns {
 		if l.places[i].shownAt(r) {
 			t.places = append(t.places, i)
@@ -125,18 +125,18 @@ func (t *Table) Revision() base.Revision { return t.revision }
 
 // First returns the definition that the table was created with.
 func (t *Table) First() Definition {
-	if t.lineage == nil {
+	if t.evolution == nil {
 		return t.Definition()
 	}
-	return t.lineage.first.clone()
+	return t.evolution.first.clone()
 }
 
 // History returns the changes that lead from [Table.First] to the table. The caller must not alter them.
 func (t *Table) History() []Change {
-	if t.lineage == nil {
+	if t.evolution == nil {
 		return nil
 	}
-	return slices.Clip(t.lineage.changes[:t.revision])
+	return slices.Clip(t.evolution.changes[:t.revision])
 }
 
 // At returns the table as it was at its own revision or an earlier one.
@@ -151,17 +151,17 @@ func (t *Table) earlier(r base.Revision) *Table {
 	if r > t.revision {
 		panic(fmt.Sprintf("table %q is known up to revision %d, not %d", t.def.Name, t.revision, r))
 	}
-	known, ok := t.lineage.revisions.Load(r)
+	known, ok := t.evolution.revisions.Load(r)
 	if !ok {
-		made, _ := t.lineage.compile(r) // it was checked when it was the last
-		known, _ = t.lineage.revisions.LoadOrStore(r, made)
+		made, _ := t.evolution.compile(r) // it was checked when it was the last
+		known, _ = t.evolution.revisions.LoadOrStore(r, made)
 	}
 	return known.(*Table)
 }
 
 // LastDrop returns the latest revision, up to r, that dropped a column, or zero.
 func (t *Table) LastDrop(r base.Revision) base.Revision {
-	for r > 0 && len(t.lineage.changes[r-1].Drop) == 0 {
+	for r > 0 && len(t.evolution.changes[r-1].Drop) == 0 {
 		r--
 	}
 	return r

@@ -119,17 +119,17 @@ func (s *Selection) AppendIdentity(dst []byte) []byte {
 	return dst
 }
 
-// Sieve applies a selection to rows. It is not safe for concurrent use.
-type Sieve struct {
+// Filter applies a selection to rows. It is not safe for concurrent use.
+type Filter struct {
 	*Selection
 	scratch []byte
 }
 
-// NewSieve returns a sieve for one goroutine.
-func (s *Selection) NewSieve() *Sieve { return &Sieve{Selection: s} }
+// NewFilter returns a filter for one goroutine.
+func (s *Selection) NewFilter() *Filter { return &Filter{Selection: s} }
 
 // Passes reports whether a row of the source meets every condition.
-func (s *Sieve) Passes(row Row) bool {
+func (s *Filter) Passes(row Row) bool {
 	at := 0
 	for i := range s.tests {
 		t := &s.tests[i]
@@ -144,7 +144,7 @@ func (s *Sieve) Passes(row Row) bool {
 }
 
 // Project returns a row of the source as one of the selection's table. It is valid until the next call of a method.
-func (s *Sieve) Project(row Row) Row {
+func (s *Filter) Project(row Row) Row {
 	if s.table.Width() == s.source.Width() {
 		return row
 	}

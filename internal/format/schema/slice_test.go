@@ -26,13 +26,13 @@ func TestASelectionAgreesWithAFilterOfTheText(t *testing.T) {
 		for range 60 {
 			slice := slicetest.Slice(def, random)
 			selection := must.Get(table.Select(slice))
-			sieve, keys := selection.NewSieve(), selection.KeySpans(3)
+			filter, keys := selection.NewFilter(), selection.KeySpans(3)
 			order, sortKeys := selection.Order()
 			for _, row := range rows {
 				line := table.AppendLine(nil, base.NDJSON, row)
 				var got []byte
-				if sieve.Passes(row) {
-					got = selection.Table().AppendLine(nil, base.NDJSON, sieve.Project(row))
+				if filter.Passes(row) {
+					got = selection.Table().AppendLine(nil, base.NDJSON, filter.Project(row))
 				}
 				if want := slicetest.Filter(def, slice, line); string(got) != string(want) {
 					t.Fatalf("seed %d: %s of %s gave %q, want %q", seed, must.Get(json.Marshal(slice)), line, got, want)

@@ -12,7 +12,7 @@ import (
 
 // Places returns a table that has a column for each place, dropped or not. It serves only for a stored row's key and numbers.
 func (t *Table) Places() *Table {
-	if t.lineage == nil {
+	if t.evolution == nil {
 		return t
 	}
 	return t.stored
@@ -20,7 +20,7 @@ func (t *Table) Places() *Table {
 
 // Place returns a column's position among [Table.Places]. It is the same at every revision, and no other column ever has it.
 func (t *Table) Place(column int) int {
-	if t.lineage == nil {
+	if t.evolution == nil {
 		return column
 	}
 	return t.places[column]
@@ -45,7 +45,7 @@ func (t *Table) ToStored(row Row) Row {
 }
 
 func (t *Table) shows(place int) bool {
-	return t.lineage == nil || t.lineage.places[place].shownAt(t.revision)
+	return t.evolution == nil || t.evolution.places[place].shownAt(t.revision)
 }
 
 func (c *column) appendFiller(dst []byte) []byte {

@@ -90,10 +90,10 @@ type Table struct {
 	fixedBytes int
 
 	// These are zero unless the table comes from [Table.Alter].
-	revision base.Revision
-	lineage  *lineage
-	stored   *Table // see [Table.Places]
-	places   []int  // see [Table.Place]
+	revision  base.Revision
+	evolution *evolution
+	stored    *Table // see [Table.Places]
+	places    []int  // see [Table.Place]
 }
 
 // Compile checks a definition and prepares it for use.

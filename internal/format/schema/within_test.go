@@ -20,7 +20,7 @@ func TestASelectionIsWithinOnlyOneThatHasAllOfItsRows(t *testing.T) {
 	}
 	for range 3000 {
 		a, b := schema.Slice{Where: slicetest.Slice(def, random).Where}, schema.Slice{Where: slicetest.Slice(def, random).Where}
-		inner, outer := must.Get(table.Select(a)).NewSieve(), must.Get(table.Select(b)).NewSieve()
+		inner, outer := must.Get(table.Select(a)).NewFilter(), must.Get(table.Select(b)).NewFilter()
 		pair := must.Get(json.Marshal([]schema.Slice{a, b}))
 		if !must.Get(table.Select(a, b)).Within(outer.Selection) {
 			t.Fatalf("both of %s together are not within the second", pair)

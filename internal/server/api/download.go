@@ -112,7 +112,7 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 			next = [2]string{"Tidemark-Resume-Token", s.signer.Token(e, end)}
 		}
 	}
-	consent, err := consentOf(c, e)
+	accept, err := acceptOf(c, e)
 	if err != nil {
 		return err
 	}
@@ -135,9 +135,9 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 		}
 		writeHead(c.w, e, part, as)
 	})
-	if consent != nil && as == compressed && next[0] == "" {
-		consent.Announce = func(encoding export.Encoding) { sent = encoding }
-		err = file.SendPiece(ctx, body, part.start, part.end, *consent)
+	if accept != nil && as == compressed && next[0] == "" {
+		accept.Announce = func(encoding export.Encoding) { sent = encoding }
+		err = file.SendPiece(ctx, body, part.start, part.end, *accept)
 	} else {
 		err = file.Send(ctx, body, part.start, part.end, as == compressed)
 	}
@@ -167,32 +167,32 @@ func columnsProgress(c *call) (piece.Progress, error) {
 	return has, nil
 }
 
-// consentOf returns nil unless the client takes columns or patches. It is given patches only if it shows a key
+// acceptOf returns nil unless the client takes columns or patches. It is given patches only if it shows a key
 // that could have made the export, because they show rows of other instants, and the URL by itself opens only one.
-func consentOf(c *call, e *meta.Export) (_ *export.Consent, err error) {
-	var consent export.Consent
+func acceptOf(c *call, e *meta.Export) (_ *export.Accept, err error) {
+	var accept export.Accept
 	if c.r.Header.Get(piece.AcceptColumnsHeader) != "" {
 		has, err := columnsProgress(c)
 		if err != nil {
 			return nil, err
 		}
-		consent.Columns = &has
+		accept.Columns = &has
 		if given := c.r.Header.Get(piece.ColumnsEndHeader); given != "" {
-			if consent.ColumnsEnd, err = strconv.ParseInt(given, 10, 64); err != nil || consent.ColumnsEnd <= has.Bytes || consent.ColumnsEnd > has.Of.Bytes {
+			if accept.ColumnsEnd, err = strconv.ParseInt(given, 10, 64); err != nil || accept.ColumnsEnd <= has.Bytes || accept.ColumnsEnd > has.Of.Bytes {
 				return nil, base.Errorf(base.BadRequest, "%s must be a later place in the columns that %s resumes, not %.100q", piece.ColumnsEndHeader, piece.AcceptColumnsHeader, given)
 			}
 		}
 	}
 	if given := c.r.Header.Get(patch.AcceptHeader); given != "" {
-		if consent.Stack, err = patch.ParseProgress(given); err != nil {
+		if accept.Stack, err = patch.ParseProgress(given); err != nil {
 			return nil, base.Errorf(base.BadRequest, "%s: %v", patch.AcceptHeader, err)
 		}
-		consent.Key = exporterShown(c, e)
+		accept.Key = exporterShown(c, e)
 	}
-	if consent.Key == 0 && consent.Columns == nil {
+	if accept.Key == 0 && accept.Columns == nil {
 		return nil, nil
 	}
-	return &consent, nil
+	return &accept, nil
 }
 
 // exporterShown returns the request's key if that could have made the export, or else zero.

@@ -56,7 +56,7 @@ func (s *server) sendLong(c *call, key *meta.Key, body []byte, writeHead func())
 	}
 	defer sent()
 	writeHead()
-	_ = s.Governor.Send(c.ctx(), export.PartyOf(key), int64(len(body)), func(from, to int64) error {
+	_ = s.Governor.Send(c.ctx(), export.ConsumerOf(key), int64(len(body)), func(from, to int64) error {
 		_, err := c.w.Write(body[from:to])
 		return err
 	}) // it fails only if the client has gone

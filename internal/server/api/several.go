@@ -19,11 +19,11 @@ func (s *server) sendBatch(c *call, e *meta.Export, file *export.File) error {
 	if err != nil {
 		return err
 	}
-	consent, err := consentOf(c, e)
+	accept, err := acceptOf(c, e)
 	if err != nil {
 		return err
 	}
-	if consent == nil || consent.Columns == nil || consent.Columns.Bytes+consent.Stack.Bytes > 0 || c.r.Method == http.MethodHead || c.r.Header.Get("Range") != "" {
+	if accept == nil || accept.Columns == nil || accept.Columns.Bytes+accept.Stack.Bytes > 0 || c.r.Method == http.MethodHead || c.r.Header.Get("Range") != "" {
 		return base.Errorf(base.BadRequest, "%s needs GET and %s: 0, and cannot be resumed; ask for a piece that was cut by itself", piece.BatchParameter, piece.AcceptColumnsHeader)
 	}
 	leave, err := s.admitDownload(c.ctx(), e)
@@ -40,7 +40,7 @@ func (s *server) sendBatch(c *call, e *meta.Export, file *export.File) error {
 		c.w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 		writeHead(c.w, e, selection{}, columnar)
 	})
-	return s.endDownload(e, body, file.SendBatch(ctx, body, offsets, consent.Key, func(bytes int64) { length = bytes }))
+	return s.endDownload(e, body, file.SendBatch(ctx, body, offsets, accept.Key, func(bytes int64) { length = bytes }))
 }
 
 func batchOffsets(c *call, size int64) (offsets []int64, _ error) {

@@ -81,7 +81,7 @@ func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, par
 	go func() {
 		_, err := sink.Write(head)
 		err = errors.Join(err, part.files.Copy(base.WriterFunc(func(p []byte) (int, error) {
-			return len(p), s.Governor.Send(ctx, party, int64(len(p)), func(from, to int64) error {
+			return len(p), s.Governor.Send(ctx, consumer, int64(len(p)), func(from, to int64) error {
 				_, err := sink.Write(p[from:to])
 				return err
 			})
@@ -130,7 +130,7 @@ func (s *Service) takeCopy(ctx context.Context, body io.Reader) error {
 	// Whole steps take fewer turns from the governor, and fewer writes, than the packets do.
 	paced := base.ReaderFunc(func(p []byte) (int, error) {
 		n, err := io.ReadFull(body, p)
-		return n, cmp.Or(err, s.Governor.Wait(ctx, party, time.Duration(n)*governor.SendCost))
+		return n, cmp.Or(err, s.Governor.Wait(ctx, consumer, time.Duration(n)*governor.SendCost))
 	})
 	return s.Host.Adopt(head.Range, head.State, func(files *store.Import) error {
 		for _, size := range head.Sizes {

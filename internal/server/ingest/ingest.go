@@ -31,8 +31,8 @@ import (
 const (
 	// mostUploads is how many parts a node builds at once. Each takes a few megabytes of memory.
 	mostUploads = 128
-	// party gives all loads together the share of one partner.
-	party governor.Party = "loading"
+	// consumer gives all loads together the share of one partner.
+	consumer governor.Consumer = "loading"
 )
 
 // Config is the parts of a node that a [Service] works with.

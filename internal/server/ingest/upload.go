@@ -131,7 +131,7 @@ func (u *upload) add(ctx context.Context, batch int64, rows []byte) error {
 	u.batches++
 	// A batch cannot be taken back, so it goes on if its client hangs up.
 	return u.failIf(contain.Call(func() error {
-		return u.rows.add(rows, func(cost time.Duration) error { return u.Governor.Wait(u.ctx, party, cost) })
+		return u.rows.add(rows, func(cost time.Duration) error { return u.Governor.Wait(u.ctx, consumer, cost) })
 	}))
 }
 

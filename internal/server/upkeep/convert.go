@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// converting is the party that brings ranges to their tables' columns. It has the share of one partner.
-	converting governor.Party = "converting"
+	// converting is the consumer that brings ranges to their tables' columns. It has the share of one partner.
+	converting governor.Consumer = "converting"
 	// convertBytes is how much NDJSON one command converts. The range's writes wait for that, so it is more only while there are none.
 	convertBytes, idleConvertBytes = 32 << 10, 512 << 10
 	// convertCost is a core's time for a kibibyte, on three replicas. A node applies as many commands of other leaders as they do of its own.

@@ -26,7 +26,7 @@ var tokenPattern = regexp.MustCompile(`^[A-Z2-7]{8}$`)
 // No run has to judge whether another is alive, and so a run that was killed delays nobody.
 //
 // Between checks an older run may still write to the part file. That is harmless: a part file only ever holds one export,
-// and both runs write the same bytes at the same offsets. Where they might not, sole.go gives them different files.
+// and both runs write the same bytes at the same offsets. Where they might not, solewriter.go gives them different files.
 type claim struct {
 	paths paths
 	token string

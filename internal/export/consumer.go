@@ -10,26 +10,26 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// PartyOf returns the governor's party to which work for a key is charged.
-func PartyOf(key *meta.Key) governor.Party {
+// ConsumerOf returns the governor's consumer to which work for a key is charged.
+func ConsumerOf(key *meta.Key) governor.Consumer {
 	if key.Role != meta.Partner {
 		return governor.Everyone
 	}
-	return governor.Party("key " + key.Name)
+	return governor.Consumer("key " + key.Name)
 }
 
-// withParty charges the work done under ctx to the export's partner. A key of another role
-// does not stand for one partner, so each of its exports counts as a party of its own.
-func (f *File) withParty(ctx context.Context) context.Context {
-	party := governor.Party(f.export.ID)
+// withConsumer charges the work done under ctx to the export's partner. A key of another role
+// does not stand for one partner, so each of its exports counts as a consumer of its own.
+func (f *File) withConsumer(ctx context.Context) context.Context {
+	consumer := governor.Consumer(f.export.ID)
 	if v, err := f.service.source.View(); err == nil {
 		for _, key := range v.Keys {
 			if key.ID == f.export.Owner && key.Role == meta.Partner {
-				party = PartyOf(&key)
+				consumer = ConsumerOf(&key)
 			}
 		}
 	}
-	return pace.WithParty(f.withRank(ctx), party)
+	return pace.WithConsumer(f.withRank(ctx), consumer)
 }
 
 // withRank lets the work under ctx go ahead of that for longer files.

@@ -14,9 +14,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// Voters are slow to stand in for a lost observer, and have live traffic. So rows that they have sent for a sorted copy are read back from that, and not fetched again.
+// Voters are slow to stand in for a lost observer, and have live traffic. So rows that they have sent for a sorted batch are read back from that, and not fetched again.
 
-// keptPlaces bounds the pieces whose places in sorted copies a node remembers. They are about a terabyte of rows.
+// keptPlaces bounds the pieces whose places in sorted batches a node remembers. They are about a terabyte of rows.
 const keptPlaces = 256 << 10
 
 // pieceAt names the rows of a table's piece.
@@ -25,22 +25,22 @@ type pieceAt struct {
 	span base.Span
 }
 
-// placeInCopy is the numbers that a piece's rows have in a sorted copy.
-type placeInCopy struct {
-	copyID
+// rowNumbers is the numbers that a piece's rows have in a sorted batch.
+type rowNumbers struct {
+	sortedID
 	first, end int64
 }
 
-// notePlaces remembers where a batch's pieces are in its copy.
-func (s *Supplier) notePlaces(in copyID, from batch) {
+// notePlaces remembers where a batch's pieces are once it is sorted.
+func (s *Supplier) notePlaces(in sortedID, from batch) {
 	for p := range from.pieces {
 		first, end := from.numbers(p.Span)
-		s.places.Add(pieceAt{in.ts, p.Span}, placeInCopy{in, first, end})
+		s.places.Add(pieceAt{in.ts, p.Span}, rowNumbers{in, first, end})
 	}
 }
 
-// recall answers a request for a replica from a sorted copy at its section's home, if the best replica is a voter and there is such a copy.
-func (s *Supplier) recall(ctx context.Context, best meta.Node, req piece.Request, b *piece.Buffer) (res piece.Result, ok bool) {
+// askSortedBatch answers a request for a replica from a sorted batch at its section's home, if the best replica is a voter and that home has one.
+func (s *Supplier) askSortedBatch(ctx context.Context, best meta.Node, req piece.Request, b *piece.Buffer) (res piece.Result, ok bool) {
 	plain := req.Round == 0 && req.From == req.Span.Start && req.Offer.TS == 0 && req.Since == 0 && !req.Divide && !req.Unconverted
 	if !plain || !s.standsIn(best) {
 		return res, false
@@ -52,7 +52,7 @@ func (s *Supplier) recall(ctx context.Context, best meta.Node, req piece.Request
 	if home := s.sectionHome(s.sectionAround(ctx, v, req)); home.ID == s.source.Self() {
 		res, err = s.readBack(ctx, req, b)
 	} else {
-		res, err = s.peers.call(ctx, home, recallPath, req, b)
+		res, err = s.peers.call(ctx, home, readBackPath, req, b)
 	}
 	if ok = err == nil && res.Stored; ok && !req.Stored {
 		res, err = s.renderer.RenderStored(ctx, req, res.End, b)
@@ -71,7 +71,7 @@ func (s *Supplier) sectionAround(ctx context.Context, v *meta.View, req piece.Re
 	return req.Span
 }
 
-// readBack puts a piece's stored rows into b. The result is zero if no sorted copy has them.
+// readBack puts a piece's stored rows into b. The result is zero if no sorted batch has them.
 func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	at, known := s.places.Get(pieceAt{req.TS, req.Span})
 	if !known {
@@ -95,7 +95,7 @@ func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buf
 		return nil
 	})
 	if err == nil {
-		err = s.pacer.Wait(ctx, pace.Sifting, len(b.Rows))
+		err = s.pacer.Wait(ctx, pace.Filtering, len(b.Rows))
 	}
 	return piece.Result{End: req.Span.End, Stored: true, RowSum: piece.IndexSum(0, b.Rows)}, err
 }

@@ -16,25 +16,25 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// A node remembers so many directories of sorted copies, of up to so many bytes. A small slice's own rows in a copy are often shorter than its directory.
+// A node remembers so many directories of sorted batches, of up to so many bytes. A small slice's own rows in a sorted batch are often shorter than its directory.
 const keptDirectories, keptDirectoryBytes = 1024, 32 << 10
 
-// copyID names a sorted copy.
-type copyID struct {
+// sortedID names a sorted batch.
+type sortedID struct {
 	ts    base.Timestamp
 	span  base.Span
 	order string
 }
 
-func (id copyID) request() piece.Request {
+func (id sortedID) request() piece.Request {
 	return piece.Request{TS: id.ts, Span: id.span, SortedBy: id.order}
 }
 
 var spareReaders = sync.Pool{New: func() any { return new(sorted.Reader) }}
 
-// sift yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
+// filterBatch yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
 // First it says about how long they will be. It may take a core, which the caller leaves.
-func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, expect func(bytes int), yield func(schema.Row) error) error {
+func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, expect func(bytes int), yield func(schema.Row) error) error {
 	b := new(piece.Buffer)
 	defer func() { piece.SpareFrames.Put(b.Frames) }()
 	if err := s.loadBins(ctx, req, recipe, from, core, b); err != nil {
@@ -42,11 +42,11 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 	}
 	reader := spareReaders.Get().(*sorted.Reader)
 	defer spareReaders.Put(reader)
-	sieve, sifting, asked := recipe.NewSieve(), s.pacer.NewMeter(pace.Sifting), req.Rest()
+	filter, filtering, asked := recipe.NewFilter(), s.pacer.NewMeter(pace.Filtering), req.Rest()
 	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
 	length := 0
 	keep := func(row schema.Row) (bool, error) {
-		kept := sieve.Passes(row)
+		kept := filter.Passes(row)
 		if kept && !all {
 			key = recipe.Source().AppendKey(key[:piece.TableKeyLen], row)
 			kept = string(asked.Start) <= string(key) && string(key) < string(asked.End)
@@ -54,9 +54,9 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 		if kept {
 			length += len(row) + binary.MaxVarintLen16
 		}
-		return kept, sifting.Add(ctx, len(row))
+		return kept, filtering.Add(ctx, len(row))
 	}
-	changes := netter{sieve: sieve, yield: yield}
+	changes := changeMerger{filter: filter, yield: yield}
 	project := func(row schema.Row) error {
 		if length > 0 {
 			expect(length)
@@ -65,18 +65,18 @@ func (s *Supplier) sift(ctx context.Context, req piece.Request, recipe *Recipe, 
 		if recipe.since != 0 {
 			return changes.add(row)
 		}
-		return yield(sieve.Project(row))
+		return yield(filter.Project(row))
 	}
 	if err := reader.Read(b.Frames, keep, project); err != nil {
 		return err
 	}
-	return errors.Join(changes.finishKey(nil), sifting.Finish(ctx))
+	return errors.Join(changes.finishKey(nil), filtering.Finish(ctx))
 }
 
-// Sifting up to briefBytes takes about a millisecond. It goes on without a core after briefWait, since scans that wait for a slow disk may hold them all.
+// Filtering up to briefBytes takes about a millisecond. It goes on without a core after briefWait, since scans that wait for a slow disk may hold them all.
 const briefBytes, briefWait = 64 << 10, time.Second
 
-// awaitCore waits for a core on which to sift some bins.
+// awaitCore waits for a core on which to filter some bins.
 func (s *Supplier) awaitCore(ctx context.Context, core *place, bins patch.Layout) error {
 	var length int64
 	for _, some := range bins {
@@ -91,7 +91,7 @@ func (s *Supplier) awaitCore(ctx context.Context, core *place, bins patch.Layout
 	return context.Cause(ctx)
 }
 
-// loadBins puts into b those bins of a batch's sorted copy that may have a request's rows. It makes the copy if the cache lacks it.
+// loadBins puts into b those bins of a sorted batch that may have a request's rows. It sorts the batch if the cache lacks it.
 func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, b *piece.Buffer) error {
 	spans := recipe.sortKeys
 	if recipe.order == nil {
@@ -100,7 +100,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		}
 	}
 	first, end := from.numbers(req.Rest())
-	id := copyID{req.TS, from.Span, recipe.orderName}
+	id := sortedID{req.TS, from.Span, recipe.orderName}
 	known, _ := s.directories.Get(id)
 	pick := func(directory []byte) (patch.Layout, error) {
 		if !bytes.Equal(directory, known.Encoded) {

@@ -11,17 +11,17 @@ import (
 // sendBytes is the most that goes to a client in one write.
 const sendBytes = governor.MaxWrite
 
-// slicer turns frames into what a client is sent: the bytes from offset up to end, a slice at a time.
-type slicer struct {
+// cutter turns frames into what a client is sent: the bytes from offset up to end, a portion at a time.
+type cutter struct {
 	unpacker    *unpacker // nil for the frames of parts, which hold their bytes as they are
 	offset, end int64
-	scratch     *sliceBuffers
-	unpacked    int // bytes that were decompressed for the last slice
+	scratch     *portionBuffers
+	unpacked    int // bytes that were decompressed for the last portion
 }
 
-type sliceBuffers struct{ plain, out []byte }
+type portionBuffers struct{ plain, out []byte }
 
-var spareSlices = sync.Pool{New: func() any { return new(sliceBuffers) }}
+var sparePortions = sync.Pool{New: func() any { return new(portionBuffers) }}
 
 // cursor is a place in a piece, between two frames.
 type cursor struct {
@@ -29,15 +29,15 @@ type cursor struct {
 	at     int64 // the offset of unread's first byte
 }
 
-func newSlicer(u *unpacker, start, end int64) slicer {
-	return slicer{unpacker: u, offset: start, end: end, scratch: spareSlices.Get().(*sliceBuffers)}
+func newCutter(u *unpacker, start, end int64) cutter {
+	return cutter{unpacker: u, offset: start, end: end, scratch: sparePortions.Get().(*portionBuffers)}
 }
 
-func (s *slicer) close() { spareSlices.Put(s.scratch) }
+func (s *cutter) close() { sparePortions.Put(s.scratch) }
 
 // next returns the bytes at s.offset, as far as c has them, and moves both past them.
 // If compress is set they come as zstd frames. They are valid until the next call.
-func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
+func (s *cutter) next(c *cursor, compress bool) (out []byte, err error) {
 	out, s.unpacked = s.scratch.out[:0], 0
 	for len(c.unread) > 0 && s.offset < s.end {
 		frame, plainLen, rest := c.unread.Cut()
@@ -61,8 +61,8 @@ func (s *slicer) next(c *cursor, compress bool) (out []byte, err error) {
 	return out, nil
 }
 
-// nextUnopened does what [slicer.next] does when the client takes the frames as they are, so that offsets count the frames' bytes, headers included.
-func (s *slicer) nextUnopened(c cursor) []byte {
+// nextUnopened does what [cutter.next] does when the client takes the frames as they are, so that offsets count the frames' bytes, headers included.
+func (s *cutter) nextUnopened(c cursor) []byte {
 	rest := c.unread[s.offset-c.at : s.end-c.at]
 	s.scratch.out = append(s.scratch.out[:0], rest[:min(len(rest), sendBytes)]...)
 	s.offset += int64(len(s.scratch.out))
@@ -70,7 +70,7 @@ func (s *slicer) nextUnopened(c cursor) []byte {
 }
 
 // extract appends part of a frame to out. A whole frame is not compressed again.
-func (s *slicer) extract(out, frame []byte, plainLen int64, part patch.Stretch, compress bool) (_ []byte, err error) {
+func (s *cutter) extract(out, frame []byte, plainLen int64, part patch.Stretch, compress bool) (_ []byte, err error) {
 	if s.unpacker == nil {
 		return append(out, frame[part.Start:part.End]...), nil
 	}

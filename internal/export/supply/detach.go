@@ -20,8 +20,8 @@ const wantedEvery = 200 * time.Millisecond
 
 var errUnwanted = errors.New("no export needs the piece any more")
 
-// outlast returns a context for work on a piece. Once the caller's has ended, it lasts for as long as some export may read the piece.
-func (s *Supplier) outlast(caller context.Context, req piece.Request) (_ context.Context, end func()) {
+// detach returns a context for work on a piece. Once the caller's has ended, it lasts for as long as some export may read the piece.
+func (s *Supplier) detach(caller context.Context, req piece.Request) (_ context.Context, end func()) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(caller))
 	stop := context.AfterFunc(caller, func() {
 		for s.wanted(req) {
@@ -51,10 +51,10 @@ func (s *Supplier) wanted(req piece.Request) bool {
 	return err != nil || !v.Released(req.TS, req.Span) && v.FindServed(reads) != nil
 }
 
-// lasting makes a fill outlast its caller's context. It still runs on the caller's goroutine, and in the caller's buffer, which bounds how many there are.
-func (s *Supplier) lasting(fill cache.FillFunc) cache.FillFunc {
+// detached makes a fill outlast its caller's context. It still runs on the caller's goroutine, and in the caller's buffer, which bounds how many there are.
+func (s *Supplier) detached(fill cache.FillFunc) cache.FillFunc {
 	return func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
-		ctx, end := s.outlast(ctx, req)
+		ctx, end := s.detach(ctx, req)
 		defer end()
 		inBuffer, err := contain.Value(func() (*piece.Contents, error) { return fill(ctx, req, b) })
 		s.logPanic(err)
