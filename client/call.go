@@ -259,7 +259,7 @@ func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *n
 }
 
 // request builds an attempt. It sets no GetBody: with one, net/http would resend the request
-// itself, and a later failure to connect would hide that the first copy had gone out.
+// itself, and a later failure to connect would hide that the first send had gone out.
 func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request {
 	path, _ := url.PathUnescape(call.path) // it was escaped by this package
 	req := http.Request{

@@ -13,7 +13,7 @@ import (
 // freshReading is how long a reading is good enough to date an admin's change, which is compared with the times of other changes.
 const freshReading = 10 * time.Second
 
-// clusterClock follows the cluster's time, by which each attempt at a change is dated. A copy that is held up
+// clusterClock follows the cluster's time, by which each attempt at a change is dated. A duplicate that is held up
 // on its way is then refused. If the clock drifts, a node says so with its next answer or refusal.
 type clusterClock struct{ last atomic.Pointer[reading] }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
-func TestEveryCopyOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
+func TestEveryDuplicateOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
 	for name, change := range map[string]func(*testing.T, *client.Client){
 		"delete table":    func(t *testing.T, c *client.Client) { _ = c.DeleteTable(t.Context(), "x") },
 		"delete key":      func(t *testing.T, c *client.Client) { _ = c.DeleteKey(t.Context(), "x") },
@@ -26,7 +26,7 @@ func TestEveryCopyOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
 			fake.Simulate(t, func(t *testing.T) {
 				cluster, born := fake.New(t, 1), boottime.Now()-time.Hour
 				var mu sync.Mutex
-				copies := map[string]int{}
+				duplicates := map[string]int{}
 				cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
 					now := base.Time(boottime.Now() - born)
 					if r.Method == http.MethodGet {
@@ -35,11 +35,11 @@ func TestEveryCopyOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
 						return
 					}
 					if sent, _ := base.ParseTime(r.Header.Get(base.SentHeader)); sent < base.Time(time.Hour) || sent > now {
-						t.Errorf("at %d, a copy says that it was sent at %d", now, sent)
+						t.Errorf("at %d, a duplicate says that it was sent at %d", now, sent)
 					}
 					mu.Lock()
 					defer mu.Unlock()
-					copies[r.Header.Get("Idempotency-Key")]++
+					duplicates[r.Header.Get("Idempotency-Key")]++
 					fake.Refuse(w, base.Errorf(base.OutcomeUnknown, "perhaps"))
 				})
 				c := cluster.Client(t, client.Config{})
@@ -47,8 +47,8 @@ func TestEveryCopyOfAChangeHasOneIDAndTheClustersTime(t *testing.T) {
 				change(t, c)
 				mu.Lock()
 				defer mu.Unlock()
-				must.Equal(t, "the ids of two calls", len(copies), 2)
-				for id, count := range copies {
+				must.Equal(t, "the ids of two calls", len(duplicates), 2)
+				for id, count := range duplicates {
 					must.Equal(t, "an id that was repeated", id != "" && count > 1, true)
 				}
 			})

@@ -14,7 +14,7 @@ import (
 // commitRepeatLimit is how long the first call repeats a commit. It leaves its caller a minute in which to settle it.
 const commitRepeatLimit = base.RepeatWindow - time.Minute
 
-var errTooLate = errors.New("a repeat so long after the first copy could be applied twice")
+var errTooLate = errors.New("a repeat so long after the first send could be applied twice")
 
 // doubts has the transactions that calls are committing, and those that they have left in doubt.
 // None is forgotten until it is settled, since the next call would then be taken for the first.

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func TestACallThatSettlesACommitCountsFromItsFirstCopy(t *testing.T) {
+func TestACallThatSettlesACommitCountsFromItsFirstSend(t *testing.T) {
 	t.Parallel()
 	cluster := fake.New(t, 1)
 	first, giveUp := context.WithCancel(t.Context())
@@ -52,7 +52,7 @@ func TestACallThatSettlesACommitCountsFromItsFirstCopy(t *testing.T) {
 	must.Equal(t, "the transactions that are remembered", c.Doubts(), 0)
 }
 
-func TestACallThatOverlapsTheFirstCountsFromItsFirstCopy(t *testing.T) {
+func TestACallThatOverlapsTheFirstCountsFromItsFirstSend(t *testing.T) {
 	t.Parallel()
 	cluster := fake.New(t, 1)
 	arrived := make(chan struct{})
@@ -99,7 +99,7 @@ func TestNoRepeatDeniesACommitThatIsInDoubt(t *testing.T) {
 	})
 }
 
-// Every copy of the transaction is refused for the size of the rows that it replaces, and the first refusal is lost.
+// Every duplicate of the transaction is refused for the size of the rows that it replaces, and the first refusal is lost.
 func TestATransactionThatIsTooLargeSettlesAfterALostAnswer(t *testing.T) {
 	fake.Simulate(t, func(t *testing.T) {
 		cluster := fake.New(t, 1)

@@ -27,8 +27,8 @@ const (
 	// A connection is replaced once it has brought nothing for stallTime and so many round trips, however well its node is.
 	stallTime, stallRoundTrips = 2 * time.Second, 4
 	watchEvery                 = 50 * time.Millisecond
-	// maxBadCopies is how often a piece may arrive whole but wrong before the download fails.
-	maxBadCopies = 3
+	// maxBadAnswers is how often a piece may arrive whole but wrong before the download fails.
+	maxBadAnswers = 3
 	// maxAbsences bounds how often a fetch goes back to a piece's own node, in case that node keeps coming and going.
 	maxAbsences = 3
 	// maxFruitless is how many compressed answers in a row may bring nothing usable before plain bytes are asked for.
@@ -58,8 +58,8 @@ var (
 	}()
 )
 
-// cargo is what differs between fetching a piece and fetching a span of a part.
-type cargo interface {
+// payload is what differs between fetching a piece and fetching a span of a part.
+type payload interface {
 	// request asks for the bytes that are still missing.
 	request(context.Context, *node) *http.Request
 	// isAnswer tells those bytes from a refusal, and from a proxy's own page.
@@ -70,7 +70,7 @@ type cargo interface {
 	finish() bool
 }
 
-func (f *fetch) cargo() cargo {
+func (f *fetch) payload() payload {
 	if f.span != nil {
 		return f.span
 	}
@@ -99,7 +99,7 @@ type fetch struct {
 	packed packed        // the bytes so far, if they come as columns
 	frames *[]byte       // from wireBuffers: f.data as zstd, if that is wanted and came in one answer
 	check  *digest.Check // has seen some of the piece while that was decoded, unless it is nil
-	// unpatched is set once a stack has been given up, or a copy was bad. The piece is then asked for
+	// unpatched is set once a stack has been given up, or an answer was bad. The piece is then asked for
 	// as its own text, which also makes the node check its cache.
 	unpatched bool
 	// fruitless counts the compressed answers in a row that were cut within their first zstd block, of which nothing can be kept.
@@ -134,7 +134,7 @@ func (f *fetch) run(ctx context.Context) error {
 	return f.askUntilWhole(ctx)
 }
 
-// land tells the download that the piece needs no more of the network, unless it turns out to be a bad copy.
+// land tells the download that the piece needs no more of the network, unless it turns out to be a bad answer.
 func (f *fetch) land() {
 	if !f.landed {
 		f.landed = true
@@ -160,12 +160,12 @@ func (f *fetch) makeRoom() {
 func (f *fetch) askUntilWhole(ctx context.Context) error {
 	retry := f.client.newRetrier()
 	retry.failed = f.pace.slowNodes()
-	for badCopies, excused := 0, false; ; {
+	for badAnswers, excused := 0, false; ; {
 		if f.shape.Patched() && !f.takesPatches() {
 			f.restart()
 		}
 		n, had, fetched, path := f.pick(&retry), f.arrived(), f.fetched.Load(), f.path.Load()
-		fail := f.attempt(ctx, n, &retry, f.cargo().request, f.cargo().receive)
+		fail := f.attempt(ctx, n, &retry, f.payload().request, f.payload().receive)
 		if fail == nil {
 			f.pace.record(n, f.took)
 		}
@@ -176,12 +176,12 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 		// A dropped link is not the node's fault, and any other node would have to get the piece from that one.
 		dropped := linkDropped(ctx, fail)
 		switch got := int64(len(*f.data)); {
-		case got == f.length() && f.cargo().finish():
+		case got == f.length() && f.payload().finish():
 			return nil
 		case got >= f.length() || fail == nil:
 			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length, checksum and digest",
 				n.url, f.Bytes, f.Offset, f.export.ID)
-			if badCopies++; badCopies == maxBadCopies {
+			if badAnswers++; badAnswers == maxBadAnswers {
 				return err
 			}
 			f.restart()
@@ -295,7 +295,7 @@ func (f *fetch) attempt(
 	resp, fail := f.client.roundTrip(n, req)
 	if fail == nil {
 		defer resp.Body.Close()
-		if !f.cargo().isAnswer(resp) {
+		if !f.payload().isAnswer(resp) {
 			fail := refusal(n, resp)
 			fail.disowned = fail.disowned || fail.code == Forbidden
 			return fail

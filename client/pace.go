@@ -60,7 +60,7 @@ type assignment struct {
 // choose picks the node to ask for a piece.
 //
 // Pieces are written in order, so if each had to come from its home, the slowest node would set every partner's
-// pace. All partners have the same second choice for a piece, so its home sends that node only one copy.
+// pace. All partners have the same second choice for a piece, so its home sends it to that node only once.
 func (p *pace) choose(home, second *node) *assignment {
 	p.mu.Lock()
 	defer p.mu.Unlock()

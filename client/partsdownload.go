@@ -52,7 +52,7 @@ func (c *Client) DownloadParts(ctx context.Context, export Export, opts PartsOpt
 			failures = 1
 		}
 		// The parts' URLs change with the cluster's secret, and a new pass lists them again.
-		if !errors.Is(err, errBadPart) && CodeOf(err) != Forbidden || failures == maxBadCopies {
+		if !errors.Is(err, errBadPart) && CodeOf(err) != Forbidden || failures == maxBadAnswers {
 			return err
 		}
 	}
@@ -142,7 +142,7 @@ func spanBytes(roundTrip time.Duration, before int64) int64 {
 	return min(max(byLink, before/spanShare, leastStripeBytes), maxSpanBytes)
 }
 
-// span is the [cargo] of a fetch that gets some bytes of a part.
+// span is the [payload] of a fetch that gets some bytes of a part.
 type span struct {
 	fetch  *fetch
 	part   Part

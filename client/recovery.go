@@ -27,11 +27,11 @@ type KeySpan struct {
 // LostRange is some keys whose last writes may be lost.
 type LostRange struct {
 	KeySpan
-	// Sources are the nodes whose copies it is rebuilt from, the best first.
+	// Sources are the nodes whose replicas it is rebuilt from, the best first.
 	Sources []uint32 `json:"sources"`
-	// Empty has the keys of which no copy is left.
+	// Empty has the keys of which no replica is left.
 	Empty []KeySpan `json:"empty"`
-	// Unreadable has the keys that a bad block hides in the best copy. Any row there may be missing or out of date.
+	// Unreadable has the keys that a bad block hides in the best replica. Any row there may be missing or out of date.
 	Unreadable []KeySpan `json:"unreadable"`
 
 	// These are set once its plan has begun. Done says that it serves again.
@@ -42,7 +42,7 @@ type LostRange struct {
 func recoveryPath(table string) string { return tablePath(table) + "/recovery" }
 
 // PlanRecovery finds the ranges of a table that are lost for good, and changes nothing. It fails with [InUse] while
-// a node that may have a copy is down, and has been neither given up nor silent for as long as the nodes' --dead-after.
+// a node that may have a replica is down, and has been neither given up nor silent for as long as the nodes' --dead-after.
 func (c *Client) PlanRecovery(ctx context.Context, table string) (Recovery, error) {
 	return get[Recovery](ctx, c, recoveryPath(table), "")
 }

@@ -42,11 +42,11 @@ type places struct {
 	used    int
 	wanted  map[rangeName]int // by the commits that have a place, or wait for one
 	held    map[rangeName]int
-	waiting map[rangeName]*list.List // of *seat, oldest first
+	waiting map[rangeName]*list.List // of *ticket, oldest first
 }
 
-// seat is a commit's place, or its wait for one.
-type seat struct {
+// ticket is a commit's place, or its wait for one.
+type ticket struct {
 	among   *places
 	ranges  []rangeName
 	against rangeName     // zero if none is known, and it then needs only a free place
@@ -71,8 +71,8 @@ func adjust(counts map[rangeName]int, by int, names ...rangeName) {
 }
 
 // ask returns a place, which may have yet to be given. While there are plenty, it does not work out the commit's ranges.
-func (p *places) ask(began time.Time, ranges func() []rangeName) *seat {
-	me := &seat{among: p, began: began}
+func (p *places) ask(began time.Time, ranges func() []rangeName) *ticket {
+	me := &ticket{among: p, began: began}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.held == nil {
@@ -103,18 +103,18 @@ func (p *places) ask(began time.Time, ranges func() []rangeName) *seat {
 }
 
 // joinByAge searches from both ends, since a new commit belongs near the back and a repeat near the front.
-func (me *seat) joinByAge(line *list.List) *list.Element {
+func (me *ticket) joinByAge(line *list.List) *list.Element {
 	for front, back := line.Front(), line.Back(); front != nil; front, back = front.Next(), back.Prev() {
-		if !me.began.Before(back.Value.(*seat).began) {
+		if !me.began.Before(back.Value.(*ticket).began) {
 			return line.InsertAfter(me, back)
-		} else if me.began.Before(front.Value.(*seat).began) {
+		} else if me.began.Before(front.Value.(*ticket).began) {
 			return line.InsertBefore(me, front)
 		}
 	}
 	return line.PushBack(me)
 }
 
-func (p *places) dequeue(w *seat) {
+func (p *places) dequeue(w *ticket) {
 	line := p.waiting[w.against]
 	if line.Remove(w.queued); line.Len() == 0 {
 		delete(p.waiting, w.against)
@@ -123,9 +123,9 @@ func (p *places) dequeue(w *seat) {
 }
 
 // next returns the oldest waiting commit that may have a place, or nil.
-func (p *places) next() (oldest *seat) {
+func (p *places) next() (oldest *ticket) {
 	for name, line := range p.waiting {
-		if first := line.Front().Value.(*seat); (oldest == nil || first.began.Before(oldest.began)) && p.allows(name) {
+		if first := line.Front().Value.(*ticket); (oldest == nil || first.began.Before(oldest.began)) && p.allows(name) {
 			oldest = first
 		}
 	}
@@ -133,7 +133,7 @@ func (p *places) next() (oldest *seat) {
 }
 
 // leave gives a place back, or ends the wait for it.
-func (me *seat) leave() {
+func (me *ticket) leave() {
 	p := me.among
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -153,7 +153,7 @@ func (me *seat) leave() {
 
 // enter waits for a place, which the caller must leave. It returns nil at until, or once too little of ctx is left for a commit.
 // In a standing queue every commit would otherwise be sent just before its deadline, and none would be answered in time.
-func (r *commitRoom) enter(ctx context.Context, streamed bool, ranges func() []rangeName, began, until time.Time) *seat {
+func (r *commitRoom) enter(ctx context.Context, streamed bool, ranges func() []rangeName, began, until time.Time) *ticket {
 	among := &r.plain
 	if streamed {
 		among = &r.streamed

@@ -107,7 +107,7 @@ func TestRangesThatAreStuckLeavePlacesForOthers(t *testing.T) {
 		}
 	}
 	p := &newCommitRoom().streamed
-	var stuck []*seat
+	var stuck []*ticket
 	for _, start := range []string{"x", "y"} {
 		for i := range 1000 {
 			stuck = append(stuck, p.ask(time.Unix(int64(len(stuck)), 0), in(string(rune('a'+i%10)), start)))
@@ -142,12 +142,12 @@ func TestAStallSaysNothingOfHowLongCommitsTake(t *testing.T) {
 }
 
 func TestARepeatKeepsItsAgeInTheQueue(t *testing.T) {
-	p, seats := &places{size: 1}, map[int64]*seat{}
+	p, tickets := &places{size: 1}, map[int64]*ticket{}
 	for _, began := range []int64{0, 5, 6, 8, 1, 3, 7, 2, 4} {
-		seats[began] = p.ask(time.Unix(began, 0), func() []rangeName { return nil })
+		tickets[began] = p.ask(time.Unix(began, 0), func() []rangeName { return nil })
 	}
-	for began := range int64(len(seats)) {
-		must.Equal(t, "the oldest still waits", seats[began].queued != nil, false)
-		seats[began].leave()
+	for began := range int64(len(tickets)) {
+		must.Equal(t, "the oldest still waits", tickets[began].queued != nil, false)
+		tickets[began].leave()
 	}
 }

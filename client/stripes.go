@@ -51,7 +51,7 @@ func (f *fetch) receiveStriped(tag piece.Tag, body *watchedBody) error {
 		n, err := body.Read(frames[at:end])
 		at += n
 		if *p.frames = frames[:at]; err == io.EOF { //nolint:errorlint // a wrapped one is a dropped link
-			return nil // if that is too soon, it is a bad copy
+			return nil // if that is too soon, it is a bad answer
 		} else if err != nil && at < end {
 			return err
 		}

@@ -16,7 +16,7 @@ A replica is retired if its *first* key lies in a recovered range of a later gen
 
 ## The model
 
-`recovery.TestNoOrderOfEventsLosesTheBestCopyOrLeavesTwoGroups` visits 73,261 states: two old members that may return, a survivor, a spare node, restarts, and up to two recoveries. It has one key, and so no splits. Each of five rules is needed:
+`recovery.TestNoOrderOfEventsLosesTheBestReplicaOrLeavesTwoGroups` visits 73,261 states: two old members that may return, a survivor, a spare node, restarts, and up to two recoveries. It has one key, and so no splits. Each of five rules is needed:
 
 | Without this rule | The model finds |
 |---|---|

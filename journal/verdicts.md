@@ -87,7 +87,7 @@ With uniform keys it costs 7% of the median, and CPU went from 3.05 to 3.14 core
 | 72,000 | 1.6 to 1.7 | 3 to 7 ms |
 | 287,000 | 1.9 | 13 ms, and it then fell behind at 267,000 |
 
-The cost follows the 24,000 requests a second, and hardly the commits. The state machine takes 1.8 µs for each (`BenchmarkHearing`). So the ceiling there was about 270,000 a second, and 96 real links would cost more system calls than these 16.
+The cost follows the 24,000 requests a second, and hardly the commits. The state machine takes 1.8 µs for each (`BenchmarkVerdictBatch`). So the ceiling there was about 270,000 a second, and 96 real links would cost more system calls than these 16.
 By the encoding, a commit puts about 60 bytes in the log, which is 4 MB a second at 70,000. Sending an inquiry with the same node's pleas would halve the requests, and was not built.
 
 In the fault suite, killing the meta leader held writes up for 0.70 s. We did not measure whether a large command of the catalog delays commits more than it delayed timestamps. They now queue behind it in the log.

@@ -9,6 +9,6 @@ It would then be applied twice, or be denied with `ConditionFailed`. A call that
 
 **Fix.** All calls for one transaction share one record, from the first call's start until it is settled, or until they have all ended with nothing sent. While that record stands, every error that settles nothing is an unknown outcome.
 
-**Test.** `client.TestACallThatSettlesACommitCountsFromItsFirstCopy`, `client.TestACallThatOverlapsTheFirstCountsFromItsFirstCopy` and `client.TestNoRepeatDeniesACommitThatIsInDoubt`.
+**Test.** `client.TestACallThatSettlesACommitCountsFromItsFirstSend`, `client.TestACallThatOverlapsTheFirstCountsFromItsFirstSend` and `client.TestNoRepeatDeniesACommitThatIsInDoubt`.
 
 **Cost.** About 200 bytes for each commit that is never settled, for the life of the client. Any bound on that would bring the bug back. Each commit also hashes its body.

@@ -12,7 +12,7 @@
 
 Adding the header made `net/http` resend DELETEs by itself, since it takes any request that has an `Idempotency-Key` and no body to be safe to replay. The client would have seen only the second copy's refusal, and reported that nothing changed. `client.TestCallsThatCannotBeRepeated` caught it. Such a request has an empty body that cannot be rewound.
 
-**Test.** `client.TestEveryCopyOfAChangeHasOneIDAndTheClustersTime`, `api.TestOnlyCopiesOfOneAdminRequestShareAnID` and `TestARepeatedOrHeldDeleteSparesTheNextTable`.
+**Test.** `client.TestEveryDuplicateOfAChangeHasOneIDAndTheClustersTime`, `api.TestOnlyDuplicatesOfOneAdminRequestShareAnID` and `TestARepeatedOrHeldDeleteSparesTheNextTable`.
 
 **What is left.** The last release's client sends no id, so it keeps this bug until it is upgraded.
 

@@ -20,7 +20,7 @@ At first only a deletion with no id was asked for again. A model-run test then l
 We also tried having the node send `100 Continue` first, so that the proxy would find its client gone. With a stand-in for the node, that exposed 5 held copies of 5 behind HAProxy 2.6.
 But nginx 1.22, set up as in the released manual but without TLS, took it for the final answer, and both curl and Python timed out.
 
-**Test.** `meta.TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain`, `meta.TestAnIDDoesNotShowThatADeletionWasNotHeld`, `TestABareDeleteThatAProxyHeldSparesTheNextTable`, `meta.TestAHeldCopyUndoesNothingThatCameAfterIt`, `TestARepeatedOrHeldDeleteSparesTheNextTable`, and `TestTheDocumentedProxyConfigurationsWork`, which pauses each proxy.
+**Test.** `meta.TestABareDeletionThatAProxyMayHaveHeldMustBeSentAgain`, `meta.TestAnIDDoesNotShowThatADeletionWasNotHeld`, `TestABareDeleteThatAProxyHeldSparesTheNextTable`, `meta.TestAHeldDuplicateUndoesNothingThatCameAfterIt`, `TestARepeatedOrHeldDeleteSparesTheNextTable`, and `TestTheDocumentedProxyConfigurationsWork`, which pauses each proxy.
 
 **What is left.** A held bare copy is still applied if its name had never been deleted, if the successor is over an hour old, if the other deletion came the same way, or if the proxy rewrites `Host` to the node's own address and adds no header.
 So is one that a second proxy delivers within ten minutes of the first. [A repeat](bare-delete-repeats.md) cannot be stopped at all.

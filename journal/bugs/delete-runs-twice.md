@@ -9,7 +9,7 @@
 **Fix.** Every admin's change carries an [id, a key and a date](../at-most-once.md), and the meta group keeps its result. The leader looks for that result before anything else can refuse the repeat, such as too few nodes being up.
 A deposed leader says whether it had begun. If any copy may have been applied and no result comes, the answer is 504, and the audit line is written with `"outcome":"unknown"`. Creating and deleting an export follow that rule too.
 
-**Test.** `TestADeletionIsNotMadeAgainAtTheNextMetaLeader`, `meta.TestARepeatGetsTheFirstResultHoweverLate`, `meta.TestARefusalStandsIfAnotherCopyMayFollow`, `control.TestAChangeThatMayHaveBeenMadeIsNotCalledRefused` and `api.TestAChangeThatMayHaveBeenMadeIsAudited`. The first uses a key, because [a table's name](recreated-table-stale-node.md) is not free until that wait is over.
+**Test.** `TestADeletionIsNotMadeAgainAtTheNextMetaLeader`, `meta.TestARepeatGetsTheFirstResultHoweverLate`, `meta.TestARefusalStandsIfAnotherDuplicateMayFollow`, `control.TestAChangeThatMayHaveBeenMadeIsNotCalledRefused` and `api.TestAChangeThatMayHaveBeenMadeIsAudited`. The first uses a key, because [a table's name](recreated-table-stale-node.md) is not free until that wait is over.
 
 A node that crashed between the change and its answer still [wrote no audit line](crash-loses-audit-line.md).
 

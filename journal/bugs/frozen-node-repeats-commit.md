@@ -13,6 +13,6 @@ A freeze after that check leaves an attempt whose date is honest, which the rang
 
 **What was weighed.** Setting the node's own clock from the batch would have made it forget its reckoning, which a [doubt about leases](clock-behind-revives-lease.md) may still need. The leader's present time would be fresher than the logged one, but a new leader issues timestamps before it knows that.
 
-**Test.** `txn.TestANodeThatWasFrozenAppliesNoCopyAgain`. On real nodes, the thawed one answered 409 in six runs of six, and every add was applied once.
+**Test.** `txn.TestANodeThatWasFrozenAppliesNoDuplicateAgain`. On real nodes, the thawed one answered 409 in six runs of six, and every add was applied once.
 
 **Cost.** A batch's answer is 16 bytes longer. A transaction with an idempotency key that fails its condition waits for the timestamp that it had already asked for.

@@ -8,7 +8,7 @@
 
 **Fix.** The Go client dates each attempt, in a header or in its frame on a stream, and a copy that is over 90 s old is refused. Outcomes of requests that have no date are kept for a day, or for a range's latest 250,000. [At most once](../at-most-once.md) has the reasons.
 
-**Test.** `txn.TestALateCopyIsNotAppliedAgain`, `txn.TestALateCopyThatHasNoDateGetsTheFirstOutcome`, `ranges.TestAnUndatedOutcomeIsKeptForADayAndThenDropped` and `ranges.TestABusyRangeKeepsItsLatestUndatedOutcomes`. Both cases that showed the bug held in runs of 25 minutes.
+**Test.** `txn.TestALateDuplicateIsNotAppliedAgain`, `txn.TestALateCopyThatHasNoDateGetsTheFirstOutcome`, `ranges.TestAnUndatedOutcomeIsKeptForADayAndThenDropped` and `ranges.TestABusyRangeKeepsItsLatestUndatedOutcomes`. Both cases that showed the bug held in runs of 25 minutes.
 
 **What is left.** An undated copy that is held for longer than its outcome is kept [is applied again](undated-late-copy.md).
 

@@ -9,7 +9,7 @@
 **Fix.** The client remembers, for an hour, when each commit that it left in doubt was first sent. A later call for that transaction sends nothing after ten minutes from then, and reports an unknown outcome. The limit is also checked after the wait for room at a node.
 Putting the time in the key would reach other processes, but would refuse a key that an application had made and stored long before its first use.
 
-**Test.** `client.TestACallThatSettlesACommitCountsFromItsFirstCopy`. We first wrote it on the simulated clock, which does not move the clock that counts suspensions.
+**Test.** `client.TestACallThatSettlesACommitCountsFromItsFirstSend`. We first wrote it on the simulated clock, which does not move the clock that counts suspensions.
 
 **What is left.** Another `Client` cannot know of the first call, so the manual tells its caller to set a deadline.
 

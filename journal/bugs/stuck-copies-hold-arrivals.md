@@ -9,7 +9,7 @@
 **Fix.** A move fails at once while its range's last snapshot has failed on a bad block. The newcomer stays a learner, and snapshots are still tried, so the move is finished once one gets through.
 A move that is taken up again counts among a node's three only if it lasts until the next plan, so any number of such ranges leave room for the others.
 
-**Test.** `replica.TestAddingAVoterFailsWhileTheRangeCannotBeCopied` and `placement.TestRangesWhoseCopiesKeepFailingHoldUpNoOthers`. On real nodes, the sound ranges were rebuilt within about 20 s in all three cases.
+**Test.** `replica.TestAddingAVoterFailsWhileTheRangeCannotBeCopied` and `placement.TestRangesWhoseSnapshotsKeepFailingHoldUpNoOthers`. On real nodes, the sound ranges were rebuilt within about 20 s in all three cases.
 
 **Cost.** After moves have failed, a node may be sent three more replicas at a time than before.
 

@@ -33,7 +33,7 @@ type application struct {
 	now      base.Time
 }
 
-func applicationOf(m *meta.Machine, c meta.Claim, inLobby []applicant) application {
+func applicationOf(m *meta.Machine, c meta.Claim, onWaitlist []applicant) application {
 	a := application{
 		fresh: c.Export == nil || c.Export.Snapshot == "", members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
 	}
@@ -42,7 +42,7 @@ func applicationOf(m *meta.Machine, c meta.Claim, inLobby []applicant) applicati
 		return a
 	}
 	a.newcomer = &applicant{id: c.Export.ID, tables: whole, lease: m.LeaseOf(c.Export)}
-	a.admitted = slices.DeleteFunc(inLobby, func(other applicant) bool {
+	a.admitted = slices.DeleteFunc(onWaitlist, func(other applicant) bool {
 		_, created := m.Granted(other.id)
 		return created || other.id.Stem() == c.Export.ID.Stem()
 	})

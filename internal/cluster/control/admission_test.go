@@ -56,10 +56,10 @@ func TestWhatHoldsAnExportBackDecidesAdmission(t *testing.T) {
 	}
 }
 
-// rush asks for some exports at once, none of which has left the lobby, and returns how many are admitted.
+// rush asks for some exports at once, none of which has left the waitlist, and returns how many are admitted.
 func rush(l *Leader, a application, partners int, lease time.Duration) (admitted int, lastRefusal *base.Error) {
 	for i := range partners {
-		l.lobby.enter(func(others []applicant) *applicant {
+		l.waitlist.enter(func(others []applicant) *applicant {
 			a.newcomer, a.admitted = &applicant{meta.ExportID(fmt.Sprint(i)), []base.TableID{1}, lease}, others
 			if lastRefusal = l.admit(a); lastRefusal != nil {
 				return nil

@@ -39,7 +39,7 @@ type Client struct {
 	lookups    lookups
 	told       atomic.Pointer[toldSilences]
 
-	pleas, inquiries batcher
+	verdicts, inquiries batcher
 
 	timestamps batcher
 }
@@ -82,7 +82,7 @@ func (c *Client) callAfter(ctx context.Context, req *Request, first tried) (Resp
 			case refusal == nil:
 				resp.Repeated = doubt
 				return resp, nil
-			case doubt && (refusal.Code == base.Unavailable || refusal.Code == base.Busy): // these say nothing of another copy
+			case doubt && (refusal.Code == base.Unavailable || refusal.Code == base.Busy): // these say nothing of another duplicate
 				return resp, unknownOutcome(refusal)
 			}
 			return resp, resp.Result.Err
@@ -209,7 +209,7 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 	}
 	if l == nil {
 		respond(Response{Elsewhere: true})
-	} else if !l.tryHear(&req, respond) {
+	} else if !l.tryLogVerdicts(&req, respond) {
 		c.Crew.Go(func() { respond(l.serve(l.ctx, &req)) })
 	}
 }

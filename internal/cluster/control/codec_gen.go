@@ -892,6 +892,76 @@ func (z *Edits) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Footprint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Machine"
+	o = append(o, 0x83, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+	o = msgp.AppendString(o, z.Machine)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	o = msgp.AppendUint64(o, z.Disk)
+	// string "Cores"
+	o = append(o, 0xa5, 0x43, 0x6f, 0x72, 0x65, 0x73)
+	o = msgp.AppendBytes(o, z.Cores)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Footprint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Machine":
+			z.Machine, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
+		case "Disk":
+			z.Disk, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+		case "Cores":
+			z.Cores, bts, err = msgp.ReadBytesBytes(bts, z.Cores)
+			if err != nil {
+				err = msgp.WrapError(err, "Cores")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Footprint) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Cores)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *FoundExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -991,7 +1061,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Seat == nil {
+	if z.Footprint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
@@ -1143,19 +1213,19 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Seat"
 			o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
-			if z.Seat == nil {
+			if z.Footprint == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// map header, size 3
 				// string "Machine"
 				o = append(o, 0x83, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
-				o = msgp.AppendString(o, z.Seat.Machine)
+				o = msgp.AppendString(o, z.Footprint.Machine)
 				// string "Disk"
 				o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
-				o = msgp.AppendUint64(o, z.Seat.Disk)
+				o = msgp.AppendUint64(o, z.Footprint.Disk)
 				// string "Cores"
 				o = append(o, 0xa5, 0x43, 0x6f, 0x72, 0x65, 0x73)
-				o = msgp.AppendBytes(o, z.Seat.Cores)
+				o = msgp.AppendBytes(o, z.Footprint.Cores)
 			}
 		}
 		// string "Activity"
@@ -1424,47 +1494,47 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if err != nil {
 					return
 				}
-				z.Seat = nil
+				z.Footprint = nil
 			} else {
-				if z.Seat == nil {
-					z.Seat = new(Seat)
+				if z.Footprint == nil {
+					z.Footprint = new(Footprint)
 				}
 				var zb0008 uint32
 				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Seat")
+					err = msgp.WrapError(err, "Footprint")
 					return
 				}
 				for zb0008 > 0 {
 					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Seat")
+						err = msgp.WrapError(err, "Footprint")
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Machine":
-						z.Seat.Machine, bts, err = msgp.ReadStringBytes(bts)
+						z.Footprint.Machine, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Seat", "Machine")
+							err = msgp.WrapError(err, "Footprint", "Machine")
 							return
 						}
 					case "Disk":
-						z.Seat.Disk, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Footprint.Disk, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Seat", "Disk")
+							err = msgp.WrapError(err, "Footprint", "Disk")
 							return
 						}
 					case "Cores":
-						z.Seat.Cores, bts, err = msgp.ReadBytesBytes(bts, z.Seat.Cores)
+						z.Footprint.Cores, bts, err = msgp.ReadBytesBytes(bts, z.Footprint.Cores)
 						if err != nil {
-							err = msgp.WrapError(err, "Seat", "Cores")
+							err = msgp.WrapError(err, "Footprint", "Cores")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Seat")
+							err = msgp.WrapError(err, "Footprint")
 							return
 						}
 					}
@@ -1541,10 +1611,10 @@ func (z *Heartbeat) Msgsize() (s int) {
 		s += z.Survey.Msgsize()
 	}
 	s += 5
-	if z.Seat == nil {
+	if z.Footprint == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 8 + msgp.StringPrefixSize + len(z.Seat.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Seat.Cores)
+		s += 1 + 8 + msgp.StringPrefixSize + len(z.Footprint.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Footprint.Cores)
 	}
 	s += 9 + msgp.ArrayHeaderSize
 	for za0006 := range z.Activity {
@@ -2598,7 +2668,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Pleas == nil {
+	if z.VerdictRequests == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
@@ -2786,11 +2856,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Pleas"
 			o = append(o, 0xa5, 0x50, 0x6c, 0x65, 0x61, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pleas)))
-			for za0003 := range z.Pleas {
-				o, err = z.Pleas[za0003].MarshalMsg(o)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.VerdictRequests)))
+			for za0003 := range z.VerdictRequests {
+				o, err = z.VerdictRequests[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pleas", za0003)
+					err = msgp.WrapError(err, "VerdictRequests", za0003)
 					return
 				}
 			}
@@ -3105,18 +3175,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pleas")
+				err = msgp.WrapError(err, "VerdictRequests")
 				return
 			}
-			if cap(z.Pleas) >= int(zb0005) {
-				z.Pleas = (z.Pleas)[:zb0005]
+			if cap(z.VerdictRequests) >= int(zb0005) {
+				z.VerdictRequests = (z.VerdictRequests)[:zb0005]
 			} else {
-				z.Pleas = make([]meta.Plea, zb0005)
+				z.VerdictRequests = make([]meta.VerdictRequest, zb0005)
 			}
-			for za0003 := range z.Pleas {
-				bts, err = z.Pleas[za0003].UnmarshalMsg(bts)
+			for za0003 := range z.VerdictRequests {
+				bts, err = z.VerdictRequests[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pleas", za0003)
+					err = msgp.WrapError(err, "VerdictRequests", za0003)
 					return
 				}
 			}
@@ -3289,8 +3359,8 @@ func (z *Request) Msgsize() (s int) {
 		s += 1 + 6 + z.Recover.Table.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Recover.Plan)
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Pleas {
-		s += z.Pleas[za0003].Msgsize()
+	for za0003 := range z.VerdictRequests {
+		s += z.VerdictRequests[za0003].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.Inquiry {
@@ -3911,76 +3981,6 @@ func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Retirement) Msgsize() (s int) {
 	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Token) + 5 + msgp.StringPrefixSize + len(z.Addr) + 8 + msgp.BoolSize + 9 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Machine"
-	o = append(o, 0x83, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Machine)
-	// string "Disk"
-	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
-	o = msgp.AppendUint64(o, z.Disk)
-	// string "Cores"
-	o = append(o, 0xa5, 0x43, 0x6f, 0x72, 0x65, 0x73)
-	o = msgp.AppendBytes(o, z.Cores)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Machine":
-			z.Machine, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Machine")
-				return
-			}
-		case "Disk":
-			z.Disk, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Disk")
-				return
-			}
-		case "Cores":
-			z.Cores, bts, err = msgp.ReadBytesBytes(bts, z.Cores)
-			if err != nil {
-				err = msgp.WrapError(err, "Cores")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Seat) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Cores)
 	return
 }
 

@@ -24,17 +24,17 @@ const (
 
 // nodeReport is a node's latest report. The zero value stands for a node that was down when the term began.
 type nodeReport struct {
-	heard    time.Time
-	absent   time.Duration // of the leader's [presence], by then
-	madeUp   uint64        // see [Heartbeat]
-	refuses  bool          // it answers users with 503
-	wall     time.Time     // its time of day then
-	wallAt   time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
-	catalog  meta.CatalogVersion
-	load     meta.Load
-	survey   Survey
-	surveyed time.Time
-	seat     *Seat
+	heard     time.Time
+	absent    time.Duration // of the leader's [presence], by then
+	madeUp    uint64        // see [Heartbeat]
+	refuses   bool          // it answers users with 503
+	wall      time.Time     // its time of day then
+	wallAt    time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
+	catalog   meta.CatalogVersion
+	load      meta.Load
+	survey    Survey
+	surveyed  time.Time
+	footprint *Footprint
 
 	unconfirmed map[base.RangeID]bool // replaced, and never changed
 	confirmed   map[base.RangeID]bool // likewise
@@ -152,7 +152,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	}
 	for _, n := range catalog.Nodes {
 		if n.ID == hb.Node && n.Role == meta.ExportNode {
-			b.Shared = uint32(l.sharedWith(hb.Seat, catalog.Nodes))
+			b.Shared = uint32(l.sharedWith(hb.Footprint, catalog.Nodes))
 		}
 		if !l.up(n) {
 			b.Down, b.Silences = append(b.Down, n.ID), append(b.Silences, Silence{n.ID, l.wholeSilence(n.ID)})
@@ -198,7 +198,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	now := time.Now()
 	n := lookup(l.nodes, hb.Node)
 	n.heard, n.wall, n.catalog, n.load = now, hb.Wall, hb.Catalog, hb.Load
-	n.seat, n.wallAt = hb.Seat, l.elapsed()
+	n.footprint, n.wallAt = hb.Footprint, l.elapsed()
 	n.unconfirmed, n.confirmed, n.deleted = setOf(hb.Unconfirmed), setOf(hb.Confirmed), hb.Deleted
 	l.timers.Hear(l.elapsed(), hb.Timers)
 	l.presence.attend()

@@ -71,10 +71,10 @@ type Leader struct {
 
 	revocations revocations
 
-	pinner  pinner
-	lobby   lobby
-	surveys sync.Map           // the *survey of each table's lost ranges
-	firings singleflight.Group // by schedule
+	pinner   pinner
+	waitlist waitlist
+	surveys  sync.Map           // the *survey of each table's lost ranges
+	firings  singleflight.Group // by schedule
 
 	mu        sync.Mutex
 	clock     clock

@@ -18,7 +18,7 @@ import (
 var (
 	errStranger = base.Errorf(base.NotFound, "the store is no member of the cluster")
 	errNeverHad = base.Errorf(base.Forbidden, "the cluster that answers has no record of this node, and may have gone back to before it joined, so the node's data stays in place. "+
-		"If the cluster was rolled back on purpose, move this node's folder aside and start it without. Keep that folder, which may have the only copy of some writes")
+		"If the cluster was rolled back on purpose, move this node's folder aside and start it without. Keep that folder, which may have writes that no other has")
 )
 
 // disown returns nil if a store is a member, errStranger if it has been one, and errNeverHad otherwise.
@@ -76,7 +76,7 @@ func (l *Leader) retire(ctx context.Context, r Retirement) (result meta.Result, 
 	return result, err
 }
 
-// readMetaWithout objects to giving up a damaged store that may have the last copy of one of the meta group's records.
+// readMetaWithout objects to giving up a damaged store that may have a record of the meta group's that no other has.
 // The other members may count as sound only because nothing has read their bad blocks yet.
 func (l *Leader) readMetaWithout(node base.NodeID) *base.Error {
 	var err error
@@ -142,7 +142,7 @@ func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID, by proof
 }
 
 // objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a quorum
-// of voters that have been heard from since some time, and a [proof] that those have a whole copy.
+// of voters that have been heard from since some time, and a [proof] that those have all of its records.
 // Node zero may be any that has not been heard from.
 func (l *Leader) objectToLoss(node base.NodeID, since heardSince, by proof) *base.Error {
 	if l.recoveryNeeds(node) {

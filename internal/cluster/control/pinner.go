@@ -72,7 +72,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	w := &pinRequest{claim: c, came: time.Now(), answer: make(chan meta.Result, 1)}
 	var answer *meta.Result
 	var a application
-	leave := l.lobby.enter(func(others []applicant) *applicant {
+	leave := l.waitlist.enter(func(others []applicant) *applicant {
 		var partner *meta.Key
 		var units int
 		l.inspect(func(m *meta.Machine) {
@@ -88,7 +88,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		}
 		refusal := l.admit(a)
 		if refusal == nil && partner != nil {
-			refusal = l.lobby.ration(partner, units)
+			refusal = l.waitlist.ration(partner, units)
 		}
 		if refusal != nil {
 			answer = &meta.Result{Err: refusal}
@@ -139,7 +139,7 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 			if result.Err == nil {
 				return result, nil
 			}
-			// Meanwhile another copy of the request may have been granted, or its tables replaced.
+			// Meanwhile another duplicate of the request may have been granted, or its tables replaced.
 			tables := w.tables
 			var answer *meta.Result
 			if l.inspect(func(m *meta.Machine) { tables, answer = m.Vet(w.claim) }); answer != nil {
@@ -157,7 +157,7 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 	}
 }
 
-// partnerOf returns a copy of the key that asks for an export, if that is a partner's.
+// partnerOf returns a clone of the key that asks for an export, if that is a partner's.
 func partnerOf(m *meta.Machine, c meta.Claim) *meta.Key {
 	for _, k := range m.Catalog.Keys {
 		if c.Export != nil && k.ID == c.Export.Owner && k.Role == meta.Partner {

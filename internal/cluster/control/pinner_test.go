@@ -90,7 +90,7 @@ func TestATableWithADeadRangeStaysOutOfTheQueue(t *testing.T) {
 	must.Equal(t, "an export of the other table", codeOf(r.ask(exportOf("b", "live", ""))), "")
 }
 
-func TestACopyOfAGrantedRequestGetsItsExportEvenIfItsOwnPinFails(t *testing.T) {
+func TestADuplicateOfAGrantedRequestGetsItsExportEvenIfItsOwnPinFails(t *testing.T) {
 	t.Parallel()
 	r := newLeaderRig(t)
 	var purged atomic.Bool

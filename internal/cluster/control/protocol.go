@@ -26,10 +26,10 @@ type Request struct {
 	UsageOf    []meta.ExportID     `msg:",omitempty"`
 	Retire     *Retirement         `msg:",omitempty"`
 	Recover    *Recover            `msg:",omitempty"`
-	// Pleas are answered with rulings, and an Inquiry with findings. Finished is as in [meta.Hearing].
-	Pleas    []meta.Plea    `msg:",omitempty"`
-	Inquiry  []ranges.TxnID `msg:",omitempty"`
-	Finished []ranges.TxnID `msg:",omitempty"`
+	// Each of VerdictRequests gets a reply, and an Inquiry gets findings. Finished is as in [meta.VerdictBatch].
+	VerdictRequests []meta.VerdictRequest `msg:"Pleas,omitempty"`
+	Inquiry         []ranges.TxnID        `msg:",omitempty"`
+	Finished        []ranges.TxnID        `msg:",omitempty"`
 	// Revocations asks for nothing but [Response.Revoked].
 	Revocations bool `msg:",omitempty"`
 	// Member is a token. It is refused with [base.NotFound] if its store has been given up, and with [base.Forbidden] if that was never a member.
@@ -65,7 +65,7 @@ type Retirement struct {
 	Token   string
 	Addr    string
 	Running bool // the asker goes on acting as that node meanwhile
-	// Readable says that only some blocks of the store are bad, so that it may have the last copy of a record.
+	// Readable says that only some blocks of the store are bad, so that it may have a record that no other has.
 	Readable bool `msg:",omitempty"`
 }
 
@@ -76,7 +76,7 @@ type Response struct {
 	Leader    string `msg:",omitempty"`
 	// Begun goes with Elsewhere if the node led when the request came, and so may have carried it out.
 	Begun bool `msg:",omitempty"`
-	// Repeated is set by the client, if an earlier copy of a change may have been carried out, or may yet be.
+	// Repeated is set by the client, if an earlier duplicate of a change may have been carried out, or may yet be.
 	Repeated bool `msg:"-"`
 
 	// Revoked is a version of the catalog that lacks every key and table that was deleted before the request came.
@@ -122,16 +122,16 @@ type Heartbeat struct {
 	Confirmed   []base.RangeID   `msg:",omitempty"` // the others, while its catalog has a pending revocation
 	Deleted     []base.Expulsion `msg:",omitempty"` // those of its expelled replicas that it no longer has
 
-	Load     meta.Load
-	Survey   *Survey `msg:",omitempty"` // only in some heartbeats
-	Seat     *Seat   `msg:",omitempty"` // a storage node sends it only while it has live traffic
-	Activity []meta.Activity
+	Load      meta.Load
+	Survey    *Survey    `msg:",omitempty"`     // only in some heartbeats
+	Footprint *Footprint `msg:"Seat,omitempty"` // a storage node sends it only while it has live traffic
+	Activity  []meta.Activity
 	// News has a page of the ranges that the node leads, and that differ from the map as it was last briefed.
 	News []meta.Range `msg:",omitempty"`
 }
 
-// Seat is a governor.Seat.
-type Seat struct {
+// Footprint is a governor.Footprint.
+type Footprint struct {
 	Machine string
 	Disk    uint64
 	Cores   []byte
@@ -213,7 +213,7 @@ type OutageList struct {
 // PartID is the hash of a part of an encoded catalog.
 type PartID [16]byte
 
-// EditionID names one copy of the catalog. It is random, since versions can come again after the meta group has been rolled back.
+// EditionID names one state of the catalog. It is random, since versions can come again after the meta group has been rolled back.
 type EditionID uint64
 
 // Edits describe a catalog by the edition that a heartbeat named.

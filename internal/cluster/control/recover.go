@@ -20,9 +20,9 @@ import (
 
 const (
 	recoverEvery = 250 * time.Millisecond
-	// copiesTime allows for reading many damaged ranges, or copying one over a slow link.
-	copiesTime = time.Hour
-	// A request waits surveyWait for the copies to be examined, and is then told to come back. What was found keeps for surveyLife.
+	// recoveryTime allows for reading many damaged ranges, or copying one over a slow link.
+	recoveryTime = time.Hour
+	// A request waits surveyWait for the replicas to be examined, and is then told to come back. What was found keeps for surveyLife.
 	surveyWait, surveyLife = time.Second, 15 * time.Second
 )
 
@@ -32,7 +32,7 @@ func AskForRecovery(ctx context.Context, book *route.Book, node base.NodeID, q *
 	if addr == "" {
 		return answer, fmt.Errorf("node %d is no member", node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, copiesTime)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
 	body, err := book.Transport.Call(ctx, addr, route.MethodRecovery, statemachine.Encode(nil, q))
 	if err == nil {
@@ -65,14 +65,14 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	return s
 }
 
-// planRecoveries has every node that is up describe its copies of the ranges that may be lost.
+// planRecoveries has every node that is up describe its replicas of the ranges that may be lost.
 func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Error) {
 	var question recovery.Question
 	for _, d := range s.Suspects() {
 		question.Examine = append(question.Examine, d.Span)
 	}
 	var mu sync.Mutex
-	var copies []recovery.Copy
+	var replicas []recovery.Replica
 	asking, ctx := errgroup.WithContext(l.ctx)
 	for id, n := range s.Nodes {
 		if !n.Up || len(s.Awaited(nil)) > 0 {
@@ -81,22 +81,22 @@ func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Er
 		asking.Go(func() error {
 			answer, err := AskForRecovery(ctx, l.Book, id, &question)
 			if err != nil {
-				return base.Errorf(base.Unavailable, "node %d could not describe its copies: %v", id, err)
+				return base.Errorf(base.Unavailable, "node %d could not describe its replicas: %v", id, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			copies = append(copies, answer.Copies...)
+			replicas = append(replicas, answer.Replicas...)
 			return nil
 		})
 	}
 	if err := asking.Wait(); err != nil {
 		return nil, base.AsError(err)
 	}
-	if awaited := s.Awaited(copies); len(awaited) > 0 {
-		return nil, base.Errorf(base.InUse, "the nodes %v are down, and may have copies of the ranges that cannot serve. Start them, and nothing is lost. "+
+	if awaited := s.Awaited(replicas); len(awaited) > 0 {
+		return nil, base.Errorf(base.InUse, "the nodes %v are down, and may have replicas of the ranges that cannot serve. Start them, and nothing is lost. "+
 			"If one will never run again, say so with 'tidemark nodes give-up %d'", awaited, awaited[0])
 	}
-	return s.Plan(copies), nil
+	return s.Plan(replicas), nil
 }
 
 // survey is one run of [Leader.planRecoveries].
@@ -130,7 +130,7 @@ func (l *Leader) lostRanges(table base.TableID) ([]meta.Recovery, *base.Error) {
 		}
 	case <-time.After(surveyWait):
 	}
-	return nil, &base.Error{Code: base.Busy, Message: "the nodes are still reading their copies of the ranges that may be lost", RetryAfter: time.Second}
+	return nil, &base.Error{Code: base.Busy, Message: "the nodes are still reading their replicas of the ranges that may be lost", RetryAfter: time.Second}
 }
 
 // recover describes a table's recoveries. First it begins those that it needs, if they are the ones that the request agrees to.

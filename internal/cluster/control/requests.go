@@ -15,7 +15,7 @@ import (
 
 // changes reports whether a user must be told if the request may have been carried out. A confirmation of progress need not be.
 func (r *Request) changes() bool {
-	return r.Pleas != nil || r.Claim != nil || r.Recover != nil && r.Recover.Plan != "" || r.Command != nil && r.Command.Confirm == nil
+	return r.VerdictRequests != nil || r.Claim != nil || r.Recover != nil && r.Recover.Plan != "" || r.Command != nil && r.Command.Confirm == nil
 }
 
 // serve answers a request, or says to ask elsewhere if this term is over.
@@ -41,7 +41,7 @@ func (l *Leader) answer(ctx context.Context, req *Request) Response {
 // conclude completes the answer to a request that has been carried out, or has failed.
 func (l *Leader) conclude(req *Request, resp Response, err error) Response {
 	if err != nil || l.stopped.Load() {
-		return Response{Elsewhere: true, Begun: req.Pleas != nil || req.changes() && l.now() != 0}
+		return Response{Elsewhere: true, Begun: req.VerdictRequests != nil || req.changes() && l.now() != 0}
 	}
 	resp.Revoked, resp.Logged = l.machine.Revoked(), l.machine.Logged()
 	return resp
@@ -54,7 +54,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Inquiry != nil:
 		l.inspect(func(m *meta.Machine) { resp.Findings = new(m.Inquire(req.Inquiry)) })
 	case req.concernsVerdicts():
-		resp.Result, err = l.hear(ctx, req)
+		resp.Result, err = l.logVerdicts(ctx, req)
 	case req.Revocations:
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)

@@ -75,7 +75,7 @@ func (c *Client) AskRevocations() func(context.Context) error {
 func (c *Client) noteBatch(req *Request, resp *Response) {
 	raise(&c.revoked, uint64(resp.Revoked))
 	raise(&c.logged, uint64(resp.Logged))
-	if issued := req.Timestamps + len(req.Pleas); issued > 0 {
+	if issued := req.Timestamps + len(req.VerdictRequests); issued > 0 {
 		c.last.Store(uint64(resp.Result.TS) + uint64(issued) - 1)
 	}
 }

@@ -10,9 +10,9 @@ import (
 )
 
 // Heartbeats say only that a store has a bad block somewhere. So before a node is given up that would leave
-// a range to damaged voters alone, the range's leader proves that it can read a whole copy from those.
+// a range to damaged voters alone, the range's leader proves that it can read all of its records from those.
 
-// proof is how it is shown that a range's other voters have a whole copy.
+// proof is how it is shown that a range's other voters have all of its records.
 type proof bool
 
 const (

@@ -15,8 +15,8 @@ type Machine interface {
 	DiskReads() int64
 	// IdleTime returns for how long the process's cores have been idle in all, if that is known.
 	IdleTime() (time.Duration, bool)
-	// Seat returns the seat of the process, whose files are in dir.
-	Seat(dir string) Seat
+	// Footprint returns the footprint of the process, whose files are in dir.
+	Footprint(dir string) Footprint
 	// GiveWay does what [host.GiveWay] does.
 	GiveWay(on bool)
 	// NewAlarm returns an alarm, which the caller closes.
@@ -35,8 +35,8 @@ func (ThisMachine) DiskReads() int64 { return host.DiskReads() }
 // IdleTime implements [Machine].
 func (ThisMachine) IdleTime() (time.Duration, bool) { return machineIdleTime() }
 
-// Seat implements [Machine].
-func (ThisMachine) Seat(dir string) Seat { return FindSeat(dir) }
+// Footprint implements [Machine].
+func (ThisMachine) Footprint(dir string) Footprint { return FindFootprint(dir) }
 
 // GiveWay implements [Machine].
 func (ThisMachine) GiveWay(on bool) { host.GiveWay(on) }

@@ -1,7 +1,7 @@
 package governor
 
-// Seat is what a node uses of its machine.
-type Seat struct {
+// Footprint is what a node uses of its machine.
+type Footprint struct {
 	Machine string // empty if that is not known
 	Disk    uint64 // the device of its file system
 	Cores   []byte // a bit for each that it may run on
@@ -16,8 +16,8 @@ const (
 	SharesCores
 )
 
-// With returns what two seats share.
-func (s Seat) With(other Seat) (shared Sharing) {
+// With returns what two footprints share.
+func (s Footprint) With(other Footprint) (shared Sharing) {
 	if s.Machine == "" || s.Machine != other.Machine {
 		return 0
 	}

@@ -7,16 +7,16 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func TestWhatSeatsShare(t *testing.T) {
-	mine := Seat{"a", 1, []byte{0b0011}}
-	for want, other := range map[Sharing]Seat{
+func TestWhatFootprintsShare(t *testing.T) {
+	mine := Footprint{"a", 1, []byte{0b0011}}
+	for want, other := range map[Sharing]Footprint{
 		0: {"b", 1, []byte{0b0011}}, SharesDisk: {"a", 1, []byte{0b1100, 0b0011}},
 		SharesCores: {"a", 2, []byte{0b0110}}, SharesDisk | SharesCores: mine,
 	} {
 		must.Equal(t, "what is shared", mine.With(other), want)
 	}
-	must.Equal(t, "by seats that are not known", Seat{}.With(Seat{}), 0)
-	must.Equal(t, "by two folders of this process", FindSeat(t.TempDir()).With(FindSeat(t.TempDir())), SharesDisk|SharesCores)
+	must.Equal(t, "by footprints that are not known", Footprint{}.With(Footprint{}), 0)
+	must.Equal(t, "by two folders of this process", FindFootprint(t.TempDir()).With(FindFootprint(t.TempDir())), SharesDisk|SharesCores)
 }
 
 func TestADedicatedNodeMakesWayOnlyForWhatItShares(t *testing.T) {

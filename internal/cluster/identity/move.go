@@ -10,7 +10,7 @@ import (
 // Its first storage node names that lineage alone, and the others follow. Nothing is saved until then, so a move that is given up leaves no trace.
 
 // settleAddress decides whether a node at a new address has moved by itself, or with its whole cluster.
-func (r round) settleAddress() *Verdict {
+func (r round) settleAddress() *Decision {
 	if !r.Moving || r.storage.any(isServing) {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (r round) settleAddress() *Verdict {
 	return r.beginLineage()
 }
 
-func (r round) beginLineage() *Verdict {
+func (r round) beginLineage() *Decision {
 	roster := r.roster()
 	lineage := Lineage{Name: r.Fresh, Ancestors: append(slices.Clone(r.Lineage.Ancestors), r.Lineage.Name)}
 	movers := append(group{{Report: r.Report}}, r.storage.where(func(p heard) bool { return p.Moving && p.Reached })...)
@@ -47,7 +47,7 @@ func (r round) beginLineage() *Verdict {
 			lineage.Movers = append(lineage.Movers, Mover{m.ID, movers[at].Seq})
 		}
 	}
-	return &Verdict{Action: Move, Why: "every storage node has a new address, so the cluster parts from any original", Lineage: lineage, Roster: &roster}
+	return &Decision{Action: Move, Why: "every storage node has a new address, so the cluster parts from any original", Lineage: lineage, Roster: &roster}
 }
 
 // sleptThroughMove reports whether a peer's cluster moved without this node only because that held nothing, and the node has not heard of the original since.
@@ -59,7 +59,7 @@ func (r round) sleptThroughMove(p heard) bool {
 
 // followMove takes a node into a later lineage of its cluster, if that expects it at its new address, or is all that its --join names.
 // A storage node goes only with the very log that the move took along, or with one from before the move, since the original may have given the same terms to other entries.
-func (r round) followMove() *Verdict {
+func (r round) followMove() *Decision {
 	joins := func(p heard) bool { return slices.Contains(r.Join, p.at) }
 	stays := r.kin.any(func(p heard) bool { return joins(p) && !p.Moving && p.isStorage() })
 	later := r.others.where(func(p heard) bool {
@@ -77,9 +77,9 @@ func (r round) followMove() *Verdict {
 	case !p.Roster.Has(r.Token) || r.isStorage() && !slices.Contains(p.Lineage.Movers, Mover{r.Node, r.Seq}) && !r.sleptThroughMove(p):
 		return wait("the cluster at %s was moved or copied without this folder. To add this node to it, move the folder aside and start the node without", p.Addr)
 	case !r.isStorage() && later.any(func(o heard) bool { return o.isStorage() && o.hasForgotten(r.Marks[o.Node]) }):
-		return &Verdict{Action: Clear, Why: "this node has run with the original since its cluster was copied, so it drops its observers", Roster: &r.Roster}
+		return &Decision{Action: Clear, Why: "this node has run with the original since its cluster was copied, so it drops its observers", Roster: &r.Roster}
 	case !r.Reached && r.Moving:
 		return wait("its peers do not reach it at its --advertise, %s, which may be mistyped or lead to another process", r.Addr)
 	}
-	return &Verdict{Action: Move, Why: "this node follows its cluster, which has moved", Lineage: p.Lineage, Roster: &p.Roster}
+	return &Decision{Action: Move, Why: "this node follows its cluster, which has moved", Lineage: p.Lineage, Roster: &p.Roster}
 }

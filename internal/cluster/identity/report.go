@@ -1,5 +1,5 @@
 // Package identity decides who a node is: whether a process may run as a member, in which cluster, and with which peers.
-// It has no I/O and no clock. A node asks its peers for their reports, and does what the [Verdict] says.
+// It has no I/O and no clock. A node asks its peers for their reports, and does what the [Decision] says.
 //
 // It does not ask whether a folder is current, since a restarted replica counts in no quorum until it has caught up.
 // The exception is a node that is its cluster's only voter, which no quorum can correct.
@@ -20,7 +20,7 @@ import (
 )
 
 //go:generate go tool msgp -file report.go -o codec_gen.go -io=false -tests=false
-//msgp:ignore Self Answers Verdict Action
+//msgp:ignore Self Answers Decision Action
 
 // Report is what a process says of itself to one that asks.
 type Report struct {
@@ -116,12 +116,12 @@ const (
 	Exit                  // end, since another process is this node
 	Restart               // end this run, and start again
 	Rebuild               // treat the folder as damaged
-	Move                  // save the verdict's Lineage and Roster, and the process's address, and ask again
-	Clear                 // delete an export node's observers and marks, save the verdict's Roster, and ask again
+	Move                  // save the decision's Lineage and Roster, and the process's address, and ask again
+	Clear                 // delete an export node's observers and marks, save the decision's Roster, and ask again
 )
 
-// Verdict is the outcome of a round of questions.
-type Verdict struct {
+// Decision is the outcome of a round of questions.
+type Decision struct {
 	Action Action
 	Why    string // for the log. With [Run], it is a warning or empty.
 

@@ -24,13 +24,13 @@ func newRound(self Self, answers Answers) round {
 	return r
 }
 
-func wait(format string, args ...any) *Verdict {
-	return &Verdict{Action: Wait, Why: fmt.Sprintf(format, args...)}
+func wait(format string, args ...any) *Decision {
+	return &Decision{Action: Wait, Why: fmt.Sprintf(format, args...)}
 }
 
-// decide returns the verdict of the first rule that has one.
-func (r round) decide(rules ...func() *Verdict) Verdict {
-	var v Verdict
+// decide returns the decision of the first rule that has one.
+func (r round) decide(rules ...func() *Decision) Decision {
+	var v Decision
 	for _, rule := range rules {
 		if found := rule(); found != nil {
 			v = *found
@@ -54,7 +54,7 @@ func (r round) decide(rules ...func() *Verdict) Verdict {
 }
 
 // Start decides whether a member's process may begin a run. An ordinary restart needs no answer at all.
-func Start(self Self, answers Answers) Verdict {
+func Start(self Self, answers Answers) Decision {
 	r := newRound(self, answers)
 	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
 }
@@ -106,7 +106,7 @@ func describe(nodes []meta.Node) (text string) {
 
 // yieldToSuccessor ends a process whose node has moved on without its folder.
 // An export node's word is not enough for a storage node, since it says the same after every storage node was put back on purpose.
-func (r round) yieldToSuccessor() *Verdict {
+func (r round) yieldToSuccessor() *Decision {
 	for _, p := range r.others {
 		if r.isStorage() && !p.isStorage() {
 			continue
@@ -118,12 +118,12 @@ func (r round) yieldToSuccessor() *Verdict {
 	return nil
 }
 
-func movedTo(node base.NodeID, addr string) *Verdict {
-	return &Verdict{Action: Exit, Why: fmt.Sprintf("node %d has moved to %s, and this folder is from before that: keep it stopped, or empty it if the folder that was moved is gone", node, addr)}
+func movedTo(node base.NodeID, addr string) *Decision {
+	return &Decision{Action: Exit, Why: fmt.Sprintf("node %d has moved to %s, and this folder is from before that: keep it stopped, or empty it if the folder that was moved is gone", node, addr)}
 }
 
 // yieldToTwin keeps a second process of a node from beginning a run, which would end the first one's.
-func (r round) yieldToTwin() *Verdict {
+func (r round) yieldToTwin() *Decision {
 	for _, p := range r.others {
 		if p.Token != r.Token || p.Lineage.Name != r.Lineage.Name || !p.Moving && p.Moves < r.Moves {
 			continue
@@ -133,7 +133,7 @@ func (r round) yieldToTwin() *Verdict {
 			return wait("node %d is running from another folder under the same --advertise, so run only one of the two", r.Node)
 		case p.Addr == r.Addr:
 		case r.Moving && (!p.Moving || p.Process < r.Process):
-			return &Verdict{Action: Exit, Why: fmt.Sprintf("node %d is running at %s too, so one of the two folders is a copy: run only one of them", r.Node, p.Addr)}
+			return &Decision{Action: Exit, Why: fmt.Sprintf("node %d is running at %s too, so one of the two folders is a clone: run only one of them", r.Node, p.Addr)}
 		case p.Running:
 			return movedTo(r.Node, p.Addr)
 		}
@@ -147,7 +147,7 @@ func (r round) yieldToTwin() *Verdict {
 }
 
 // awaitCall keeps a process from running under an address that does not lead to it. At its old address, a storage node depends on no export node.
-func (r round) awaitCall() *Verdict {
+func (r round) awaitCall() *Decision {
 	callers := r.kin
 	if !r.Moving {
 		callers = r.storage
@@ -159,7 +159,7 @@ func (r round) awaitCall() *Verdict {
 }
 
 // heedWitness keeps a lone voter from serving while a storage node that saw more of its log is running.
-func (r round) heedWitness() *Verdict {
+func (r round) heedWitness() *Decision {
 	witnesses := r.others.where(func(p heard) bool {
 		here := p.Lineage.Name == r.Lineage.Name || p.Roster.hasAt(r.Token, r.Addr)
 		return r.Alone && p.isStorage() && p.Node != r.Node && here && r.Roster.agreesWith(p.Roster) && !r.Roster.Excludes(p.Node, p.Token) && r.hasForgotten(p.Seen)
@@ -177,7 +177,7 @@ func (r round) heedWitness() *Verdict {
 
 // awaitWitness has a lone voter hear another storage node first, unless none is left that could have seen more of its log.
 // It then still listens for a moment, since its folder may be from before others joined.
-func (r round) awaitWitness() *Verdict {
+func (r round) awaitWitness() *Decision {
 	if !r.Alone || len(r.storage) > 0 {
 		return nil
 	}
@@ -195,7 +195,7 @@ func (r round) awaitWitness() *Verdict {
 }
 
 // awaitUpgrade keeps a folder in an earlier release's format until most storage nodes run this release, so that a node can go back until then.
-func (r round) awaitUpgrade() *Verdict {
+func (r round) awaitUpgrade() *Decision {
 	if !r.Unmigrated {
 		return nil
 	}
@@ -215,11 +215,11 @@ func (r round) awaitUpgrade() *Verdict {
 }
 
 // awaitSoundLogs lets a storage node that knows its log to be short catch up only beside nodes that have lost nothing. A quorum makes up for one such log, and not for two.
-func (r round) awaitSoundLogs() *Verdict {
+func (r round) awaitSoundLogs() *Decision {
 	switch {
 	case !r.Behind || !r.isStorage():
 	case r.Alone || r.storage.any(isServing):
-		return &Verdict{Action: Rebuild, Why: "its log ends before a position that its folder has recorded"}
+		return &Decision{Action: Rebuild, Why: "its log ends before a position that its folder has recorded"}
 	case len(r.silent()) > 0 || r.storage.any(func(p heard) bool { return p.Behind }):
 		return wait("this node's log ends before a position that its folder has recorded, so it waits until the cluster serves, or until every other storage node answers with a whole log")
 	}
@@ -244,7 +244,7 @@ func (r round) forgetful() group {
 }
 
 // followRollback has an export node start afresh once most storage nodes have gone back. Its observers have entries that were undone.
-func (r round) followRollback() *Verdict {
+func (r round) followRollback() *Decision {
 	forgetful := r.forgetful()
 	running := forgetful.where(func(p heard) bool { return p.Running && p.Roster.Has(r.Token) })
 	nodes := map[base.NodeID]bool{}
@@ -254,5 +254,5 @@ func (r round) followRollback() *Verdict {
 	if r.isStorage() || len(running) == 0 || 2*len(nodes) <= len(r.Roster.storage()) {
 		return nil
 	}
-	return &Verdict{Action: Clear, Why: "most storage nodes have been rolled back, so this node drops its observers", Roster: &running[0].Roster}
+	return &Decision{Action: Clear, Why: "most storage nodes have been rolled back, so this node drops its observers", Roster: &running[0].Roster}
 }

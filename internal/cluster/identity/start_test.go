@@ -17,10 +17,10 @@ type ruling struct {
 	why     string
 }
 
-func (c ruling) check(t *testing.T, v Verdict) {
+func (c ruling) check(t *testing.T, v Decision) {
 	t.Helper()
 	if v.Action != c.want || !strings.Contains(v.Why, c.why) {
-		t.Errorf("the verdict is %d, %q, and not %d, %q", v.Action, v.Why, c.want, c.why)
+		t.Errorf("the decision is %d, %q, and not %d, %q", v.Action, v.Why, c.want, c.why)
 	}
 }
 

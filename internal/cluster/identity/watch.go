@@ -8,42 +8,42 @@ import (
 )
 
 // Watch decides what a running member does about some peers that it is not connected to. run is its own.
-func Watch(self Self, run base.Run, answers Answers) Verdict {
+func Watch(self Self, run base.Run, answers Answers) Decision {
 	r := newRound(self, answers)
-	restart := func(rule func() *Verdict) func() *Verdict {
-		return func() *Verdict {
+	restart := func(rule func() *Decision) func() *Decision {
+		return func() *Decision {
 			if v := rule(); v != nil && v.Action != Wait && !r.Serving && !r.isStorage() {
-				return &Verdict{Action: Restart, Why: v.Why}
+				return &Decision{Action: Restart, Why: v.Why}
 			}
 			return nil
 		}
 	}
-	return r.decide(r.heedWitness, r.yieldToSuccessor, restart(r.followMove), restart(r.followRollback), func() *Verdict { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
+	return r.decide(r.heedWitness, r.yieldToSuccessor, restart(r.followMove), restart(r.followRollback), func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
 }
 
 // yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.
-func (r round) yieldToLaterRun(run base.Run) *Verdict {
+func (r round) yieldToLaterRun(run base.Run) *Decision {
 	for _, p := range r.kin {
 		if !r.Serving && r.Roster.Has(p.Token) && p.Roster.Has(r.Token) && p.Run.After(run) {
-			return &Verdict{Action: Restart, Why: fmt.Sprintf("node %d knows a later run of this node", p.Node)}
+			return &Decision{Action: Restart, Why: fmt.Sprintf("node %d knows a later run of this node", p.Node)}
 		}
 	}
 	return nil
 }
 
 // yieldAddress ends a run that began while no peer answered, if its address turns out to lead to another process. That may be its original.
-func (r round) yieldAddress() *Verdict {
+func (r round) yieldAddress() *Decision {
 	for _, p := range r.storage {
 		if !r.Reached && p.Misled && r.Roster.Has(p.Token) {
-			return &Verdict{Action: Restart, Why: fmt.Sprintf("node %d reaches another process at this one's --advertise", p.Node)}
+			return &Decision{Action: Restart, Why: fmt.Sprintf("node %d reaches another process at this one's --advertise", p.Node)}
 		}
 	}
 	return nil
 }
 
 // catchUp learns from peers what a node would need in order to admit them, and otherwise says why it cannot.
-func (r round) catchUp() *Verdict {
-	v, forgetful := &Verdict{}, r.forgetful()
+func (r round) catchUp() *Decision {
+	v, forgetful := &Decision{}, r.forgetful()
 	for _, p := range forgetful.where(isServing) {
 		remembers := func(o heard) bool {
 			return o.Serving && r.Roster.Has(o.Token) && p.Roster.Has(o.Token) && !forgetful.has(o.Node)
@@ -76,7 +76,7 @@ func (r round) explainAbsence() string {
 		case p.Lineage.Name != r.Lineage.Name:
 		case !p.Roster.Has(r.Token) || !r.Roster.agreesWith(p.Roster) || p.Skipped.Alone.Hold(r.Marks[p.Node]):
 			return fmt.Sprintf("the node at %s serves without this one, and has not shown that it gave this one up, so this node's data stays in place. "+
-				"If the cluster was rolled back on purpose, move this node's folder aside and start it without. Keep that folder, which may have the only copy of some writes", p.Addr)
+				"If the cluster was rolled back on purpose, move this node's folder aside and start it without. Keep that folder, which may have writes that no other has", p.Addr)
 		}
 	}
 	return ""

@@ -144,11 +144,11 @@ func TestAnExportNodeTakesBackOneDiskOnlyIfTheClusterHas(t *testing.T) {
 	self := with(selfOf(serving(exporter, all)), func(s *Self) { s.Marks = map[base.NodeID]uint64{1: 500, 2: 50} })
 	restored := wentBack(serving(1, all))
 	unaware := wentBack(serving(1, rosterOf(1, exporter))) // of a node that joined after its image
-	splinter := with(restored, func(r *Report) { r.Skipped = base.Skipped{Alone: r.Skipped.InQuorum} })
+	forked := with(restored, func(r *Report) { r.Skipped = base.Skipped{Alone: r.Skipped.InQuorum} })
 	for i, c := range []struct {
 		answers Answers
 		want    int
-	}{{answersOf(restored, serving(2, all)), 1}, {answersOf(restored), 0}, {answersOf(unaware, serving(2, all)), 0}, {answersOf(splinter, serving(2, all)), 0}} {
+	}{{answersOf(restored, serving(2, all)), 1}, {answersOf(restored), 0}, {answersOf(unaware, serving(2, all)), 0}, {answersOf(forked, serving(2, all)), 0}} {
 		must.Equal(t, fmt.Sprint("the nodes pardoned in case ", i), len(Watch(self, base.Run{}, c.answers).Pardoned), c.want)
 	}
 }

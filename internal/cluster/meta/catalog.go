@@ -11,8 +11,8 @@ import (
 // CatalogVersion rises with every change to the catalog.
 type CatalogVersion uint64
 
-// Catalog is what every node keeps a copy of: all of the meta group's state except
-// the range map and the pins' sections. A node's copy is never changed, only replaced.
+// Catalog is what every node caches: all of the meta group's state except
+// the range map and the pins' sections. A cached one is never changed, only replaced.
 type Catalog struct {
 	Version  CatalogVersion
 	Ceiling  base.Timestamp // no timestamp this high has been issued
@@ -91,7 +91,7 @@ const (
 type Table struct {
 	ID         base.TableID
 	Definition schema.Definition
-	// Created keeps its [ETag] from coming again once folders have been put back from copies, as its id would. Formats before 4 left it zero.
+	// Created keeps its [ETag] from coming again once folders have been put back from images, as its id would. Formats before 4 left it zero.
 	Created base.Time `msg:",omitempty"`
 	// Succeeded is when it was created, if an earlier table had its name. A transaction that was sent before then may be meant for that one.
 	Succeeded base.Time `msg:",omitempty"`
@@ -99,8 +99,8 @@ type Table struct {
 	Loaded base.Timestamp `msg:",omitempty"`
 	// Until is set once a load has replaced it. A repeat of one of its transactions may come until then.
 	Until base.Time `msg:",omitempty"`
-	// Lineage is nil until its columns change.
-	Lineage *Lineage `msg:",omitempty"`
+	// Evolution is nil until its columns change.
+	Evolution *Evolution `msg:"Lineage,omitempty"`
 }
 
 // Role is what an API key may do.
@@ -174,7 +174,7 @@ type Snapshot struct {
 }
 
 // ExportID names an export. It has a stem, which all repeats of a request share, and then a random ending.
-// So an id, with its URL and its tokens, never names other bytes, even once a cluster has been put back to an earlier copy of its folders.
+// So an id, with its URL and its tokens, never names other bytes, even once a cluster has been put back to an earlier image of its folders.
 // The ids of earlier releases are only a stem.
 type ExportID string
 
@@ -232,7 +232,7 @@ type Export struct {
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
 	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
-	Lapsed     bool          `msg:"-"`          // only in a node's copy; see [View.At]
+	Lapsed     bool          `msg:"-"`          // only in a node's cache; see [View.At]
 }
 
 // ExportSpec asks for an export.

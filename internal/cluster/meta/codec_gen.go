@@ -1949,7 +1949,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask[0] |= 0x100000000000
 	}
-	if z.Hearing == nil {
+	if z.VerdictBatch == nil {
 		zb0001Len--
 		zb0001Mask[0] |= 0x200000000000
 	}
@@ -2499,12 +2499,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask[0] & 0x200000000000) == 0 { // if not omitted
 			// string "Hearing"
 			o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x72, 0x69, 0x6e, 0x67)
-			if z.Hearing == nil {
+			if z.VerdictBatch == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Hearing.MarshalMsg(o)
+				o, err = z.VerdictBatch.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Hearing")
+					err = msgp.WrapError(err, "VerdictBatch")
 					return
 				}
 			}
@@ -3513,14 +3513,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if err != nil {
 					return
 				}
-				z.Hearing = nil
+				z.VerdictBatch = nil
 			} else {
-				if z.Hearing == nil {
-					z.Hearing = new(Hearing)
+				if z.VerdictBatch == nil {
+					z.VerdictBatch = new(VerdictBatch)
 				}
-				bts, err = z.Hearing.UnmarshalMsg(bts)
+				bts, err = z.VerdictBatch.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Hearing")
+					err = msgp.WrapError(err, "VerdictBatch")
 					return
 				}
 			}
@@ -4052,10 +4052,10 @@ func (z *Command) Msgsize() (s int) {
 		s += z.FinishRestore.Msgsize()
 	}
 	s += 8
-	if z.Hearing == nil {
+	if z.VerdictBatch == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Hearing.Msgsize()
+		s += z.VerdictBatch.Msgsize()
 	}
 	s += 8
 	if z.Verdict == nil {
@@ -5370,6 +5370,127 @@ func (z *Era) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Era) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Evolution) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "First"
+	o = append(o, 0x83, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	// string "Changes"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0001 := range z.Changes {
+		o, err = z.Changes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0001)
+			return
+		}
+	}
+	// string "Ceilings"
+	o = append(o, 0xa8, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ceilings)))
+	for za0002 := range z.Ceilings {
+		o, err = z.Ceilings[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceilings", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Evolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "First":
+			bts, err = z.First.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		case "Changes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+			if cap(z.Changes) >= int(zb0002) {
+				z.Changes = (z.Changes)[:zb0002]
+			} else {
+				z.Changes = make([]schema.Change, zb0002)
+			}
+			for za0001 := range z.Changes {
+				bts, err = z.Changes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0001)
+					return
+				}
+			}
+		case "Ceilings":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceilings")
+				return
+			}
+			if cap(z.Ceilings) >= int(zb0003) {
+				z.Ceilings = (z.Ceilings)[:zb0003]
+			} else {
+				z.Ceilings = make([]base.Timestamp, zb0003)
+			}
+			for za0002 := range z.Ceilings {
+				bts, err = z.Ceilings[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ceilings", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Evolution) Msgsize() (s int) {
+	s = 1 + 6 + z.First.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Changes {
+		s += z.Changes[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Ceilings {
+		s += z.Ceilings[za0002].Msgsize()
+	}
 	return
 }
 
@@ -7367,144 +7488,6 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Hearing) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
-	_ = zb0001Mask
-	if z.Verdicts == nil {
-		zb0001Len--
-		zb0001Mask |= 0x2
-	}
-	if z.Finished == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "Term"
-		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-		o = msgp.AppendUint64(o, z.Term)
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
-			// string "Verdicts"
-			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Verdicts)))
-			for za0001 := range z.Verdicts {
-				o, err = z.Verdicts[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdicts", za0001)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "Finished"
-			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
-			for za0002 := range z.Finished {
-				o, err = z.Finished[za0002].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Finished", za0002)
-					return
-				}
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Hearing) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Term":
-			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Term")
-				return
-			}
-		case "Verdicts":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Verdicts")
-				return
-			}
-			if cap(z.Verdicts) >= int(zb0002) {
-				z.Verdicts = (z.Verdicts)[:zb0002]
-			} else {
-				z.Verdicts = make([]ranges.Verdict, zb0002)
-			}
-			for za0001 := range z.Verdicts {
-				bts, err = z.Verdicts[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdicts", za0001)
-					return
-				}
-			}
-		case "Finished":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Finished")
-				return
-			}
-			if cap(z.Finished) >= int(zb0003) {
-				z.Finished = (z.Finished)[:zb0003]
-			} else {
-				z.Finished = make([]ranges.TxnID, zb0003)
-			}
-			for za0002 := range z.Finished {
-				bts, err = z.Finished[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Finished", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Hearing) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Verdicts {
-		s += z.Verdicts[za0001].Msgsize()
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Finished {
-		s += z.Finished[za0002].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -8568,127 +8551,6 @@ func (z *LeaseID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseID) Msgsize() (s int) {
 	s = 1 + 7 + msgp.StringPrefixSize + len(string(z.Export)) + 8 + z.Created.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 3 + z.TS.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "First"
-	o = append(o, 0x83, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
-	o, err = z.First.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	// string "Changes"
-	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-	for za0001 := range z.Changes {
-		o, err = z.Changes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0001)
-			return
-		}
-	}
-	// string "Ceilings"
-	o = append(o, 0xa8, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ceilings)))
-	for za0002 := range z.Ceilings {
-		o, err = z.Ceilings[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Ceilings", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "First":
-			bts, err = z.First.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "First")
-				return
-			}
-		case "Changes":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Changes")
-				return
-			}
-			if cap(z.Changes) >= int(zb0002) {
-				z.Changes = (z.Changes)[:zb0002]
-			} else {
-				z.Changes = make([]schema.Change, zb0002)
-			}
-			for za0001 := range z.Changes {
-				bts, err = z.Changes[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0001)
-					return
-				}
-			}
-		case "Ceilings":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ceilings")
-				return
-			}
-			if cap(z.Ceilings) >= int(zb0003) {
-				z.Ceilings = (z.Ceilings)[:zb0003]
-			} else {
-				z.Ceilings = make([]base.Timestamp, zb0003)
-			}
-			for za0002 := range z.Ceilings {
-				bts, err = z.Ceilings[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ceilings", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Lineage) Msgsize() (s int) {
-	s = 1 + 6 + z.First.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Changes {
-		s += z.Changes[za0001].Msgsize()
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Ceilings {
-		s += z.Ceilings[za0002].Msgsize()
-	}
 	return
 }
 
@@ -11136,102 +10998,6 @@ func (z *PinnedTable) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Plea) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Txn.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Txn")
-		return
-	}
-	o = msgp.AppendBool(o, z.Commit)
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	o, err = z.Expires.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Expires")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Catalog))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Plea) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Txn.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Txn")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Commit, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Commit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Floor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Floor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Expires.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Expires")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Catalog")
-				return
-			}
-			z.Catalog = CatalogVersion(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Plea) Msgsize() (s int) {
-	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -12002,7 +11768,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Rulings == nil {
+	if z.VerdictReplies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
@@ -12143,16 +11909,16 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Rulings"
 			o = append(o, 0xa7, 0x52, 0x75, 0x6c, 0x69, 0x6e, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Rulings)))
-			for za0002 := range z.Rulings {
+			o = msgp.AppendArrayHeader(o, uint32(len(z.VerdictReplies)))
+			for za0002 := range z.VerdictReplies {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Rulings[za0002].TS.MarshalMsg(o)
+				o, err = z.VerdictReplies[za0002].TS.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Rulings", za0002, "TS")
+					err = msgp.WrapError(err, "VerdictReplies", za0002, "TS")
 					return
 				}
-				o = msgp.AppendBool(o, z.Rulings[za0002].TooOld)
+				o = msgp.AppendBool(o, z.VerdictReplies[za0002].TooOld)
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
@@ -12381,33 +12147,33 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Rulings")
+				err = msgp.WrapError(err, "VerdictReplies")
 				return
 			}
-			if cap(z.Rulings) >= int(zb0003) {
-				z.Rulings = (z.Rulings)[:zb0003]
+			if cap(z.VerdictReplies) >= int(zb0003) {
+				z.VerdictReplies = (z.VerdictReplies)[:zb0003]
 			} else {
-				z.Rulings = make([]Ruling, zb0003)
+				z.VerdictReplies = make([]VerdictReply, zb0003)
 			}
-			for za0002 := range z.Rulings {
+			for za0002 := range z.VerdictReplies {
 				var zb0004 uint32
 				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Rulings", za0002)
+					err = msgp.WrapError(err, "VerdictReplies", za0002)
 					return
 				}
 				for zb0004 > 0 {
-					bts, err = z.Rulings[za0002].TS.UnmarshalMsg(bts)
+					bts, err = z.VerdictReplies[za0002].TS.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Rulings", za0002, "TS")
+						err = msgp.WrapError(err, "VerdictReplies", za0002, "TS")
 						return
 					}
 					if zb0004--; zb0004 == 0 {
 						break
 					}
-					z.Rulings[za0002].TooOld, bts, err = msgp.ReadBoolBytes(bts)
+					z.VerdictReplies[za0002].TooOld, bts, err = msgp.ReadBoolBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Rulings", za0002, "TooOld")
+						err = msgp.WrapError(err, "VerdictReplies", za0002, "TooOld")
 						return
 					}
 					if zb0004--; zb0004 == 0 {
@@ -12571,8 +12337,8 @@ func (z *Result) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Rulings {
-		s += 1 + z.Rulings[za0002].TS.Msgsize() + msgp.BoolSize
+	for za0002 := range z.VerdictReplies {
+		s += 1 + z.VerdictReplies[za0002].TS.Msgsize() + msgp.BoolSize
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Claims {
@@ -12792,63 +12558,6 @@ func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rotation) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 8 + msgp.DurationSize + 9 + msgp.TimeSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
-	}
-	o = msgp.AppendBool(o, z.TooOld)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.TS.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TS")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.TooOld, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TooOld")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Ruling) Msgsize() (s int) {
-	s = 1 + z.TS.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -14287,7 +13996,7 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(7)
 	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
-	if z.Lineage == nil {
+	if z.Evolution == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
@@ -14341,12 +14050,12 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Lineage"
 			o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-			if z.Lineage == nil {
+			if z.Evolution == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Lineage.MarshalMsg(o)
+				o, err = z.Evolution.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lineage")
+					err = msgp.WrapError(err, "Evolution")
 					return
 				}
 			}
@@ -14415,14 +14124,14 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if err != nil {
 					return
 				}
-				z.Lineage = nil
+				z.Evolution = nil
 			} else {
-				if z.Lineage == nil {
-					z.Lineage = new(Lineage)
+				if z.Evolution == nil {
+					z.Evolution = new(Evolution)
 				}
-				bts, err = z.Lineage.UnmarshalMsg(bts)
+				bts, err = z.Evolution.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lineage")
+					err = msgp.WrapError(err, "Evolution")
 					return
 				}
 			}
@@ -14441,10 +14150,10 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Table) Msgsize() (s int) {
 	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize() + 8 + z.Created.Msgsize() + 10 + z.Succeeded.Msgsize() + 7 + z.Loaded.Msgsize() + 6 + z.Until.Msgsize() + 8
-	if z.Lineage == nil {
+	if z.Evolution == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Lineage.Msgsize()
+		s += z.Evolution.Msgsize()
 	}
 	return
 }
@@ -14881,6 +14590,297 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
 	s = 1 + 12 + z.Coordinator.Msgsize() + 7 + msgp.Uint64Size + 3 + z.TS.Msgsize() + 6 + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Verdicts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Finished == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Verdicts"
+			o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Verdicts)))
+			for za0001 := range z.Verdicts {
+				o, err = z.Verdicts[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdicts", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Finished"
+			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
+			for za0002 := range z.Finished {
+				o, err = z.Finished[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Finished", za0002)
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VerdictBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Verdicts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdicts")
+				return
+			}
+			if cap(z.Verdicts) >= int(zb0002) {
+				z.Verdicts = (z.Verdicts)[:zb0002]
+			} else {
+				z.Verdicts = make([]ranges.Verdict, zb0002)
+			}
+			for za0001 := range z.Verdicts {
+				bts, err = z.Verdicts[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Verdicts", za0001)
+					return
+				}
+			}
+		case "Finished":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Finished")
+				return
+			}
+			if cap(z.Finished) >= int(zb0003) {
+				z.Finished = (z.Finished)[:zb0003]
+			} else {
+				z.Finished = make([]ranges.TxnID, zb0003)
+			}
+			for za0002 := range z.Finished {
+				bts, err = z.Finished[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Finished", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VerdictBatch) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Verdicts {
+		s += z.Verdicts[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Finished {
+		s += z.Finished[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VerdictReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	o = msgp.AppendBool(o, z.TooOld)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VerdictReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TooOld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TooOld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VerdictReply) Msgsize() (s int) {
+	s = 1 + z.TS.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Txn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn")
+		return
+	}
+	o = msgp.AppendBool(o, z.Commit)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Catalog))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VerdictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Txn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Commit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Catalog")
+				return
+			}
+			z.Catalog = CatalogVersion(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VerdictRequest) Msgsize() (s int) {
+	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size
 	return
 }
 

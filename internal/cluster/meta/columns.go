@@ -20,7 +20,7 @@ type AlterTable struct {
 // ColumnHistory says when a name was last added to a table's columns, or dropped. It outlasts a load that replaces the table.
 type ColumnHistory struct {
 	At      base.Time
-	Ceiling base.Timestamp // see [Lineage]
+	Ceiling base.Timestamp // see [Evolution]
 	Dropped base.Timestamp // the ceiling at its last drop, if any
 }
 
@@ -85,10 +85,10 @@ func (t *Table) altered(ceiling base.Timestamp, changes ...schema.Change) (Table
 	if err != nil {
 		return next, err
 	}
-	var l Lineage
-	set(&l, t.Lineage)
+	var l Evolution
+	set(&l, t.Evolution)
 	next.Definition = compiled.Definition()
-	next.Lineage = &Lineage{t.First(), compiled.History(), slices.Concat(l.Ceilings, slices.Repeat([]base.Timestamp{ceiling}, len(changes)))}
+	next.Evolution = &Evolution{t.First(), compiled.History(), slices.Concat(l.Ceilings, slices.Repeat([]base.Timestamp{ceiling}, len(changes)))}
 	return next, nil
 }
 

@@ -46,7 +46,7 @@ func TestAnUnconvertedSnapshotIsMeasuredForAClientThatCannotWait(t *testing.T) {
 	must.Equal(t, "what is left", len(r.Catalog.Sizing)+len(r.Catalog.Pins)+len(r.MeasuredSections(ts, recipe)), 0)
 }
 
-func TestALateCopyOfADropSparesTheNextColumnOfThatName(t *testing.T) {
+func TestALateDuplicateOfADropSparesTheNextColumnOfThatName(t *testing.T) {
 	r := newRig(t)
 	r.expect("", r.from("1", addingX))
 	drop, late := r.from("2", droppingX), r.from("3", droppingX)

@@ -72,9 +72,9 @@ type Command struct {
 	BeginRestore  *BeginRestore  `msg:",omitempty"`
 	FinishRestore *FinishRestore `msg:",omitempty"`
 
-	// Hearing has no use for the time, and goes without it.
-	Hearing *Hearing `msg:",omitempty"`
-	Verdict *Verdict `msg:",omitempty"`
+	// VerdictBatch has no use for the time, and goes without it.
+	VerdictBatch *VerdictBatch `msg:"Hearing,omitempty"`
+	Verdict      *Verdict      `msg:",omitempty"`
 	// ForgetVerdicts says that no range will ever need the verdict on an attempt that began before then.
 	ForgetVerdicts base.Time `msg:",omitempty"`
 	// Complete names the revocations that every range concerned has heard of.
@@ -168,21 +168,21 @@ type CreateTable struct {
 
 // Result answers a command.
 type Result struct {
-	Removed  bool           `msg:",omitempty"` // an operator has removed Node
-	Err      *base.Error    `msg:",omitempty"`
-	Created  bool           `msg:",omitempty"`
-	TS       base.Timestamp `msg:",omitempty"`
-	Node     base.NodeID    `msg:",omitempty"`
-	Export   *Export        `msg:",omitempty"`
-	With     []Export       `msg:",omitempty"` // see [Claim]
-	Snapshot *Snapshot      `msg:",omitempty"`
-	Schedule *Schedule      `msg:",omitempty"`
-	Key      *Key           `msg:",omitempty"`
-	Rulings  []Ruling       `msg:",omitempty"`
-	Claims   []Result       `msg:",omitempty"`
-	Load     LoadID         `msg:",omitempty"`
-	Range    *Range         `msg:",omitempty"` // of a part of a load
-	Version  base.Version   `msg:",omitempty"` // the cluster's
+	Removed        bool           `msg:",omitempty"` // an operator has removed Node
+	Err            *base.Error    `msg:",omitempty"`
+	Created        bool           `msg:",omitempty"`
+	TS             base.Timestamp `msg:",omitempty"`
+	Node           base.NodeID    `msg:",omitempty"`
+	Export         *Export        `msg:",omitempty"`
+	With           []Export       `msg:",omitempty"` // see [Claim]
+	Snapshot       *Snapshot      `msg:",omitempty"`
+	Schedule       *Schedule      `msg:",omitempty"`
+	Key            *Key           `msg:",omitempty"`
+	VerdictReplies []VerdictReply `msg:"Rulings,omitempty"`
+	Claims         []Result       `msg:",omitempty"`
+	Load           LoadID         `msg:",omitempty"`
+	Range          *Range         `msg:",omitempty"` // of a part of a load
+	Version        base.Version   `msg:",omitempty"` // the cluster's
 	// Loads and NewCluster answer a [BeginRestore].
 	Loads      []HiddenTable `msg:",omitempty"`
 	NewCluster bool          `msg:",omitempty"`

@@ -11,7 +11,7 @@ import (
 // Era is a stretch of the cluster's time in which no gap is [Uncounted].
 //
 // Whoever counted on through such a gap is ahead of the cluster's time by its length. A node's count from an earlier era is therefore void.
-// So is a client's, or a copy that it dated then would seem fresh when the cluster's time had caught up, long after its outcome was dropped.
+// So is a client's, or a duplicate that it dated then would seem fresh when the cluster's time had caught up, long after its outcome was dropped.
 // The dates that clients see skip ahead at each era for that reason.
 type Era struct {
 	Number uint32

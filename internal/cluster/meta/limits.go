@@ -33,7 +33,7 @@ func (c *Command) Defines() int {
 	case c.CreateTable != nil:
 		return c.CreateTable.Definition.Msgsize()
 	case c.AlterTable != nil:
-		return 2 * c.AlterTable.Msgsize() // in the definition, and in the lineage
+		return 2 * c.AlterTable.Msgsize() // in the definition, and in the evolution
 	case c.BeginLoad != nil:
 		return c.BeginLoad.Msgsize()
 	case c.BeginRestore != nil:

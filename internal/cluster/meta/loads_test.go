@@ -144,7 +144,7 @@ func TestALoadThatDoesNotFinishLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestALateCopyOfAFinishChangesNothing(t *testing.T) {
+func TestALateDuplicateOfAFinishChangesNothing(t *testing.T) {
 	r := newRig(t)
 	r.replace("t~1")
 	r.replace("t~2")

@@ -149,8 +149,8 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	if err := commandDecoder.Decode(encoded, &c); err != nil {
 		return statemachine.Outcome{Unknown: err}
 	}
-	if c.Hearing != nil {
-		return statemachine.Outcome{Reply: new(m.hear(term, c.Hearing))}
+	if c.VerdictBatch != nil {
+		return statemachine.Outcome{Reply: new(m.hear(term, c.VerdictBatch))}
 	}
 	before := m.Now
 	m.Now, m.passed, m.KeepTables = max(m.Now, c.Now), c.Passed, m.KeepTables || c.KeepTables

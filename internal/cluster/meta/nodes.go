@@ -100,7 +100,7 @@ func (m *Machine) isThirdOfPair(id base.NodeID) bool {
 		!slices.ContainsFunc(m.Ranges, func(r Range) bool { return votes(r.Descriptor) })
 }
 
-// Holds reports whether any range that is not deserted is known to have a replica on a node, or a recovery needs a copy there.
+// Holds reports whether any range that is not deserted is known to have a replica on a node, or a recovery needs a replica there.
 func (m *Machine) Holds(id base.NodeID) bool {
 	_, held := m.State.Descriptor.On(id)
 	needs := func(r Recovery) bool { return !r.Done && slices.Contains(r.Needs(), id) }

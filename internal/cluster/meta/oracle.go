@@ -17,7 +17,7 @@ func FirstCeiling(random uint64) base.Timestamp {
 }
 
 // TermSkip returns how many timestamps a new leader passes over, given a random number. If the nodes are later put back
-// from copies of their folders, their timestamps then match no version that a client has read since the copies were made.
+// from images of their folders, their timestamps then match no version that a client has read since the images were made.
 func TermSkip(random uint64) base.Timestamp { return base.Timestamp(random % (4 * windowSize)) }
 
 // Window is the timestamps strictly between two ceilings. Only the leader

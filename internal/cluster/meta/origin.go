@@ -8,20 +8,20 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// An admin's change names what it acts on, and a name can be used again. So a copy that is
+// An admin's change names what it acts on, and a name can be used again. So a duplicate that is
 // repeated or late could delete a successor, or bring back what was deleted. Three rules stop it:
 //   - A change that was made is recorded under its request's id for good, and a repeat gets the first result.
-//   - A copy does not undo a change to its name that was made after the copy was sent.
+//   - A duplicate does not undo a change to its name that was made after the duplicate was sent.
 //   - A deletion that gives an [ETag] deletes only what has that tag.
 
 // Origin says where an admin's change comes from.
 type Origin struct {
-	ID   []byte // the same in every copy of the request
+	ID   []byte // the same in every duplicate of the request
 	Key  KeyID
-	Sent base.Time // when this copy left its client, as far as that is known
+	Sent base.Time // when this duplicate left its client, as far as that is known
 	// IfMatch, unless it is nil, has the tags of which a deletion's object must have one.
 	IfMatch []ETag `msg:",omitempty"`
-	// Doubted says that another copy may still be on its way. A refusal is then recorded too, so that it stands.
+	// Doubted says that another duplicate may still be on its way. A refusal is then recorded too, so that it stands.
 	Doubted bool `msg:",omitempty"`
 
 	GuessedOrigin `msg:",flatten"`
@@ -97,7 +97,7 @@ func (m *Machine) setHistory(s Subject, h History) {
 // Freed returns the first version of the catalog that lacks the last deleted table of a name, or zero.
 func (m *Machine) Freed(table string) CatalogVersion { return m.history(subject("table", table)).Freed }
 
-// tooLate is the refusal of a copy that took too long to come. It has changed nothing.
+// tooLate is the refusal of a duplicate that took too long to come. It has changed nothing.
 func tooLate(why string) *base.Error {
 	return base.Errorf(base.Conflict, "%s: send it again, with the present time if it has %s", why, base.SentHeader)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// from returns a copy of a request that the first admin sends now.
+// from returns a duplicate of a request that the first admin sends now.
 func (r *rig) from(id string, c Command) Command {
 	c.Origin = &Origin{ID: []byte(id), Key: 1, Sent: r.now}
 	return c
@@ -62,7 +62,7 @@ func TestARepeatGetsTheFirstResultHoweverLate(t *testing.T) {
 	})
 }
 
-func TestAHeldCopyUndoesNothingThatCameAfterIt(t *testing.T) {
+func TestAHeldDuplicateUndoesNothingThatCameAfterIt(t *testing.T) {
 	forEachKind(t, func(r *rig, k named, want func(bool)) {
 		heldCreate, heldDelete := r.from("held create", k.create), r.from("held delete", k.remove)
 		r.pass(time.Second)
@@ -100,7 +100,7 @@ func TestOnlyATableThatTakesOverANameIsDated(t *testing.T) {
 	must.Equal(t, "the second one's date", NewView(r.Catalog).Table("x").Succeeded, created)
 }
 
-func TestARefusalStandsIfAnotherCopyMayFollow(t *testing.T) {
+func TestARefusalStandsIfAnotherDuplicateMayFollow(t *testing.T) {
 	r := newRig(t)
 	r.pin(export("e", ""))
 	first, second := r.from("1", Command{DeleteTable: "t"}), r.from("1", Command{DeleteTable: "t"})

@@ -81,7 +81,7 @@ func (m *Machine) storeSections(ts base.Timestamp, t *PinnedTable, key string, s
 	var table Table
 	set(&table, m.pinnedTable(t.Table))
 	for _, s := range sections {
-		if t.Totals.Add(s.Totals); s.Revision != table.Lineage.revisionAt(ts) {
+		if t.Totals.Add(s.Totals); s.Revision != table.Evolution.revisionAt(ts) {
 			t.Unconverted += s.Totals.In[base.NDJSON].Bytes
 		}
 	}

@@ -32,7 +32,7 @@ type confirmations struct {
 	at    map[ExportID]CatalogVersion // the version that each export's last confirmation made
 }
 
-// changed tells the nodes that their copies of the catalog are out of date.
+// changed tells the nodes that their cached catalogs are out of date.
 func (m *Machine) changed() {
 	m.Catalog.Version++
 	m.forgetConfirmations()

@@ -63,7 +63,7 @@ func TestTheMapEndsUpRightWhateverOrderNewsComesIn(t *testing.T) {
 	}
 }
 
-func TestACopyCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
+func TestACachedMapCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 	const page, mostPerVersion = 4, 3
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))

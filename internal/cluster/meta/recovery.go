@@ -10,16 +10,16 @@ import (
 type Recovery struct {
 	Range    base.Descriptor // as it begins, with one replica
 	Replaces []base.RangeID
-	Sources  []base.NodeID // whose copies it is made from, the best first
+	Sources  []base.NodeID // whose replicas it is made from, the best first
 	Plan     string        // to which the operator agreed
 	Loss     Loss
-	Done     bool // the range has its rows, so the old copies can go
+	Done     bool // the range has its rows, so the old replicas can go
 }
 
 // Loss is what a recovered range lacks, besides any writes that reached none of its sources.
 type Loss struct {
-	Empty      []base.Span // no copy had these keys
-	Unreadable []base.Span // the best copy had a bad block here, so rows may be missing or out of date
+	Empty      []base.Span // no replica had these keys
+	Unreadable []base.Span // the best replica had a bad block here, so rows may be missing or out of date
 }
 
 // Founder returns the node that makes the range's first replica.

@@ -40,7 +40,7 @@ func (h *GuessedHistory) replayChange(o *Origin, deleted bool) {
 	}
 }
 
-// replayGuesses returns the refusal of a deletion that was taken for a repeat or a late copy, or nil.
+// replayGuesses returns the refusal of a deletion that was taken for a repeat or a late duplicate, or nil.
 func (m *Machine) replayGuesses(o *Origin, s Subject, h History) *Result {
 	awaited := h.Questioned != 0 && m.Now.Sub(h.Questioned) < unansweredTime
 	var refusal Result

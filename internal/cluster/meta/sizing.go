@@ -48,7 +48,7 @@ func (m *Machine) vetInstants(c Claim, ts base.Timestamp, named *Snapshot) (refu
 }
 
 func (m *Machine) vetInstant(spec *ExportSpec, table base.TableID, ts base.Timestamp) *Result {
-	if m.pinnedTable(table).Lineage == nil || spec.CountOnly {
+	if m.pinnedTable(table).Evolution == nil || spec.CountOnly {
 		return nil
 	}
 	recipe, selection, err := m.recipeFor(spec, table, ts)

@@ -36,7 +36,7 @@ type OpenTable struct {
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
 	Predecessors []Predecessor
 	named        bool
-	lineage      *Lineage
+	evolution    *Evolution
 }
 
 // NewView indexes a catalog, which the caller must not change afterwards.
@@ -55,7 +55,7 @@ func NewView(c Catalog) *View {
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	open := func(t Table) *OpenTable {
-		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: t.Schema(), lineage: t.Lineage, Succeeded: t.Succeeded, ETag: t.ETag()}
+		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: t.Schema(), evolution: t.Evolution, Succeeded: t.Succeeded, ETag: t.ETag()}
 		return v.byID[t.ID]
 	}
 	for _, t := range c.Tables {

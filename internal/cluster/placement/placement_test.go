@@ -405,7 +405,7 @@ func TestTheMetaGroupKeepsItsLeaderAsItShrinks(t *testing.T) {
 	}
 }
 
-func TestRangesWhoseCopiesKeepFailingHoldUpNoOthers(t *testing.T) {
+func TestRangesWhoseSnapshotsKeepFailingHoldUpNoOthers(t *testing.T) {
 	const stuck = 2 * arrivalsPerNode
 	c := newCluster(t, 4, 3*stuck)
 	c.nodes[2] = Node{ID: 3, Leaving: true}

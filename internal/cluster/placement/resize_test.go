@@ -144,7 +144,7 @@ func TestADeadNodeIsRebuiltFromEightNodesOntoEight(t *testing.T) {
 	}
 }
 
-func TestTheRangesWithFewestCopiesAreRepairedFirst(t *testing.T) {
+func TestTheRangesWithFewestReplicasAreRepairedFirst(t *testing.T) {
 	c := newCluster(t, 5, 4*arrivalsPerNode)
 	c.nodes[2].Leaving, c.nodes[3] = true, Node{ID: 4, Leaving: true}
 	endangered := c.ranges[3*arrivalsPerNode:]

@@ -86,7 +86,7 @@ func TestVotesFollowTheNodes(t *testing.T) {
 	}
 }
 
-func TestADemotionWaitsForNoCopyAndAFailedOneHoldsUpNoRepair(t *testing.T) {
+func TestADemotionWaitsForNoSnapshotAndAFailedOneHoldsUpNoRepair(t *testing.T) {
 	c := sketch(t, "Uv Uv Xv U")
 	r := &c.ranges[0]
 	r.Moving = &Move{Add: 4, Remove: 3}

@@ -81,7 +81,7 @@ func TestAClusterThatIsGivenZonesMovesToThemAndANewLeaderMovesNothing(t *testing
 	}
 }
 
-func TestALostZoneIsRebuiltOnlyInZonesWithoutACopy(t *testing.T) {
+func TestALostZoneIsRebuiltOnlyInZonesWithoutAReplica(t *testing.T) {
 	for _, sizes := range [][]int{{3, 3, 3}, {3, 3, 3, 3}} {
 		c := newZonedCluster(t, 10, sizes...)
 		for i := range 3 {

@@ -15,7 +15,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(3)
 	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
-	if z.Copies == nil {
+	if z.Replicas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
@@ -31,11 +31,11 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x1) == 0 { // if not omitted
 			// string "Copies"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
-			for za0001 := range z.Copies {
-				o, err = z.Copies[za0001].MarshalMsg(o)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+			for za0001 := range z.Replicas {
+				o, err = z.Replicas[za0001].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001)
+					err = msgp.WrapError(err, "Replicas", za0001)
 					return
 				}
 			}
@@ -86,18 +86,18 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Copies")
+				err = msgp.WrapError(err, "Replicas")
 				return
 			}
-			if cap(z.Copies) >= int(zb0002) {
-				z.Copies = (z.Copies)[:zb0002]
+			if cap(z.Replicas) >= int(zb0002) {
+				z.Replicas = (z.Replicas)[:zb0002]
 			} else {
-				z.Copies = make([]Copy, zb0002)
+				z.Replicas = make([]Replica, zb0002)
 			}
-			for za0001 := range z.Copies {
-				bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.Replicas {
+				bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001)
+					err = msgp.WrapError(err, "Replicas", za0001)
 					return
 				}
 			}
@@ -139,213 +139,14 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
 	s = 1 + 7 + msgp.ArrayHeaderSize
-	for za0001 := range z.Copies {
-		s += z.Copies[za0001].Msgsize()
+	for za0001 := range z.Replicas {
+		s += z.Replicas[za0001].Msgsize()
 	}
 	s += 5 + z.Page.Msgsize() + 5
 	if z.Loss == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Loss.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
-	_ = zb0001Mask
-	if z.States == nil {
-		zb0001Len--
-		zb0001Mask |= 0x200
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "Node"
-		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o, err = z.Node.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Node")
-			return
-		}
-		// string "Descriptor"
-		o = append(o, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
-		o, err = z.Descriptor.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Descriptor")
-			return
-		}
-		// string "Term"
-		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-		o = msgp.AppendUint64(o, z.Term)
-		// string "Index"
-		o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
-		o = msgp.AppendUint64(o, z.Index)
-		// string "Stuck"
-		o = append(o, 0xa5, 0x53, 0x74, 0x75, 0x63, 0x6b)
-		o = msgp.AppendBool(o, z.Stuck)
-		// string "Observer"
-		o = append(o, 0xa8, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x65, 0x72)
-		o = msgp.AppendBool(o, z.Observer)
-		// string "Damaged"
-		o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
-		o = msgp.AppendBool(o, z.Damaged)
-		// string "Doubtful"
-		o = append(o, 0xa8, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x66, 0x75, 0x6c)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Doubtful)))
-		for za0001 := range z.Doubtful {
-			o, err = z.Doubtful[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Doubtful", za0001)
-				return
-			}
-		}
-		// string "Stateless"
-		o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
-		o = msgp.AppendBool(o, z.Stateless)
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "States"
-			o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
-			for za0002 := range z.States {
-				o = msgp.AppendBytes(o, z.States[za0002])
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Node":
-			bts, err = z.Node.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-		case "Descriptor":
-			bts, err = z.Descriptor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Descriptor")
-				return
-			}
-		case "Term":
-			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Term")
-				return
-			}
-		case "Index":
-			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Index")
-				return
-			}
-		case "Stuck":
-			z.Stuck, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stuck")
-				return
-			}
-		case "Observer":
-			z.Observer, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Observer")
-				return
-			}
-		case "Damaged":
-			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Damaged")
-				return
-			}
-		case "Doubtful":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Doubtful")
-				return
-			}
-			if cap(z.Doubtful) >= int(zb0002) {
-				z.Doubtful = (z.Doubtful)[:zb0002]
-			} else {
-				z.Doubtful = make([]base.Span, zb0002)
-			}
-			for za0001 := range z.Doubtful {
-				bts, err = z.Doubtful[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Doubtful", za0001)
-					return
-				}
-			}
-		case "Stateless":
-			z.Stateless, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stateless")
-				return
-			}
-		case "States":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "States")
-				return
-			}
-			if cap(z.States) >= int(zb0003) {
-				z.States = (z.States)[:zb0003]
-			} else {
-				z.States = make([][]byte, zb0003)
-			}
-			for za0002 := range z.States {
-				z.States[za0002], bts, err = msgp.ReadBytesBytes(bts, z.States[za0002])
-				if err != nil {
-					err = msgp.WrapError(err, "States", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Copy) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 11 + z.Descriptor.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Doubtful {
-		s += z.Doubtful[za0001].Msgsize()
-	}
-	s += 10 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0002 := range z.States {
-		s += msgp.BytesPrefixSize + len(z.States[za0002])
 	}
 	return
 }
@@ -708,6 +509,205 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Read) Msgsize() (s int) {
 	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Start) + 4 + msgp.StringPrefixSize + len(z.End)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.States == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "Descriptor"
+		o = append(o, 0xaa, 0x44, 0x65, 0x73, 0x63, 0x72, 0x69, 0x70, 0x74, 0x6f, 0x72)
+		o, err = z.Descriptor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Descriptor")
+			return
+		}
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		// string "Index"
+		o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+		o = msgp.AppendUint64(o, z.Index)
+		// string "Stuck"
+		o = append(o, 0xa5, 0x53, 0x74, 0x75, 0x63, 0x6b)
+		o = msgp.AppendBool(o, z.Stuck)
+		// string "Observer"
+		o = append(o, 0xa8, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x65, 0x72)
+		o = msgp.AppendBool(o, z.Observer)
+		// string "Damaged"
+		o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Damaged)
+		// string "Doubtful"
+		o = append(o, 0xa8, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x66, 0x75, 0x6c)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Doubtful)))
+		for za0001 := range z.Doubtful {
+			o, err = z.Doubtful[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubtful", za0001)
+				return
+			}
+		}
+		// string "Stateless"
+		o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
+		o = msgp.AppendBool(o, z.Stateless)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "States"
+			o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+			for za0002 := range z.States {
+				o = msgp.AppendBytes(o, z.States[za0002])
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Descriptor":
+			bts, err = z.Descriptor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Descriptor")
+				return
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "Stuck":
+			z.Stuck, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stuck")
+				return
+			}
+		case "Observer":
+			z.Observer, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Observer")
+				return
+			}
+		case "Damaged":
+			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+		case "Doubtful":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubtful")
+				return
+			}
+			if cap(z.Doubtful) >= int(zb0002) {
+				z.Doubtful = (z.Doubtful)[:zb0002]
+			} else {
+				z.Doubtful = make([]base.Span, zb0002)
+			}
+			for za0001 := range z.Doubtful {
+				bts, err = z.Doubtful[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubtful", za0001)
+					return
+				}
+			}
+		case "Stateless":
+			z.Stateless, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stateless")
+				return
+			}
+		case "States":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "States")
+				return
+			}
+			if cap(z.States) >= int(zb0003) {
+				z.States = (z.States)[:zb0003]
+			} else {
+				z.States = make([][]byte, zb0003)
+			}
+			for za0002 := range z.States {
+				z.States[za0002], bts, err = msgp.ReadBytesBytes(bts, z.States[za0002])
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Replica) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 11 + z.Descriptor.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Doubtful {
+		s += z.Doubtful[za0001].Msgsize()
+	}
+	s += 10 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.States {
+		s += msgp.BytesPrefixSize + len(z.States[za0002])
+	}
 	return
 }
 

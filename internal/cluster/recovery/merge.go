@@ -5,14 +5,14 @@ import (
 	"slices"
 )
 
-// Reader returns the first records of an interval of a copy.
-type Reader func(c *Copy, start, end string) (Page, error)
+// Reader returns the first records of an interval of a replica.
+type Reader func(c *Replica, start, end string) (Page, error)
 
-// Merge yields in order the records of an interval that any of some copies has. Where several have one, it is the first copy's, unless later says that another's replaces it.
-func Merge(read Reader, copies []*Copy, start, end string, later func(a, than []byte) bool, yield func(key string, value []byte) error) error {
-	for start < end && len(copies) > 0 {
+// Merge yields in order the records of an interval that any of some replicas has. Where several have one, it is the first replica's, unless later says that another's replaces it.
+func Merge(read Reader, replicas []*Replica, start, end string, later func(a, than []byte) bool, yield func(key string, value []byte) error) error {
+	for start < end && len(replicas) > 0 {
 		records, next := map[string][]byte{}, end
-		for _, c := range copies {
+		for _, c := range replicas {
 			page, err := read(c, start, next)
 			if err != nil {
 				return err

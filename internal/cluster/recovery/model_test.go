@@ -26,7 +26,7 @@ type modelNode struct {
 	retired bool
 	knows   int8 // the era of its catalog
 	serving bool // it takes clients' calls
-	// These are for a founder that has read the copies, and has yet to install them.
+	// These are for a founder that has read the replicas, and has yet to install them.
 	reading  int8 // an era, or zero
 	readData bool
 }
@@ -109,7 +109,7 @@ func (w world) commits(n modelNode) bool {
 
 func (w world) breach(r rules) string {
 	if !w.nodes[survivor].hasData && !w.nodes[spare].hasData || w.done && !w.nodes[w.founders[w.era]].hasData {
-		return "the best copy is lost"
+		return "the best replica is lost"
 	}
 	for _, sender := range w.nodes {
 		for _, n := range w.nodes {
@@ -143,7 +143,7 @@ func explore(r rules) (breach string, states int, finished bool) {
 	return breach, len(seen), finished
 }
 
-func TestNoOrderOfEventsLosesTheBestCopyOrLeavesTwoGroups(t *testing.T) {
+func TestNoOrderOfEventsLosesTheBestReplicaOrLeavesTwoGroups(t *testing.T) {
 	breach, states, finished := explore(rules{true, true, true, true, true})
 	t.Log(states, "states")
 	must.Equal(t, "the breach, and whether two recoveries can finish", []any{breach, finished}, []any{"", true})
@@ -153,8 +153,8 @@ func TestTheModelNeedsEachRule(t *testing.T) {
 	for r, want := range map[rules]string{
 		{false, true, true, true, true}: "a second group answers a client",
 		{true, false, true, true, true}: "a second group answers a client",
-		{true, true, false, true, true}: "the best copy is lost",
-		{true, true, true, false, true}: "the best copy is lost",
+		{true, true, false, true, true}: "the best replica is lost",
+		{true, true, true, false, true}: "the best replica is lost",
 		{true, true, true, true, false}: "a source goes on after it was read",
 	} {
 		breach, _, _ := explore(r)

@@ -47,14 +47,14 @@ func (s Situation) unfinished(d base.Descriptor) *meta.Recovery {
 	return nil
 }
 
-// hasSoundVoter reports whether a range has a voter from which it heals by itself. A learner may have no copy yet.
+// hasSoundVoter reports whether a range has a voter from which it heals by itself. A learner may have no rows yet.
 func (s Situation) hasSoundVoter(d base.Descriptor) bool {
 	return slices.ContainsFunc(d.Replicas, func(r base.Replica) bool {
 		return !r.Learner && s.runs(d)(r.ID.Node()) && !s.Nodes[r.ID.Node()].Damaged
 	})
 }
 
-// Suspects returns the ranges that may be lost. Only their copies can tell.
+// Suspects returns the ranges that may be lost. Only their replicas can tell.
 func (s Situation) Suspects() []base.Descriptor {
 	return slices.DeleteFunc(slices.Clone(s.Ranges), func(d base.Descriptor) bool {
 		if r := s.unfinished(d); r != nil {
@@ -64,15 +64,15 @@ func (s Situation) Suspects() []base.Descriptor {
 	})
 }
 
-// Awaited returns the nodes that may have a copy of a suspect, and are neither up nor gone. Nothing is known to be lost until there are none.
-func (s Situation) Awaited(copies []Copy) (awaited []base.NodeID) {
+// Awaited returns the nodes that may have a replica of a suspect, and are neither up nor gone. Nothing is known to be lost until there are none.
+func (s Situation) Awaited(replicas []Replica) (awaited []base.NodeID) {
 	named := s.Suspects()
 	for _, d := range named {
 		if r := s.unfinished(d); r != nil {
 			awaited = append(awaited, r.Sources...)
 		}
 	}
-	for _, c := range copies {
+	for _, c := range replicas {
 		named = append(named, c.Descriptor)
 	}
 	for _, d := range named {
@@ -85,39 +85,39 @@ func (s Situation) Awaited(copies []Copy) (awaited []base.NodeID) {
 	return slices.DeleteFunc(slices.Compact(awaited), func(id base.NodeID) bool { return s.isUp(id) || !s.remains(id) })
 }
 
-func overlapping(copies []Copy, span base.Span) []Copy {
-	return slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return !c.Descriptor.Span.Overlaps(span) })
+func overlapping(replicas []Replica, span base.Span) []Replica {
+	return slices.DeleteFunc(slices.Clone(replicas), func(c Replica) bool { return !c.Descriptor.Span.Overlaps(span) })
 }
 
 // isLost reports whether a suspect has no majority left, or no member that can go on, or a row that no member can read.
-func (s Situation) isLost(d base.Descriptor, copies []Copy) bool {
+func (s Situation) isLost(d base.Descriptor, replicas []Replica) bool {
 	if s.unfinished(d) != nil {
 		return true
 	}
-	members := slices.DeleteFunc(overlapping(copies, d.Span), func(c Copy) bool { return c.Observer })
+	members := slices.DeleteFunc(overlapping(replicas, d.Span), func(c Replica) bool { return c.Observer })
 	for _, c := range members { // the map may lag
 		if c.Descriptor.Generation > d.Generation && c.Descriptor.HasQuorum(s.runs(c.Descriptor)) && s.hasSoundVoter(c.Descriptor) {
 			return false
 		}
 	}
 	unreadable := func(part Stretch) bool {
-		return !slices.ContainsFunc(part.Copies, func(c *Copy) bool { return !c.doubts(part.Start) })
+		return !slices.ContainsFunc(part.Replicas, func(c *Replica) bool { return !c.doubts(part.Start) })
 	}
-	return !d.HasQuorum(s.runs(d)) || !slices.ContainsFunc(members, func(c Copy) bool { return !c.Stuck }) ||
+	return !d.HasQuorum(s.runs(d)) || !slices.ContainsFunc(members, func(c Replica) bool { return !c.Stuck }) ||
 		slices.ContainsFunc(Stretches(d.Span, members), unreadable)
 }
 
-// Plan returns the recoveries that the table needs, given all copies of its suspects. Their ranges have no id yet.
-// Lost neighbours become one range if a copy has keys of both, so that no copy is needed by two recoveries.
-func (s Situation) Plan(copies []Copy) (plan []meta.Recovery) {
+// Plan returns the recoveries that the table needs, given all replicas of its suspects. Their ranges have no id yet.
+// Lost neighbours become one range if a replica has keys of both, so that no replica is needed by two recoveries.
+func (s Situation) Plan(replicas []Replica) (plan []meta.Recovery) {
 	for _, d := range s.Suspects() {
-		if !s.isLost(d, copies) {
+		if !s.isLost(d, replicas) {
 			continue
 		}
-		straddles := func(c Copy) bool {
+		straddles := func(c Replica) bool {
 			return c.Descriptor.Span.Start < d.Span.Start && d.Span.Start < c.Descriptor.Span.End
 		}
-		if len(plan) == 0 || plan[len(plan)-1].Range.Span.End != d.Span.Start || !slices.ContainsFunc(copies, straddles) {
+		if len(plan) == 0 || plan[len(plan)-1].Range.Span.End != d.Span.Start || !slices.ContainsFunc(replicas, straddles) {
 			plan = append(plan, meta.Recovery{Range: base.Descriptor{Span: d.Span}})
 		}
 		r := &plan[len(plan)-1]
@@ -126,7 +126,7 @@ func (s Situation) Plan(copies []Copy) (plan []meta.Recovery) {
 	founded := map[base.NodeID]int{}
 	for i := range plan {
 		r := &plan[i]
-		own := overlapping(copies, r.Range.Span)
+		own := overlapping(replicas, r.Range.Span)
 		for _, c := range own {
 			r.Range.Generation = max(r.Range.Generation, c.Descriptor.Era().Next().FirstGeneration())
 		}
@@ -147,11 +147,11 @@ func (s Situation) Plan(copies []Copy) (plan []meta.Recovery) {
 	return plan
 }
 
-// chooseFounder returns the storage node that can begin at once and has room, if possible the one with the best copy. The meta leader is always a candidate.
+// chooseFounder returns the storage node that can begin at once and has room, if possible the one with the best replica. The meta leader is always a candidate.
 // Among damaged nodes it always chooses the same one. A node cannot be rebuilt while it has a range's only replica, and the range cannot grow until some node has been.
-func (s Situation) chooseFounder(r *meta.Recovery, copies []Copy, founded map[base.NodeID]int) base.NodeID {
+func (s Situation) chooseFounder(r *meta.Recovery, replicas []Replica, founded map[base.NodeID]int) base.NodeID {
 	unfitness := func(id base.NodeID) (unfit int) {
-		inTheWay := slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == id && !r.Range.Retires(c.Descriptor) })
+		inTheWay := slices.ContainsFunc(replicas, func(c Replica) bool { return c.Node == id && !r.Range.Retires(c.Descriptor) })
 		n := s.Nodes[id]
 		for _, fault := range []bool{!n.Up || !n.Storage, inTheWay, !n.Roomy, n.Damaged || len(r.Sources) == 0 || r.Sources[0] != id} {
 			if unfit *= 2; fault {

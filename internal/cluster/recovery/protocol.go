@@ -7,8 +7,8 @@ import (
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
 
-// Copy is a replica or an observer, as it would be once it had applied all of its log.
-type Copy struct {
+// Replica is what a node has of a range, as a member or an observer, as it would be once it had applied all of its log.
+type Replica struct {
 	Node       base.NodeID
 	Descriptor base.Descriptor // from before the entries that it has yet to apply
 	// Term and Index are of its last entry. If it is Stuck, a bad block keeps it from applying the next.
@@ -28,23 +28,23 @@ type Question struct {
 	// For, unless it is zero, is the range that is being rebuilt. The node answers only once it has stopped all that this replaces.
 	For base.RangeID
 
-	Examine []base.Span `msg:",omitempty"` // asks for the copies that have some of these keys
+	Examine []base.Span `msg:",omitempty"` // asks for the replicas that have some of these keys
 	Read    *Read       `msg:",omitempty"`
 	Found   bool        `msg:",omitempty"` // has the node make that range's first replica
 }
 
-// Read asks for the first records of an interval of a copy, which must not have changed.
+// Read asks for the first records of an interval of a replica, which must not have changed.
 type Read struct {
-	Range       base.RangeID // zero for a stateless copy
+	Range       base.RangeID // zero for a stateless replica
 	Term, Index uint64
 	Start, End  string
 }
 
 // Answer answers a [Question].
 type Answer struct {
-	Copies []Copy     `msg:",omitempty"`
-	Page   Page       `msg:",omitempty"`
-	Loss   *meta.Loss `msg:",omitempty"` // nil if the range had been founded before
+	Replicas []Replica  `msg:"Copies,omitempty"`
+	Page     Page       `msg:",omitempty"`
+	Loss     *meta.Loss `msg:",omitempty"` // nil if the range had been founded before
 }
 
 // Page is some records in key order.

@@ -2,8 +2,8 @@
 //
 // A lost range is never revived. A new range of a later era takes its place, in three steps:
 //  1. The catalog records it. Each node that hears of that stops the old replicas, but keeps their data, and accepts no answer from them.
-//  2. One node reads those copies, and installs the new range's only replica in one atomic step.
-//  3. Once every node that serves has heard of the first step, the catalog records the end, and the old copies are deleted.
+//  2. One node reads those replicas, and installs the new range's only replica in one atomic step.
+//  3. Once every node that serves has heard of the first step, the catalog records the end, and the old replicas are deleted.
 //
 // The meta leader repeats the second and third until they succeed. The reasons are in journal/recovering-ranges.md.
 package recovery
@@ -16,9 +16,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// compare puts the better of two copies first. That is one with a state, then the one of the later era, then the one that has split off from the
+// compare puts the better of two replicas first. That is one with a state, then the one of the later era, then the one that has split off from the
 // other, and within one Raft group the one that Raft would elect.
-func compare(a, b Copy) int {
+func compare(a, b Replica) int {
 	return cmp.Or(
 		oneIf(a.Stateless)-oneIf(b.Stateless),
 		cmp.Compare(b.Descriptor.Era(), a.Descriptor.Era()), cmp.Compare(b.Descriptor.Span.Start, a.Descriptor.Span.Start),
@@ -33,32 +33,32 @@ func oneIf(b bool) int {
 	return 0
 }
 
-// Stretch is some keys that have the same copies, and are equally readable in each.
+// Stretch is some keys that have the same replicas, and are equally readable in each.
 type Stretch struct {
 	base.Span
-	// Copies has all that hold it, the best first. Of two that have come equally far, one that can read it is the better.
-	Copies []*Copy
+	// Replicas has all that hold it, the best first. Of two that have come equally far, one that can read it is the better.
+	Replicas []*Replica
 }
 
-func (c *Copy) doubts(key base.Key) bool {
+func (c *Replica) doubts(key base.Key) bool {
 	return slices.ContainsFunc(c.Doubtful, func(s base.Span) bool { return s.Contains(key) })
 }
 
-// Whole reports whether the best copy can read all of the stretch.
-func (s Stretch) Whole() bool { return len(s.Copies) > 0 && !s.Copies[0].doubts(s.Start) }
+// Whole reports whether the best replica can read all of the stretch.
+func (s Stretch) Whole() bool { return len(s.Replicas) > 0 && !s.Replicas[0].doubts(s.Start) }
 
-// Sources returns the copies that its rows come from: all down to the first that can read all of it. Of each row, the latest version is taken.
-func (s Stretch) Sources() []*Copy {
-	if i := slices.IndexFunc(s.Copies, func(c *Copy) bool { return !c.doubts(s.Start) }); i >= 0 {
-		return s.Copies[:i+1]
+// Sources returns the replicas that its rows come from: all down to the first that can read all of it. Of each row, the latest version is taken.
+func (s Stretch) Sources() []*Replica {
+	if i := slices.IndexFunc(s.Replicas, func(c *Replica) bool { return !c.doubts(s.Start) }); i >= 0 {
+		return s.Replicas[:i+1]
 	}
-	return s.Copies
+	return s.Replicas
 }
 
 // Stretches tiles a span.
-func Stretches(span base.Span, copies []Copy) (all []Stretch) {
+func Stretches(span base.Span, replicas []Replica) (all []Stretch) {
 	cuts := []base.Key{span.Start, span.End}
-	for _, c := range copies {
+	for _, c := range replicas {
 		for _, s := range append(slices.Clone(c.Doubtful), c.Descriptor.Span) {
 			cuts = append(cuts, s.Start, s.End)
 		}
@@ -67,12 +67,12 @@ func Stretches(span base.Span, copies []Copy) (all []Stretch) {
 	cuts = slices.DeleteFunc(slices.Compact(cuts), func(k base.Key) bool { return k < span.Start || k > span.End })
 	for i, start := range cuts[:len(cuts)-1] {
 		s := Stretch{Span: base.Span{Start: start, End: cuts[i+1]}}
-		for j := range copies {
-			if copies[j].Descriptor.Span.Contains(start) {
-				s.Copies = append(s.Copies, &copies[j])
+		for j := range replicas {
+			if replicas[j].Descriptor.Span.Contains(start) {
+				s.Replicas = append(s.Replicas, &replicas[j])
 			}
 		}
-		slices.SortFunc(s.Copies, func(a, b *Copy) int {
+		slices.SortFunc(s.Replicas, func(a, b *Replica) int {
 			return cmp.Or(compare(*a, *b), oneIf(a.doubts(start))-oneIf(b.doubts(start)), cmp.Compare(a.Node, b.Node))
 		})
 		all = append(all, s)
@@ -83,7 +83,7 @@ func Stretches(span base.Span, copies []Copy) (all []Stretch) {
 // mostSpans bounds each list of a loss, which the catalog keeps. The last span then covers all the rest.
 const mostSpans = 64
 
-// LossOf says what a range lacks that is made of some stretches, besides the writes that no copy has.
+// LossOf says what a range lacks that is made of some stretches, besides the writes that no replica has.
 func LossOf(stretches []Stretch) (loss meta.Loss) {
 	add := func(spans []base.Span, s base.Span) []base.Span {
 		if last := len(spans) - 1; last >= 0 && (spans[last].End == s.Start || len(spans) == mostSpans) {
@@ -93,7 +93,7 @@ func LossOf(stretches []Stretch) (loss meta.Loss) {
 		return append(spans, s)
 	}
 	for _, s := range stretches {
-		if len(s.Copies) == 0 {
+		if len(s.Replicas) == 0 {
 			loss.Empty = add(loss.Empty, s.Span)
 		} else if !s.Whole() {
 			loss.Unreadable = add(loss.Unreadable, s.Span)

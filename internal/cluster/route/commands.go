@@ -45,18 +45,18 @@ func newCommandCall(c *ranges.Command) call {
 	}
 }
 
-// errand is some commands that go side by side.
-type errand struct {
+// fanOut is some commands that go side by side.
+type fanOut struct {
 	router   *Router
 	ctx      context.Context
 	patience time.Duration
 	began    time.Time
-	parts    []errandPart
+	parts    []fanOutPart
 	open     atomic.Int64 // parts
-	complete func(*errand)
+	complete func(*fanOut)
 }
 
-type errandPart struct {
+type fanOutPart struct {
 	call
 	ended atomic.Bool // after which the next two are set
 	body  []byte
@@ -66,7 +66,7 @@ type errandPart struct {
 // Send delivers commands side by side, as [txn.Cluster] describes.
 func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command) []txn.Reply {
 	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
-	e := &errand{router: r, ctx: ctx, patience: patience, complete: func(*errand) { close(complete) }}
+	e := &fanOut{router: r, ctx: ctx, patience: patience, complete: func(*fanOut) { close(complete) }}
 	func() {
 		r.book.Transport.Plug().Hold()
 		defer r.book.Transport.Plug().Release()
@@ -81,13 +81,13 @@ func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration
 
 // SendThen is [Router.Send] that does not wait. It gives the replies to done, which must not block.
 func (r *Router) SendThen(ctx context.Context, now base.Time, patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
-	e := &errand{router: r, ctx: ctx, patience: patience, complete: func(e *errand) { done(e.repliesSoFar()) }}
+	e := &fanOut{router: r, ctx: ctx, patience: patience, complete: func(e *fanOut) { done(e.repliesSoFar()) }}
 	e.start(now, commands)
 }
 
 // start sends the commands, and calls complete once each has an answer.
-func (e *errand) start(now base.Time, commands []ranges.Command) {
-	e.parts, e.began = make([]errandPart, len(commands)), time.Now()
+func (e *fanOut) start(now base.Time, commands []ranges.Command) {
+	e.parts, e.began = make([]fanOutPart, len(commands)), time.Now()
 	if e.open.Store(int64(len(commands))); len(commands) == 0 {
 		e.complete(e)
 	}
@@ -112,7 +112,7 @@ func (e *errand) start(now base.Time, commands []ranges.Command) {
 	}
 }
 
-func (e *errand) end(p *errandPart, body []byte, err error) {
+func (e *fanOut) end(p *fanOutPart, body []byte, err error) {
 	e.router.noteOutcome(&p.call, e.began, err)
 	p.body, p.err = body, err
 	if p.ended.Store(true); e.open.Add(-1) == 0 {
@@ -120,7 +120,7 @@ func (e *errand) end(p *errandPart, body []byte, err error) {
 	}
 }
 
-func (e *errand) repliesSoFar() []txn.Reply {
+func (e *fanOut) repliesSoFar() []txn.Reply {
 	replies := make([]txn.Reply, len(e.parts))
 	for i := range replies {
 		switch p, reply := &e.parts[i], &replies[i]; {

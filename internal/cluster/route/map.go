@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// Map is a node's copy of the range map, improved by what ranges tell it directly.
+// Map is a node's cached range map, improved by what ranges tell it directly.
 type Map struct {
 	mu     sync.RWMutex
 	ranges meta.RangeMap

@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:ignore verdict
+//msgp:ignore claimAnswer
 //msgp:vartuple request response Members pieces claim
 
 type action uint8
@@ -86,10 +86,10 @@ type claim struct {
 	Wait  time.Duration // for the room, at most
 }
 
-// verdict is the one byte that answers a claim.
-type verdict uint8
+// claimAnswer is the one byte that answers a claim.
+type claimAnswer uint8
 
 const (
-	granted verdict = iota
+	granted claimAnswer = iota
 	refused
 )

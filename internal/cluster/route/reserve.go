@@ -45,7 +45,7 @@ func newReserver(self base.NodeID, ranges *Map, book *Book, scale memory.Scale) 
 			reply(nil, err)
 			return
 		}
-		r.serve(c, func(v verdict) { reply([]byte{byte(v)}, nil) })
+		r.serve(c, func(v claimAnswer) { reply([]byte{byte(v)}, nil) })
 	})
 	return r
 }
@@ -115,17 +115,17 @@ func (r *reserver) shares(ops []txn.Op, rowBytes int64) map[base.NodeID]int64 {
 }
 
 // ask sends a claim. A node that is down, or does not answer, holds nothing up.
-func (r *reserver) ask(node base.NodeID, c claim) <-chan verdict {
-	answer := make(chan verdict, 1)
+func (r *reserver) ask(node base.NodeID, c claim) <-chan claimAnswer {
+	answer := make(chan claimAnswer, 1)
 	switch {
 	case node == r.self:
-		r.serve(c, func(v verdict) { answer <- v })
+		r.serve(c, func(v claimAnswer) { answer <- v })
 	case !r.book.Alive(node):
 		answer <- granted
 	default:
 		r.book.Transport.Go(r.book.Addr(node), MethodReserve, statemachine.Encode(nil, &c), c.Wait+answerSlack, func(body []byte, _ error) {
 			if len(body) == 1 {
-				answer <- verdict(body[0])
+				answer <- claimAnswer(body[0])
 			} else {
 				answer <- granted
 			}
@@ -135,7 +135,7 @@ func (r *reserver) ask(node base.NodeID, c claim) <-chan verdict {
 }
 
 // serve answers a claim. It does not block.
-func (r *reserver) serve(c claim, answer func(verdict)) {
+func (r *reserver) serve(c claim, answer func(claimAnswer)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.Bytes == 0 {
@@ -157,7 +157,7 @@ func (r *reserver) serve(c claim, answer func(verdict)) {
 
 // hold keeps a claim's room until it is released or its coordinator is gone. It does
 // so for commandTime at most, since a release may be lost, and a transaction may be waiting for a range that is down.
-func (r *reserver) hold(ctx context.Context, c claim, answer func(verdict)) {
+func (r *reserver) hold(ctx context.Context, c claim, answer func(claimAnswer)) {
 	if !r.room.take(ctx, c.Bytes, c.Wait) {
 		answer(refused)
 		return

@@ -135,17 +135,17 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 	return nil
 }
 
-// decide asks the meta group to commit, and acts on the verdict that stands. Once a plea may have been heard, only a verdict frees the locks.
-func (a *attempt) decide(ctx context.Context, plea meta.Plea) (base.Timestamp, error) {
+// decide asks the meta group to commit, and acts on the verdict that stands. Once a request may have been heard, only a verdict frees the locks.
+func (a *attempt) decide(ctx context.Context, request meta.VerdictRequest) (base.Timestamp, error) {
 	for began, doubt := a.cluster.Now(), false; ; doubt = true {
-		ruling, repeated, err := a.cluster.Plead(ctx, plea)
+		verdict, repeated, err := a.cluster.AskVerdict(ctx, request)
 		a.oracleLost.Store(err != nil)
 		switch doubt = doubt || repeated; {
-		case err == nil && ruling.TS != 0:
+		case err == nil && verdict.TS != 0:
 			a.round = min(a.round, a.since(began)) // the slower may have waited for an election
-			return a.apply(ctx, ruling.TS, !doubt)
+			return a.apply(ctx, verdict.TS, !doubt)
 		case err == nil:
-			a.doubt = a.doubt || doubt && ruling.TooOld
+			a.doubt = a.doubt || doubt && verdict.TooOld
 			a.withdraw(ctx)
 			return a.retry(errGivenUp)
 		case !doubt && errors.Is(err, ErrNotApplied):
@@ -160,7 +160,7 @@ func (a *attempt) decide(ctx context.Context, plea meta.Plea) (base.Timestamp, e
 }
 
 // abort releases the locks of an attempt that will never commit. Any locks that it misses count as orphans at
-// once, because the transaction may go on to wait for an earlier copy of itself that those very locks hold up.
+// once, because the transaction may go on to wait for an earlier duplicate of itself that those very locks hold up.
 func (a *attempt) abort() {
 	a.end(a.id)
 	a.cluster.Post(a.aborts(slices.Concat(a.locked, a.unsure))...)
@@ -194,7 +194,7 @@ func (a *attempt) turnLimit() time.Duration { return min(turnPatience+turnRounds
 //
 // One exchange with their leaders nearly always does, in which each answers once the writes have had their turn.
 // Any range that does not is left to applyAt, which cannot be caught in a cycle of such waits.
-// sole says that no other copy of its plea exists. One that came after the verdict was forgotten would give it a second timestamp.
+// sole says that its verdict was asked for only once. A duplicate that came after the verdict was forgotten would give it a second timestamp.
 func (a *attempt) apply(ctx context.Context, ts base.Timestamp, sole bool) (base.Timestamp, error) {
 	commit, everywhere, limit := ranges.Commit{Txn: a.id, TS: ts}, spansOf(a.locked), a.turnLimit()
 	a.endWithin(a.id, limit) // a participant that we cannot reach may then ask the meta group itself

@@ -50,7 +50,7 @@ func Broadcast(ctx context.Context, cluster Cluster, spans []base.Span, command 
 	return nil
 }
 
-// address cuts spans where ranges are known to end, and returns a copy of the command for each part.
+// address cuts spans where ranges are known to end, and returns the command for each part.
 func address(cluster Cluster, spans []base.Span, command ranges.Command) (parts []base.Span, commands []ranges.Command) {
 	parts, commands = make([]base.Span, 0, len(spans)), make([]ranges.Command, 0, len(spans))
 	for _, span := range spans {

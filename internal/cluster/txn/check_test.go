@@ -14,7 +14,7 @@ func TestATransactionThatFailsItsCheckOnceItHasATimestampWritesNothing(t *testin
 		c := newCluster(t)
 		c.meta.Catalog.Keys = []meta.Key{{Name: "app"}, {Name: "admin", ID: 1, Role: meta.Admin}}
 		before := c.ts
-		c.beforeNextPlea(func() { c.tellMeta(meta.Command{DeleteKey: "app"}) })
+		c.beforeNextVerdictRequest(func() { c.tellMeta(meta.Command{DeleteKey: "app"}) })
 		_, err := c.Commit(t.Context(), Request{Ops: ops, Check: func(base.TableID) error {
 			if c.ts > before {
 				return refusal

@@ -37,7 +37,7 @@ func (tables altered) tell(key base.Key) ranges.Command {
 	return ranges.Command{Key: key, Alter: tables[key.Table()].History()}
 }
 
-// refuseUnlessSettled returns the outcome of an earlier copy. If there is none, it records the refusal, and so no copy will commit.
+// refuseUnlessSettled returns the outcome of an earlier duplicate. If there is none, it records the refusal, and so no duplicate will commit.
 func (t *transaction) refuseUnlessSettled(ctx context.Context, refusal *base.Error) (base.Timestamp, error) {
 	a := &attempt{transaction: t, id: t.begin(), failure: refusal}
 	defer t.end(a.id)

@@ -52,7 +52,7 @@ var (
 	errRetry     = errors.New("the attempt did not commit")
 	errContended = errors.New("other transactions kept its rows locked")
 	errCrowded   = errors.New("more transactions are waiting for its rows than can have them soon")
-	errExpired   = errors.New("it took too long to arrive, and may be a late copy")
+	errExpired   = errors.New("it took too long to arrive, and may be a late duplicate")
 	errGivenUp   = errors.New("a range gave up waiting for it")
 )
 
@@ -237,7 +237,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		a.abort()
 		return 0, err
 	}
-	return a.decide(ctx, meta.Plea{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked})
+	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked})
 }
 
 // mayRecord returns why a failure must not be recorded now, if it would be. Its outcome is kept by the time that it is filed under, so the clock must be right.

@@ -74,10 +74,10 @@ type Cluster interface {
 	SendThen(patience time.Duration, commands []ranges.Command, done func([]Reply))
 	// Catalog returns the version of the node's catalog.
 	Catalog() meta.CatalogVersion
-	// Plead returns the meta group's verdict on an attempt. After an error other than [ErrNotApplied], the plea may yet be heard.
-	// repeated says that it was sent more than once, so that a copy may be. Like a timestamp, an answer brings the time and the catalog.
-	Plead(ctx context.Context, plea meta.Plea) (_ meta.Ruling, repeated bool, _ error)
-	// Finish tells the meta group, in the background, of commits that it can forget: see [meta.Hearing].
+	// AskVerdict returns the meta group's verdict on an attempt. After an error other than [ErrNotApplied], the request may yet be heard.
+	// repeated says that it was sent more than once, so that a duplicate may be. Like a timestamp, an answer brings the time and the catalog.
+	AskVerdict(ctx context.Context, request meta.VerdictRequest) (_ meta.VerdictReply, repeated bool, _ error)
+	// Finish tells the meta group, in the background, of commits that it can forget: see [meta.VerdictBatch].
 	Finish(commits []ranges.TxnID)
 	// Arbitrate asks the meta group to commit a joint attempt of disk format 3 at ts, or to abort it if that is zero. It returns
 	// the verdict that stands, in the same form. After an error, this one may yet come to stand.

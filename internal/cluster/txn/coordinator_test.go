@@ -56,8 +56,8 @@ type cluster struct {
 	limit    time.Duration // of the last SendWithin
 	silent   bool          // SendThen gets no answers
 	meta     *meta.Machine
-	// hearing, if set, decides what becomes of a plea.
-	hearing func(meta.Plea) (meta.Ruling, error)
+	// verdictBatch, if set, decides what becomes of a request.
+	verdictBatch func(meta.VerdictRequest) (meta.VerdictReply, error)
 	// network, if set, decides what becomes of a command.
 	network func(c ranges.Command) Reply
 }
@@ -117,27 +117,27 @@ func (c *cluster) tellMeta(command meta.Command) *meta.Result {
 func (c *cluster) Catalog() meta.CatalogVersion { return c.meta.Catalog.Version }
 
 func (c *cluster) Finish(commits []ranges.TxnID) {
-	c.tellMeta(meta.Command{Hearing: &meta.Hearing{Finished: commits}})
+	c.tellMeta(meta.Command{VerdictBatch: &meta.VerdictBatch{Finished: commits}})
 }
 
-func (c *cluster) Plead(_ context.Context, plea meta.Plea) (meta.Ruling, bool, error) {
-	if c.hearing == nil {
-		return c.hear(plea), false, nil
+func (c *cluster) AskVerdict(_ context.Context, request meta.VerdictRequest) (meta.VerdictReply, bool, error) {
+	if c.verdictBatch == nil {
+		return c.hear(request), false, nil
 	}
-	ruling, err := c.hearing(plea)
-	return ruling, false, err
+	verdict, err := c.verdictBatch(request)
+	return verdict, false, err
 }
 
-func (c *cluster) hear(plea meta.Plea) meta.Ruling {
+func (c *cluster) hear(request meta.VerdictRequest) meta.VerdictReply {
 	c.ts, c.now = c.ts+1, max(c.now, c.meta.Logged())
-	return c.tellMeta(meta.Command{Hearing: c.meta.NewHearing(1, c.ts, []meta.Plea{plea})}).Rulings[0]
+	return c.tellMeta(meta.Command{VerdictBatch: c.meta.NewVerdictBatch(1, c.ts, []meta.VerdictRequest{request})}).VerdictReplies[0]
 }
 
-func (c *cluster) beforeNextPlea(f func()) {
-	c.hearing = func(plea meta.Plea) (meta.Ruling, error) {
-		c.hearing = nil
+func (c *cluster) beforeNextVerdictRequest(f func()) {
+	c.verdictBatch = func(request meta.VerdictRequest) (meta.VerdictReply, error) {
+		c.verdictBatch = nil
 		f()
-		return c.hear(plea), nil
+		return c.hear(request), nil
 	}
 }
 
@@ -316,7 +316,7 @@ func TestACommitWaitsLongerForItsTurnOnlyIfEveryRoundWasSlow(t *testing.T) {
 			}
 			return c.apply(command)
 		}
-		c.beforeNextPlea(func() { c.now = c.now.Add(test.decide) })
+		c.beforeNextVerdictRequest(func() { c.now = c.now.Add(test.decide) })
 		must.Get(c.commit("", transfer...))
 		must.Equal(t, fmt.Sprint("the wait after ", test), c.limit, test.want)
 	}
@@ -324,7 +324,7 @@ func TestACommitWaitsLongerForItsTurnOnlyIfEveryRoundWasSlow(t *testing.T) {
 
 func TestAnAttemptThatOneRangeHasSettledCannotCommit(t *testing.T) {
 	c := newCluster(t)
-	c.beforeNextPlea(func() { c.settle(away) })
+	c.beforeNextVerdictRequest(func() { c.settle(away) })
 	must.Get(c.commit("", transfer...))
 	c.wantBalances("1,70 9,130")
 	c.wantNothingInFlight()
@@ -337,19 +337,19 @@ func TestAVetoFromTheFutureDoesNotStopACoordinator(t *testing.T) {
 	c.wantBalances("1,70 9,130")
 }
 
-// loseVerdict has the next plea heard, and its attempt settled by the ranges, while its answer is lost. Then it calls after.
+// loseVerdict has the next request heard, and its attempt settled by the ranges, while its answer is lost. Then it calls after.
 func (c *cluster) loseVerdict(after func()) {
-	c.hearing = func(plea meta.Plea) (meta.Ruling, error) {
-		c.hearing = nil
-		c.hear(plea)
+	c.verdictBatch = func(request meta.VerdictRequest) (meta.VerdictReply, error) {
+		c.verdictBatch = nil
+		c.hear(request)
 		c.settle(anchor)
 		c.settle(away)
 		after()
-		return meta.Ruling{}, errLost
+		return meta.VerdictReply{}, errLost
 	}
 }
 
-// The first copy of the plea could still be on its way.
+// The first send of the request could still be on its way.
 func TestAVerdictThatWasAskedForTwiceIsLeftToTheSweep(t *testing.T) {
 	c := newCluster(t)
 	c.loseVerdict(func() {})
@@ -359,12 +359,12 @@ func TestAVerdictThatWasAskedForTwiceIsLeftToTheSweep(t *testing.T) {
 	must.Equal(t, "the verdicts that are kept", len(c.meta.Unfinished()), 1)
 }
 
-func TestOnlyAPleaThatMayHaveBeenHeardKeepsItsLocks(t *testing.T) {
+func TestOnlyAVerdictRequestThatMayHaveArrivedKeepsItsLocks(t *testing.T) {
 	for first, want := range map[error]base.Code{ErrNotApplied: base.Unavailable, errLost: base.OutcomeUnknown} {
 		c := newCluster(t)
-		c.hearing = func(meta.Plea) (_ meta.Ruling, err error) {
+		c.verdictBatch = func(meta.VerdictRequest) (_ meta.VerdictReply, err error) {
 			err, first = first, ErrNotApplied
-			return meta.Ruling{}, err
+			return meta.VerdictReply{}, err
 		}
 		_, err := c.commit("", transfer...)
 		must.Equal(t, "the code, and whether rows are locked", []any{base.CodeOf(err), c.ranges[1].Report().InFlight}, []any{want, want == base.OutcomeUnknown})
@@ -520,8 +520,8 @@ func TestADeletedTableIsNotRecordedAsTheOutcome(t *testing.T) {
 	c.wantBalances("1,70 9,130")
 }
 
-// The first copy may have written to a table that has replaced one of the repeat's.
-func TestARepeatLeavesAnotherCopysVerdictAlone(t *testing.T) {
+// The first send may have written to a table that has replaced one of the repeat's.
+func TestARepeatLeavesAnotherDuplicatesVerdictAlone(t *testing.T) {
 	c := newCluster(t)
 	must.Get(c.commit("r", transfer...))
 	c.Coordinator = NewCoordinator(2, c)

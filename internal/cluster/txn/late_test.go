@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-func TestALateCopyIsNotAppliedAgain(t *testing.T) {
+func TestALateDuplicateIsNotAppliedAgain(t *testing.T) {
 	for balances, ops := range map[string][]Op{"1,70 9,130": transfer, "1,70 9,100": transfer[:1]} {
 		c := newCluster(t)
 		req := Request{Ops: ops, Repeat: "r", Expires: c.now.Add(base.RequestLifetime)}
@@ -19,7 +19,7 @@ func TestALateCopyIsNotAppliedAgain(t *testing.T) {
 		c.now = c.now.Add(time.Hour)
 		c.deadline = c.now.Add(time.Second)
 		_, err := c.Commit(t.Context(), req)
-		must.Equal(t, "the late copy's answer", base.CodeOf(err), base.Conflict)
+		must.Equal(t, "the late duplicate's answer", base.CodeOf(err), base.Conflict)
 		c.wantBalances(balances)
 		c.wantNothingInFlight()
 	}
@@ -46,14 +46,14 @@ func (c thawed) AskTimestamp() PendingTimestamp {
 	}
 }
 
-func TestANodeThatWasFrozenAppliesNoCopyAgain(t *testing.T) {
+func TestANodeThatWasFrozenAppliesNoDuplicateAgain(t *testing.T) {
 	failing := []Op{add(anchor, -30), add(away+1, 30)}
 	for name, ops := range map[string][]Op{"in two phases": transfer, "in one": transfer[:1], "that fails": failing} {
 		c := newCluster(t)
 		truth := c.now.Add(time.Hour)
 		c.Coordinator = NewCoordinator(1, thawed{c})
 		c.tellMeta(meta.Command{Now: truth})
-		if name != "that fails" { // the ranges have dropped the first copy's outcome
+		if name != "that fails" { // the ranges have dropped its first outcome
 			c.apply(ranges.Command{Key: key(anchor), Now: truth})
 			c.apply(ranges.Command{Key: key(away), Now: truth})
 		}

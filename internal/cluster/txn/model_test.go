@@ -105,13 +105,13 @@ func (b *bank) serving() []leader {
 	return b.leaders[:1]
 }
 
-func (b *bank) hear(h *meta.Hearing) []meta.Ruling {
-	return b.meta.Apply(1, statemachine.Encode(nil, &meta.Command{Hearing: h})).Reply.(*meta.Result).Rulings
+func (b *bank) hear(h *meta.VerdictBatch) []meta.VerdictReply {
+	return b.meta.Apply(1, statemachine.Encode(nil, &meta.Command{VerdictBatch: h})).Reply.(*meta.Result).VerdictReplies
 }
 
-func (b *bank) plead(id ranges.TxnID, commit bool) base.Timestamp {
+func (b *bank) askVerdict(id ranges.TxnID, commit bool) base.Timestamp {
 	b.issued++
-	return b.hear(b.meta.NewHearing(1, b.issued, []meta.Plea{{Txn: id, Commit: commit}}))[0].TS
+	return b.hear(b.meta.NewVerdictBatch(1, b.issued, []meta.VerdictRequest{{Txn: id, Commit: commit}}))[0].TS
 }
 
 // moves returns all that can happen next.
@@ -129,14 +129,14 @@ func (b *bank) moves() (all []func()) {
 			b.log(ranges.Command{Prepare: depositOf(id, 1<<i)})
 		})
 		for _, commit := range []bool{false, true} {
-			when(d.prepared && !d.judged, func() { d.judged, d.ts = true, b.plead(id, commit) })
+			when(d.prepared && !d.judged, func() { d.judged, d.ts = true, b.askVerdict(id, commit) })
 		}
 		when(d.judged && !d.logged && d.ts == 0, func() { d.logged = true; b.log(ranges.Command{Abort: &id}) })
 		when(!d.logged && d.ts != 0, func() { d.logged = true; b.log(ranges.Command{Commit: &ranges.Commit{Txn: id, TS: d.ts}}) })
 		when(d.logged && d.ts != 0 && !d.finished && len(b.deposits) == 2, func() {
 			d.finished = true
-			if b.hear(&meta.Hearing{Finished: []ranges.TxnID{id}}); b.flaw == aLatePlea {
-				b.plead(id, true)
+			if b.hear(&meta.VerdictBatch{Finished: []ranges.TxnID{id}}); b.flaw == aLateVerdictRequest {
+				b.askVerdict(id, true)
 			}
 		})
 		for _, l := range b.serving() {
@@ -235,9 +235,9 @@ func search(first func() model) (states int, wrong bool) {
 }
 
 const (
-	silentForgetting = "the meta group does not say how much it has forgotten"
-	aLatePlea        = "a verdict is forgotten while a copy of its plea is on its way"
-	aLateGlance      = "a read takes a preview that was made after its confirmation"
+	silentForgetting    = "the meta group does not say how much it has forgotten"
+	aLateVerdictRequest = "a verdict is forgotten while a duplicate of its request is on its way"
+	aLateGlance         = "a read takes a preview that was made after its confirmation"
 )
 
 var threeDeposits = flag.Bool("three", false, "also search the orders of three deposits, with no change of leader, which takes minutes")
@@ -248,7 +248,7 @@ func TestNoOrderOfVerdictsAndFindingsShowsAWrongRow(t *testing.T) {
 		must.Equal(t, "a wrong row is shown", wrong, false)
 		t.Log(deposits, "deposits:", states, "states")
 	}
-	for _, flaw := range []string{silentForgetting, aLatePlea, aLateGlance} {
+	for _, flaw := range []string{silentForgetting, aLateVerdictRequest, aLateGlance} {
 		_, wrong := search(func() model { return newBank(2, flaw) })
 		must.Equal(t, "a wrong row is shown if "+flaw, wrong, true)
 	}

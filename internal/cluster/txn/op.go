@@ -38,11 +38,11 @@ type Request struct {
 	// Repeat is a digest of the API key, the idempotency key and the body.
 	// It is empty if the client gave no idempotency key.
 	Repeat string
-	// Refusal, if not nil, is the answer unless an earlier copy has an outcome. The operations then give only their keys.
+	// Refusal, if not nil, is the answer unless an earlier duplicate has an outcome. The operations then give only their keys.
 	Refusal *base.Error
-	// Expires, unless it is zero, is the time after which no attempt may begin, since an earlier copy's outcome may be forgotten.
+	// Expires, unless it is zero, is the time after which no attempt may begin, since an earlier duplicate's outcome may be forgotten.
 	Expires base.Time
-	// Waited is how long ago its first copy came. The older of two transactions that clash goes first.
+	// Waited is how long ago it first came. The older of two transactions that clash goes first.
 	Waited time.Duration
 	// LockWait, unless it is zero, is how long it may go on waiting for rows that others have locked. It is then refused as busy.
 	LockWait time.Duration

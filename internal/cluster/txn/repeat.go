@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// receiptKeys returns the anchor, and the lowest key in each other table, in order. Every copy of a
+// receiptKeys returns the anchor, and the lowest key in each other table, in order. Every duplicate of a
 // transaction finds the same key in a table, whatever has become of the others.
 func receiptKeys(writes []ranges.Write, anchor base.Key) []base.Key {
 	keys := []base.Key{anchor}
@@ -31,9 +31,9 @@ func (t *transaction) receiptIn(batch []ranges.Write) string {
 
 // fail answers for an attempt that was aborted because a range would not have it.
 //
-// A condition may have failed because an earlier copy committed. If not, the failure is recorded in every
-// table, so that no copy can commit after this answer. Key order takes the oldest table first: if any
-// is left of those that an earlier copy knew, that one is.
+// A condition may have failed because an earlier duplicate committed. If not, the failure is recorded in every
+// table, so that no duplicate can commit after this answer. Key order takes the oldest table first: if any
+// is left of those that an earlier duplicate knew, that one is.
 func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 	if a.repeat == "" {
 		return 0, a.failure
@@ -65,7 +65,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 	return 0, a.recorded(a.failure)
 }
 
-// SettledError is a refusal for size that is recorded as a transaction's outcome: no copy has committed, and none will.
+// SettledError is a refusal for size that is recorded as a transaction's outcome: no duplicate has committed, and none will.
 type SettledError struct{ Refusal *base.Error }
 
 func (e *SettledError) Error() string { return e.Refusal.Error() }
@@ -89,6 +89,6 @@ func (t *transaction) earlierOutcome(ctx context.Context, record ranges.Result) 
 	for _, batch := range byRange(t.cluster, t.writes) {
 		everywhere = append(everywhere, boundsOf(batch))
 	}
-	// Only its own coordinator may say that it is finished: it may have had other tables than this copy has.
+	// Only its own coordinator may say that it is finished: it may have had other tables than this duplicate has.
 	return t.applyAt(ctx, spansOf(everywhere), ranges.Commit{Txn: record.Txn, TS: record.TS})
 }

@@ -9,16 +9,16 @@ import (
 )
 
 // When a load replaces a table, the outcomes of earlier transactions stay in the old table's ranges. So a transaction that may be
-// a repeat first goes to where an earlier copy would have left its own. If there is none, it leaves errReplaced in that place,
-// and no copy that is still on its way can commit there.
+// a repeat first goes to where an earlier duplicate would have left its own. If there is none, it leaves errReplaced in that place,
+// and no duplicate that is still on its way can commit there.
 
 var (
 	errReplaced = base.Errorf(base.TableNotFound, "the table has been replaced")
-	// errNoOutcome means that no copy has an outcome in a replaced table, and none will.
+	// errNoOutcome means that no duplicate has an outcome in a replaced table, and none will.
 	errNoOutcome = errors.New("no earlier outcome")
 )
 
-// recallFromReplaced returns the outcome that a copy had before one of its tables was replaced, or errNoOutcome.
+// recallFromReplaced returns the outcome that a duplicate had before one of its tables was replaced, or errNoOutcome.
 func (t *transaction) recallFromReplaced(ctx context.Context, formerKeys func(base.Key) []base.Key) (base.Timestamp, error) {
 	if t.repeat == "" || formerKeys == nil {
 		return 0, errNoOutcome

@@ -44,7 +44,7 @@ func TestAFailureFromBeforeASwapStands(t *testing.T) {
 	must.Equal(t, "the repeat's answer, and its row", []any{base.CodeOf(err), c.has(c.ops[2])}, []any{base.ConditionFailed, false})
 }
 
-func TestACopyThatIsStillOnItsWayCannotCommitInTheOldTable(t *testing.T) {
+func TestADuplicateThatIsStillOnItsWayCannotCommitInTheOldTable(t *testing.T) {
 	c := newThreeTables(t)
 	first := must.Get(c.commitAfterSwap(c.ops[2]))
 	_, err := c.commit("r", c.ops[0])

@@ -46,8 +46,8 @@ func (c *Coordinator) Settle(ctx context.Context, o ranges.Orphan, tables Tables
 func (c *Coordinator) outcomeOf(ctx context.Context, o ranges.Orphan, tables Tables) (base.Timestamp, error) {
 	switch {
 	case o.Judged: // if it is too old, the range knows its outcome by now, or else a recovery has lost that with its last writes
-		ruling, _, err := c.cluster.Plead(ctx, meta.Plea{Txn: o.Txn})
-		return ruling.TS, err
+		verdict, _, err := c.cluster.AskVerdict(ctx, meta.VerdictRequest{Txn: o.Txn})
+		return verdict.TS, err
 	case o.Joint:
 		return c.appeal(ctx, o)
 	case o.Decided != 0 || tables.Purged(o.Anchor.Table()):

@@ -22,7 +22,7 @@ func (c *cluster) loseAnchor() {
 func TestAnAddWaitsForNeitherTheCoordinatorNorTheOtherRangesOfAHolder(t *testing.T) {
 	for _, committed := range []bool{false, true} {
 		c := newCluster(t)
-		holder := meta.Plea{Txn: c.begin(), Commit: true}
+		holder := meta.VerdictRequest{Txn: c.begin(), Commit: true}
 		for _, op := range transfer {
 			must.Equal(t, "the holder's status", c.prepare(ranges.Prepare{Txn: holder.Txn, Anchor: key(anchor), Joint: true, Judged: true}, op), ranges.OK)
 		}

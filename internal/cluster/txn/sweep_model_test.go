@@ -34,11 +34,11 @@ type sweeping struct {
 type story struct {
 	asked, prepared, swept [2]bool
 
-	committed    base.Timestamp // so a commit may arrive anywhere
-	refused      bool           // a plea got no timestamp, so an abort may
-	pleas, turns int            // for a commit; and of the meta group, at which it moves commits to its store
-	young        int            // how many of its prepare and its abort have come
-	contradicted bool
+	committed       base.Timestamp // so a commit may arrive anywhere
+	refused         bool           // a request got no timestamp, so an abort may
+	requests, turns int            // for a commit; and of the meta group, at which it moves commits to its store
+	young           int            // how many of its prepare and its abort have come
+	contradicted    bool
 }
 
 func (s *sweeping) tellMeta(c meta.Command) { s.meta.Apply(1, statemachine.Encode(nil, &c)) }
@@ -64,7 +64,7 @@ func (s *sweeping) moves() (all []func()) {
 	}
 	when(s.young == 0, func() { s.young++; s.leaders[0].log(ranges.Command{Prepare: depositOf(youngAttempt, 2)}) })
 	when(s.young == 1, func() { s.young++; s.leaders[0].log(ranges.Command{Abort: &youngAttempt}) })
-	when(s.prepared[0] && s.prepared[1] && s.pleas < 2, func() { s.pleas++; s.judge(true) })
+	when(s.prepared[0] && s.prepared[1] && s.requests < 2, func() { s.requests++; s.judge(true) })
 	when(s.prepared[0] || s.prepared[1], func() { s.judge(false) })
 	when(s.turns < 2, func() { s.turns++; s.tellMeta(meta.Command{Now: muchLater * base.Time(s.turns)}) })
 	when(s.swept[0] && (s.swept[1] || s.flaw == aRangeUnasked), func() { s.tellMeta(meta.Command{ForgetVerdicts: modelHorizon}) })
@@ -72,8 +72,8 @@ func (s *sweeping) moves() (all []func()) {
 }
 
 func (s *sweeping) judge(commit bool) base.Timestamp {
-	s.issued = base.Timestamp(s.pleas) // so that pleas for an abort make no new states
-	ts := s.plead(oldAttempt, commit)
+	s.issued = base.Timestamp(s.requests) // so that requests for an abort make no new states
+	ts := s.askVerdict(oldAttempt, commit)
 	if ts == 0 {
 		s.refused = true
 	} else if ts != s.committed {

@@ -58,7 +58,7 @@ func (forgetful) Arbitrate(context.Context, ranges.TxnID, base.Timestamp) (base.
 	return 0, ErrForgotten
 }
 
-// Only a range that was recovered from an old copy can be in doubt after a sweep.
+// Only a range that was recovered from an old replica can be in doubt after a sweep.
 func TestAnAttemptWhoseVerdictIsForgottenKeepsNoLock(t *testing.T) {
 	c := newThreeTables(t)
 	c.leaveLastTableInDoubt()

@@ -44,14 +44,14 @@ func newThreeTables(t *testing.T) *threeTables {
 		}
 		return c.answer(r, out)
 	}
-	c.hearing = func(plea meta.Plea) (meta.Ruling, error) {
+	c.verdictBatch = func(request meta.VerdictRequest) (meta.VerdictReply, error) {
 		if c.metaDown != nil && c.metaDown() {
-			return meta.Ruling{}, errLost
+			return meta.VerdictReply{}, errLost
 		}
-		if ruling := c.hear(plea); c.metaDown == nil || !c.metaDown() {
-			return ruling, nil
+		if verdict := c.hear(request); c.metaDown == nil || !c.metaDown() {
+			return verdict, nil
 		}
-		return meta.Ruling{}, errLost
+		return meta.VerdictReply{}, errLost
 	}
 	return c
 }

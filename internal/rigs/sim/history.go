@@ -68,19 +68,19 @@ type read struct {
 
 // history is the record of a run. It is judged at the end, when it is known what committed.
 type history struct {
-	calls    []*call
-	reads    []read // in the order of their answers
-	running  map[*task]*call
-	owners   map[base.Timestamp]*call
-	writes   map[base.Key][]ranges.Version // that the witnesses applied, in order
-	pleaders map[ranges.TxnID]*call
-	checks   []func(model)
+	calls   []*call
+	reads   []read // in the order of their answers
+	running map[*task]*call
+	owners  map[base.Timestamp]*call
+	writes  map[base.Key][]ranges.Version // that the witnesses applied, in order
+	askers  map[ranges.TxnID]*call
+	checks  []func(model)
 }
 
 func newHistory() *history {
 	return &history{
 		running: map[*task]*call{}, owners: map[base.Timestamp]*call{},
-		writes: map[base.Key][]ranges.Version{}, pleaders: map[ranges.TxnID]*call{},
+		writes: map[base.Key][]ranges.Version{}, askers: map[ranges.TxnID]*call{},
 	}
 }
 

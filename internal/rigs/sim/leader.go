@@ -55,16 +55,16 @@ func (w *world) issue() (base.Timestamp, bool) {
 	return ts, ok
 }
 
-// hear serves a plea. Its leader may be slow to propose it, and may be another by then.
-func (w *world) hear(plea meta.Plea, done answer) {
+// hear serves a request. Its leader may be slow to propose it, and may be another by then.
+func (w *world) hear(request meta.VerdictRequest, done answer) {
 	ts, ok := w.issue()
 	if !ok {
 		done(nil, errNotLeader)
 		return
 	}
 	g := w.metaGroup()
-	w.history.issued(ts, w.history.pleaders[plea.Txn])
-	encoded := statemachine.Encode(nil, &meta.Command{Hearing: g.leader.machine.(*meta.Machine).NewHearing(g.term, ts, []meta.Plea{plea})})
+	w.history.issued(ts, w.history.askers[request.Txn])
+	encoded := statemachine.Encode(nil, &meta.Command{VerdictBatch: g.leader.machine.(*meta.Machine).NewVerdictBatch(g.term, ts, []meta.VerdictRequest{request})})
 	if w.chance(w.weather.loss / 10) {
 		w.after(w.latency(), func() { g.propose(encoded, done) })
 	} else {

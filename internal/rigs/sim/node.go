@@ -181,13 +181,13 @@ func (n *node) Catalog() meta.CatalogVersion {
 	return n.meta().Catalog.Version
 }
 
-func (n *node) Plead(_ context.Context, plea meta.Plea) (meta.Ruling, bool, error) {
-	if plea.Commit {
-		n.history.pleaders[plea.Txn] = n.history.running[n.current]
+func (n *node) AskVerdict(_ context.Context, request meta.VerdictRequest) (meta.VerdictReply, bool, error) {
+	if request.Commit {
+		n.history.askers[request.Txn] = n.history.running[n.current]
 	}
 	var body []byte
 	var err error
-	serve := func(reply answer) { n.hear(plea, reply) }
+	serve := func(reply answer) { n.hear(request, reply) }
 	repeated := n.chance(n.weather.duplicates)
 	if repeated {
 		n.after(n.upTo(time.Second), func() { serve(func([]byte, error) {}) })
@@ -195,19 +195,19 @@ func (n *node) Plead(_ context.Context, plea meta.Plea) (meta.Ruling, bool, erro
 	if !n.await(func(done func()) {
 		n.persist(min(n.now+n.upTo(answerTime), n.current.deadline), serve, func(reply []byte, failure error) { body, err = reply, failure; done() })
 	}) {
-		return meta.Ruling{}, repeated, errNoAnswer
+		return meta.VerdictReply{}, repeated, errNoAnswer
 	}
 	if err != nil {
-		return meta.Ruling{}, repeated, err
+		return meta.VerdictReply{}, repeated, err
 	}
 	var result meta.Result
 	must.Get(result.UnmarshalMsg(body))
-	n.lastTimestamp = max(n.lastTimestamp, result.Rulings[0].TS)
-	return result.Rulings[0], repeated, nil
+	n.lastTimestamp = max(n.lastTimestamp, result.VerdictReplies[0].TS)
+	return result.VerdictReplies[0], repeated, nil
 }
 
 func (n *node) Finish(commits []ranges.TxnID) {
-	encoded := statemachine.Encode(nil, &meta.Command{Hearing: &meta.Hearing{Finished: commits}})
+	encoded := statemachine.Encode(nil, &meta.Command{VerdictBatch: &meta.VerdictBatch{Finished: commits}})
 	n.persist(n.now+answerTime, func(reply answer) { n.metaGroup().propose(encoded, reply) }, func([]byte, error) {})
 }
 

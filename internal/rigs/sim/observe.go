@@ -80,9 +80,9 @@ func (w *world) observeMeta(encoded []byte, result *meta.Result) {
 	must.Get(c.UnmarshalMsg(encoded))
 	w.tracef("meta: %+v: %+v", c, *result)
 	switch {
-	case c.Hearing != nil:
-		for i, ruling := range result.Rulings {
-			w.observeRuling(c.Hearing.Verdicts[i].TS, ruling.TS)
+	case c.VerdictBatch != nil:
+		for i, verdict := range result.VerdictReplies {
+			w.observeVerdictReply(c.VerdictBatch.Verdicts[i].TS, verdict.TS)
 		}
 	case c.Cut != 0 && result.Err != nil:
 		w.mark("a pin is abandoned before its cut")
@@ -93,18 +93,18 @@ func (w *world) observeMeta(encoded []byte, result *meta.Result) {
 	}
 }
 
-func (w *world) observeRuling(asked, stands base.Timestamp) {
+func (w *world) observeVerdictReply(asked, stands base.Timestamp) {
 	if stands != 0 {
 		w.history.sawCommit(stands, w.moment())
 	}
 	switch {
 	case asked == stands:
 	case stands == 0:
-		w.mark("a plea for a commit is overruled")
+		w.mark("a request for a commit is overruled")
 	case asked == 0:
 		w.mark("an orphan turns out to have committed")
 	default:
-		w.mark("a plea is heard twice")
+		w.mark("a request is heard twice")
 	}
 }
 

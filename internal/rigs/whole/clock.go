@@ -90,9 +90,9 @@ func (c processClocks) Now() (d time.Duration) {
 // idleCores is a [governor.Machine] on which work takes no time.
 type idleCores struct{}
 
-func (idleCores) ProcessCPU() time.Duration       { return 0 }
-func (idleCores) DiskReads() int64                { return 0 }
-func (idleCores) IdleTime() (time.Duration, bool) { return 0, false }
-func (idleCores) Seat(string) governor.Seat       { return governor.Seat{} }
-func (idleCores) GiveWay(bool)                    {}
-func (idleCores) NewAlarm() wait.Alarm            { return wait.Alarm{} }
+func (idleCores) ProcessCPU() time.Duration           { return 0 }
+func (idleCores) DiskReads() int64                    { return 0 }
+func (idleCores) IdleTime() (time.Duration, bool)     { return 0, false }
+func (idleCores) Footprint(string) governor.Footprint { return governor.Footprint{} }
+func (idleCores) GiveWay(bool)                        {}
+func (idleCores) NewAlarm() wait.Alarm                { return wait.Alarm{} }

@@ -72,7 +72,7 @@ type Turn struct {
 	id             uint64
 	targets        []Target
 	lanes          []*lane
-	since, arrived time.Duration // of its first copy, and of this one
+	since, arrived time.Duration // when it first came, and when this duplicate did
 	excused        time.Duration // of its lane, when it began to wait
 	decided        chan error    // if it had to wait
 }
@@ -168,7 +168,7 @@ func (w *Writes) Answered(node base.NodeID, of base.RangeID, round time.Duration
 	}
 }
 
-// Enter returns once a transaction may begin, and the caller must then call [Turn.Leave]. id is the same for all copies of the transaction.
+// Enter returns once a transaction may begin, and the caller must then call [Turn.Leave]. id is the same for all duplicates of the transaction.
 // targets are its ranges: at least one, and each once. It waits only in the fullest of its lanes, but counts in all.
 func (w *Writes) Enter(ctx context.Context, id uint64, targets []Target) (*Turn, error) {
 	t := &Turn{writes: w, id: id, targets: targets, lanes: make([]*lane, 0, len(targets))}

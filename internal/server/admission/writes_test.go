@@ -206,7 +206,7 @@ func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 			turn.Leave(hasOutcome)
 			time.Sleep(time.Second)
 		}
-		must.Equal(t, "how long each copy had waited", waited, []time.Duration{0, time.Second, 2 * time.Second, 0})
+		must.Equal(t, "how long each duplicate had waited", waited, []time.Duration{0, time.Second, 2 * time.Second, 0})
 
 		for id := range uint64(usualWindow) {
 			defer must.Get(w.Enter(t.Context(), 100+id, spread(id, 1))).Leave(true)
@@ -215,16 +215,16 @@ func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 		defer cancel()
 		_, err := w.Enter(impatient, 8, nodes)
 		must.Equal(t, "one that hung up in the queue", base.CodeOf(err), base.Busy)
-		must.Equal(t, "its next copy", must.Get(w.Enter(t.Context(), 8, spread(0, 2))).Waited, time.Millisecond)
+		must.Equal(t, "its next duplicate", must.Get(w.Enter(t.Context(), 8, spread(0, 2))).Waited, time.Millisecond)
 		time.Sleep(time.Second)
 	})
 }
 
-func TestAnAgeGoesToOneCopyAndIsForgottenInTheEnd(t *testing.T) {
+func TestAnAgeGoesToOneDuplicateAndIsForgottenInTheEnd(t *testing.T) {
 	var s seniority
 	s.keep(0, 1)
 	s.keep(0, 2)
-	must.Equal(t, "two copies' times", []time.Duration{s.take(0, 8), s.take(0, 9)}, []time.Duration{1, 9})
+	must.Equal(t, "two duplicates' times", []time.Duration{s.take(0, 8), s.take(0, 9)}, []time.Duration{1, 9})
 	s.keep(0, 1)
 	for id := range uint64(2 * seniorsKept) {
 		s.keep(id+1, 1)

@@ -73,7 +73,7 @@ func TestABackupHasGrantsOnlyBesideTheColumnsThatTheyMean(t *testing.T) {
 	snapshot := meta.Snapshot{Name: "b", TS: 10, Tables: []base.TableID{1}}
 	catalog := meta.Catalog{
 		Tables: []meta.Table{
-			{ID: 1, Definition: first, Lineage: &meta.Lineage{First: first, Changes: []schema.Change{{Drop: []string{"x"}}}, Ceilings: []base.Timestamp{20}}},
+			{ID: 1, Definition: first, Evolution: &meta.Evolution{First: first, Changes: []schema.Change{{Drop: []string{"x"}}}, Ceilings: []base.Timestamp{20}}},
 			{ID: 2, Definition: newer},
 		},
 		Pins: []meta.Pin{{TS: 10, Ready: true, Tables: []meta.PinnedTable{{Table: 1}}}},

@@ -15,7 +15,7 @@ import (
 
 const (
 	idempotencyHeader = "Idempotency-Key"
-	// clockLag allows for this node's copy of the cluster's time being behind the meta leader's. Without
+	// clockLag allows for this node's count of the cluster's time being behind the meta leader's. Without
 	// it, a request with no date could seem older than the change that its client had made just before.
 	clockLag = time.Second
 )
@@ -55,8 +55,8 @@ func (s *server) identify(c *call) (change, error) {
 	return ch, s.awaitDate(c, ch.sent)
 }
 
-// awaitDate returns once a request's date has come. So no copy takes effect before its date,
-// and whatever follows its effect is later than the date of any copy that was held up.
+// awaitDate returns once a request's date has come. So no duplicate takes effect before its date,
+// and whatever follows its effect is later than the date of any duplicate that was held up.
 func (s *server) awaitDate(c *call, sent base.Time) error {
 	ahead := sent.Sub(s.Cluster.Now())
 	if ahead > base.DateTolerance {
@@ -91,12 +91,12 @@ func (ch *change) repeat(key *meta.Key, content []byte) string {
 	return string(h.Sum(scratch[:0])[:16])
 }
 
-// requireDate refuses a transaction that has an id and no date. Its outcome is not kept for good, and after that only a date could stop a late copy.
+// requireDate refuses a transaction that has an id and no date. Its outcome is not kept for good, and after that only a date could stop a late duplicate.
 func (s *server) requireDate(c *call) error {
 	if c.change.idempotencyKey == "" || c.change.dated {
 		return nil
 	}
-	return base.Errorf(base.PreconditionRequired, "a transaction with an %s needs a date too, so that a late copy cannot be applied again: send the header %q, with the time that answers give as %s",
+	return base.Errorf(base.PreconditionRequired, "a transaction with an %s needs a date too, so that a late duplicate cannot be applied again: send the header %q, with the time that answers give as %s",
 		idempotencyHeader, s.exampleDate(c), base.TimeHeader)
 }
 
@@ -122,7 +122,7 @@ func (c *call) allowForRepeat(err error) error {
 	if c.r.Method != http.MethodDelete || e.Code != base.Unavailable && e.Code != base.Busy {
 		return err
 	}
-	unknown := base.Errorf(base.OutcomeUnknown, "%v: this copy of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
+	unknown := base.Errorf(base.OutcomeUnknown, "%v: this duplicate of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
 	unknown.RetryAfter = max(e.RetryAfter, time.Second)
 	return unknown
 }
@@ -132,7 +132,7 @@ func (c *call) origin(settings ...any) *meta.Origin {
 	content, _ := encode(append(settings, c.r.Pattern)) // plain values always encode
 	id := c.change.repeat(c.key, content)
 	if id == "" {
-		id = rand.Text() // for the copies that this node makes
+		id = rand.Text() // for the duplicates that this node makes
 	}
 	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent}
 }

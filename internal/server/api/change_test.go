@@ -134,7 +134,7 @@ func TestSeveralIdempotencyKeysAreRefused(t *testing.T) {
 	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
 }
 
-func TestOnlyCopiesOfOneAdminRequestShareAnID(t *testing.T) {
+func TestOnlyDuplicatesOfOneAdminRequestShareAnID(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	id := func(n *node, scale string, headers ...string) string {

@@ -33,7 +33,7 @@ type Directory interface {
 	Self() base.NodeID
 	// Now returns the cluster's time. It holds only after a successful View.
 	Now() base.Time
-	// View returns the node's copy of the catalog, without I/O. It fails with Unavailable
+	// View returns the node's cached catalog, without I/O. It fails with Unavailable
 	// if the node has not heard from the meta group lately, or has not joined yet.
 	View() (*meta.View, error)
 	// Refresh returns a view that shows every change made before the call.

@@ -19,7 +19,7 @@ const defaultLoadLease = time.Minute
 
 // Loads manages hidden tables. A load's id is never used again, so a repeat of any call but the first is harmless.
 type Loads interface {
-	// BeginLoad returns the load's id, which for a repeat is the first copy's.
+	// BeginLoad returns the load's id, which for a repeat is the first request's.
 	BeginLoad(ctx context.Context, o *meta.Origin, load meta.BeginLoad) (meta.LoadID, error)
 	RenewLoad(ctx context.Context, id meta.LoadID) error
 	FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (swapped bool, err error)

@@ -13,7 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// An operator's words need no date and no request id. Each names its processes or its node by what is never used again, so a late copy does no harm.
+// An operator's words need no date and no request id. Each names its processes or its node by what is never used again, so a late duplicate does no harm.
 
 func (s *server) listRuns(c *call) error {
 	runs, err := s.Cluster.Runs(c.ctx())

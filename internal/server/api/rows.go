@@ -84,7 +84,7 @@ func (s *server) commit(c *call) error {
 		if base.CodeOf(err) != base.BadRequest || c.change.idempotencyKey == "" {
 			return err
 		}
-		// An earlier copy may have committed before a column was dropped.
+		// An earlier duplicate may have committed before a column was dropped.
 		keys, unreadable := input.ParseOpKeys(body, open)
 		if unreadable != nil || !slices.ContainsFunc(keys, func(op txn.Op) bool { return mayHaveLostColumns(c.view.TableByID(op.Key.Table())) }) {
 			return err

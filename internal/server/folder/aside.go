@@ -18,7 +18,7 @@ const formerName = "former-identity.json"
 // MarkDamaged marks the data, so that it is never used again.
 func (f *Folder) MarkDamaged() error { return f.mark("condemned") }
 
-// MarkOutgrown is [Folder.MarkDamaged] for data that may have the only copy of some writes. It is never swept.
+// MarkOutgrown is [Folder.MarkDamaged] for data that may have writes that no other has. It is never swept.
 func (f *Folder) MarkOutgrown() error { return errors.Join(f.mark("outgrown"), f.MarkDamaged()) }
 
 // MarkBadBlock notes that a part of the store cannot be read. The rest, and the log, may serve until the cluster can spare them.

@@ -140,7 +140,7 @@ func (f *Folder) create() error {
 	return f.fs.RemoveAll(filepath.Join(f.dir, formerName))
 }
 
-// RenewToken makes a store that has yet to join a new one, which is no copy of any other.
+// RenewToken makes a store that has yet to join a new one, which is no clone of any other.
 func (f *Folder) RenewToken() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -351,7 +351,7 @@ func (z *call) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *copyHead) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *replicaHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
 	// string "Range"
@@ -374,7 +374,7 @@ func (z *copyHead) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *copyHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *replicaHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -435,7 +435,7 @@ func (z *copyHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *copyHead) Msgsize() (s int) {
+func (z *replicaHead) Msgsize() (s int) {
 	s = 1 + 6 + z.Range.Msgsize() + 6 + msgp.BytesPrefixSize + len(z.State) + 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size))
 	return
 }

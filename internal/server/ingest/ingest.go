@@ -6,7 +6,7 @@
 // Invariants:
 //   - Every row has been encoded by a node.
 //   - No node is sent a range before the range map has it, and a range's id follows from its rows. So all of its replicas begin alike.
-//   - A copy never replaces a replica.
+//   - A part's files never replace a replica.
 //   - A part counts as stored once its range has had a leader. Until then nothing of it need last, since its client sends it again.
 package ingest
 
@@ -44,7 +44,7 @@ type Config struct {
 	Governor *governor.Governor
 	Logger   *slog.Logger
 
-	// View returns the node's copy of the catalog, and Refresh one that shows every change made before the call.
+	// View returns the node's cached catalog, and Refresh one that shows every change made before the call.
 	View    func() (*meta.View, error)
 	Refresh func(context.Context) (*meta.View, error)
 	// Propose has the meta group carry out a command.
@@ -60,7 +60,7 @@ type Service struct {
 	turn     atomic.Uint32 // of the next builder
 	places   *semaphore.Weighted
 	uploads  sync.Map     // the *upload of each UploadID that this node builds
-	arriving atomic.Int64 // the bytes of the copies that it is taking
+	arriving atomic.Int64 // the bytes of the parts that it is taking
 }
 
 // Start returns a service that runs until ctx ends.
@@ -68,7 +68,7 @@ func Start(ctx context.Context, cfg Config) *Service {
 	s := &Service{Config: cfg, life: ctx, places: semaphore.NewWeighted(int64(cfg.Host.Memory.Count(mostUploads)))}
 	s.turn.Store(rand.Uint32())
 	cfg.Book.Transport.BulkMux().HandleFunc("POST "+callPath, s.serveCall)
-	cfg.Book.Transport.BulkMux().HandleFunc("POST "+copyPath, s.serveCopy)
+	cfg.Book.Transport.BulkMux().HandleFunc("POST "+replicaPath, s.serveReplica)
 	return s
 }
 

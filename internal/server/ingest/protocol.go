@@ -12,8 +12,8 @@ import (
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 
-// The paths at which a node takes its peers' calls, and the copies of parts.
-const callPath, copyPath = "/load/call", "/load/copy"
+// The paths at which a node takes its peers' calls, and the files of parts.
+const callPath, replicaPath = "/load/call", "/load/copy"
 
 // UploadID names one try at sending a part. It begins with the node that builds the part.
 type UploadID string
@@ -50,8 +50,8 @@ type answer struct {
 	Err    *base.Error
 }
 
-// copyHead comes before the files of a part, and after its own length in four bytes.
-type copyHead struct {
+// replicaHead comes before the files of a part, and after its own length in four bytes.
+type replicaHead struct {
 	Range base.Descriptor
 	State []byte
 	Sizes []int64

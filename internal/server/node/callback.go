@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// An --advertise may be mistyped, and a copy of a folder may have its original's. A node's calls to its own address never leave it,
+// An --advertise may be mistyped, and a clone of a folder may have its original's. A node's calls to its own address never leave it,
 // so it has its peers call it back.
 
 var errUnreached = errors.New("its peers do not reach it at its --advertise, which may be another node's")

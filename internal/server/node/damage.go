@@ -160,7 +160,7 @@ func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
 }
 
 func (n *Node) retireVia(ctx context.Context, via sponsor) (meta.Result, error) {
-	if !n.awaitEcho(ctx, askTime) && !n.wasGivenUp(ctx, via) { // it may be a copy, which may only hear what has become of its node
+	if !n.awaitEcho(ctx, askTime) && !n.wasGivenUp(ctx, via) { // it may be a clone, which may only hear what has become of its node
 		return meta.Result{}, errUnreached
 	}
 	id := n.folder.Identity()

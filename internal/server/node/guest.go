@@ -54,9 +54,9 @@ func (n *Node) askVia(ctx context.Context, via sponsor, req *control.Request) (r
 	return resp, err
 }
 
-// askAboutDismissal returns an error if the cluster has given this store up, or now does. A verdict only says whom to ask:
+// askAboutDismissal returns an error if the cluster has given this store up, or now does. A decision only says whom to ask:
 // nothing less than the word of a meta leader that had the store's token may end it.
-func (n *Node) askAboutDismissal(ctx context.Context, v identity.Verdict, answers identity.Answers) error {
+func (n *Node) askAboutDismissal(ctx context.Context, v identity.Decision, answers identity.Answers) error {
 	if v.Successor != "" {
 		via := sponsor{answers[v.Successor], v.Successor}
 		if _, err := n.retireVia(ctx, via); err != nil {

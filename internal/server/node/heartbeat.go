@@ -82,7 +82,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
-	hb.Seat, hb.Outages, hb.Unconfirmed = n.reportedSeat(), m.router.Outages.Hash(), m.host.Unconfirmed()
+	hb.Footprint, hb.Outages, hb.Unconfirmed = n.reportedFootprint(), m.router.Outages.Hash(), m.host.Unconfirmed()
 	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.timers.report(sent)
 	old := n.briefing.view.Load()
 	if old != nil {

@@ -105,7 +105,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	if n.damaged.Load() {
 		go n.cure(m)
 	}
-	go n.watchSeat()
+	go n.watchFootprint()
 	go n.callAbsent()
 	go n.keepTunnels(m)
 	go n.watch()

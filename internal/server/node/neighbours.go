@@ -13,20 +13,20 @@ import (
 )
 
 const (
-	// seatEvery is how soon a node notices that it has been moved to other cores.
-	seatEvery = 5 * time.Second
+	// footprintEvery is how soon a node notices that it has been moved to other cores.
+	footprintEvery = 5 * time.Second
 	// syncProbeEvery gives the governor a sample or two in each of its periods.
 	syncProbeEvery = 50 * time.Millisecond
 )
 
-// watchSeat keeps up to date what the node uses of its machine. On an export node that shares
+// watchFootprint keeps up to date what the node uses of its machine. On an export node that shares
 // a disk with live traffic it also times small syncs, which wait in the same queue as those of its neighbours' logs.
-func (n *Node) watchSeat() {
+func (n *Node) watchFootprint() {
 	if n.folder.Role() == meta.ExportNode {
 		go n.probeDisk()
 	}
-	for ; n.life.Err() == nil; time.Sleep(seatEvery) {
-		n.seat.Store(new(n.Cores.Seat(n.Dir)))
+	for ; n.life.Err() == nil; time.Sleep(footprintEvery) {
+		n.footprint.Store(new(n.Cores.Footprint(n.Dir)))
 	}
 }
 
@@ -51,10 +51,10 @@ func syncByte(path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// reportedSeat returns the seat of an export node, or of a storage node while that has live traffic.
-func (n *Node) reportedSeat() *control.Seat {
+// reportedFootprint returns the footprint of an export node, or of a storage node while that has live traffic.
+func (n *Node) reportedFootprint() *control.Footprint {
 	if n.folder.Role() == meta.StorageNode && !n.governor.Limited() {
 		return nil
 	}
-	return (*control.Seat)(n.seat.Load())
+	return (*control.Footprint)(n.footprint.Load())
 }

@@ -104,7 +104,7 @@ type Node struct {
 	briefing  briefing
 	bigFrames bigFrames
 	governor  *governor.Governor
-	seat      atomic.Pointer[governor.Seat]
+	footprint atomic.Pointer[governor.Footprint]
 
 	callers  callers
 	word     word

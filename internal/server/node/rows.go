@@ -176,7 +176,7 @@ func (n *Node) recheck(ctx context.Context, req txn.Request) error {
 	return err
 }
 
-// identify returns a number that all copies of a transaction share. Without an idempotency key, it goes by the rows.
+// identify returns a number that all duplicates of a transaction share. Without an idempotency key, it goes by the rows.
 func identify(req txn.Request) (id uint64) {
 	if req.Repeat != "" {
 		return xxhash.Sum64String(req.Repeat)

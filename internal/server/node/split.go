@@ -79,8 +79,8 @@ func (n *Node) checkRangeCount(more int) error {
 }
 
 func mostRanges(storageNodes int, scale memory.Scale) int {
-	const copies = 3
-	return scale.Count(maxReplicas) * max(storageNodes, copies) / copies
+	const replicas = 3
+	return scale.Count(maxReplicas) * max(storageNodes, replicas) / replicas
 }
 
 // splitAt makes a range begin at each of some sorted keys, working on different ranges side by side.

@@ -23,7 +23,7 @@ const (
 	listenTime = 3 * watchEvery / 2
 	// explainEvery is how often a node that waits says why. It is over listenTime.
 	explainEvery = 2 * listenTime
-	// runSpread keeps two copies of a folder whose clocks are behind from giving their runs one number. It is about a second of the clock's numbers.
+	// runSpread keeps two clones of a folder whose clocks are behind from giving their runs one number. It is about a second of the clock's numbers.
 	runSpread = 1 << 20
 	// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
 	firstFormatWithOwnMarks = 3

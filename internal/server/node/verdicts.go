@@ -18,17 +18,17 @@ import (
 // Catalog implements [txn.Cluster].
 func (m *member) Catalog() meta.CatalogVersion { return m.node.briefing.view.Load().Version }
 
-// Plead implements [txn.Cluster].
-func (m *member) Plead(ctx context.Context, plea meta.Plea) (meta.Ruling, bool, error) {
+// AskVerdict implements [txn.Cluster].
+func (m *member) AskVerdict(ctx context.Context, request meta.VerdictRequest) (meta.VerdictReply, bool, error) {
 	began := time.Now()
-	ruling, repeated, err := m.node.meta.Plead(ctx, plea)
-	if plea.Commit {
-		if err == nil && ruling.TS == 0 {
+	verdict, repeated, err := m.node.meta.AskVerdict(ctx, request)
+	if request.Commit {
+		if err == nil && verdict.TS == 0 {
 			_ = m.node.catchUpTo(ctx, m.node.meta.Revoked()) // without that, the next attempt is aborted too
 		}
 		m.steps.decide.Observe(time.Since(began).Seconds())
 	}
-	return ruling, repeated, err
+	return verdict, repeated, err
 }
 
 // Finish implements [txn.Cluster].

@@ -82,7 +82,7 @@ type complaint struct {
 	at  time.Time
 }
 
-func (n *Node) obey(v identity.Verdict, answers identity.Answers, last *complaint) {
+func (n *Node) obey(v identity.Decision, answers identity.Answers, last *complaint) {
 	if v.Action == identity.Wait {
 		n.refusal.set(v.Why)
 	}

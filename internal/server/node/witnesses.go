@@ -49,7 +49,7 @@ func (n *Node) hearWitnesses(answers identity.Answers) {
 	defer q.mu.Unlock()
 	if id := n.folder.Identity(); self.Role == meta.StorageNode && max(t.Forgot, id.Forgot) > id.MadeUp {
 		if !q.wentBack.Swap(true) {
-			n.Logger.Warn("this node's disk has gone back, so each of its ranges needs the copies on other nodes")
+			n.Logger.Warn("this node's disk has gone back, so each of its ranges needs the replicas on other nodes")
 		}
 		if t.Forgot > id.Forgot {
 			n.saveFinding(func(id *folder.Identity) { id.Forgot = t.Forgot })
@@ -144,7 +144,7 @@ func (n *Node) closeInquiry() {
 }
 
 // acceptLoss takes an operator's vouch for a disk that is known to have gone back, and reports whether this is one.
-// Its replicas stay unconfirmed, so that each range goes on from its latest copy. Two confirmed old disks could outvote that.
+// Its replicas stay unconfirmed, so that each range goes on from its latest replica. Two confirmed old disks could outvote that.
 func (n *Node) acceptLoss() bool {
 	q := &n.inquiry
 	q.mu.Lock()

@@ -1,5 +1,5 @@
 // Package scrub reads everything that a node has stored, again and again, so that a bad block is found and repaired
-// while the other copies are sound. Otherwise bad blocks gather unseen in rows that nobody reads.
+// while the other replicas are sound. Otherwise bad blocks gather unseen in rows that nobody reads.
 package scrub
 
 import (

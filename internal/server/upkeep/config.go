@@ -45,7 +45,7 @@ type Config struct {
 	ProcessCPU func() time.Duration
 	// Now returns the cluster's time.
 	Now func() base.Time
-	// View returns the node's copy of the catalog, or an error if that is out of date.
+	// View returns the node's cached catalog, or an error if that is out of date.
 	View func() (*meta.View, error)
 	// MapVersion returns the version of Ranges.
 	MapVersion func() meta.MapVersion

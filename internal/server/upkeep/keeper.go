@@ -61,7 +61,7 @@ type Keeper struct {
 	cpu          meter // of the process, in nanoseconds
 }
 
-// versions names one state of a node's copies of the catalog and the range map.
+// versions names one state of a node's cached catalog and range map.
 // It leaves out the exports' progress, which changes all the time and can wait for the next thorough round.
 type versions struct {
 	catalog meta.CatalogVersion

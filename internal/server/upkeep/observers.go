@@ -15,7 +15,7 @@ import (
 // shedEvery gives the disk time to show what dropping an observer has freed.
 const shedEvery = 2 * time.Second
 
-// directory implements [replica.Directory] with an export node's copy of the range map.
+// directory implements [replica.Directory] with an export node's cached range map.
 type directory struct{ *Keeper }
 
 func (d directory) Voters(key base.Key) (voters []base.NodeID) {

@@ -14,10 +14,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// pageTime bounds the wait for a megabyte of a copy, at the lowest pace that a repair may have.
+// pageTime bounds the wait for a megabyte of a replica, at the lowest pace that a repair may have.
 const pageTime = time.Minute
 
-// found makes the first replica of a recovered range from its sources' copies. It returns nil if that has been done before.
+// found makes the first replica of a recovered range from its sources' replicas. It returns nil if that has been done before.
 func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery) (*meta.Loss, error) {
 	select {
 	case k.founding <- struct{}{}:
@@ -61,10 +61,10 @@ func (f *founder) ask(ctx context.Context, node base.NodeID, q recovery.Question
 	return control.AskForRecovery(ctx, f.Book, node, &q)
 }
 
-// gather asks for the copies. It fails without any of the sources that the operator was shown, unless the table has been deleted since.
-// The other nodes are asked too, since until they retired their copies, those may have gone further than the sources.
+// gather asks for the replicas. It fails without any of the sources that the operator was shown, unless the table has been deleted since.
+// The other nodes are asked too, since until they retired their replicas, those may have gone further than the sources.
 func (f *founder) gather(ctx context.Context, view *meta.View) error {
-	var copies []recovery.Copy
+	var replicas []recovery.Replica
 	for _, node := range view.Nodes {
 		needed := slices.Contains(f.plan.Sources, node.ID) && !view.Deleted(f.plan.Table())
 		if !needed && (node.Lost || !f.Book.Alive(node.ID)) {
@@ -74,23 +74,23 @@ func (f *founder) gather(ctx context.Context, view *meta.View) error {
 		if err != nil && (needed || f.Book.Alive(node.ID)) {
 			return fmt.Errorf("node %d: %w", node.ID, err)
 		}
-		copies = append(copies, answer.Copies...)
+		replicas = append(replicas, answer.Replicas...)
 	}
 	for _, node := range f.plan.Sources {
 		if view.Node(node) == nil && !view.Deleted(f.plan.Table()) {
 			return fmt.Errorf("node %d has left the cluster", node)
 		}
 	}
-	f.stretches = recovery.Stretches(f.plan.Range.Span, copies)
-	for i := range copies {
+	f.stretches = recovery.Stretches(f.plan.Range.Span, replicas)
+	for i := range replicas {
 		leads := func(key base.Key, where func(recovery.Stretch) bool) bool {
 			return slices.ContainsFunc(f.stretches, func(s recovery.Stretch) bool {
-				return s.Contains(key) && len(s.Copies) > 0 && s.Copies[0] == &copies[i] && where(s)
+				return s.Contains(key) && len(s.Replicas) > 0 && s.Replicas[0] == &replicas[i] && where(s)
 			})
 		}
 		best := func(key base.Key) bool { return leads(key, func(recovery.Stretch) bool { return true }) }
 		whole := func(key base.Key) bool { return leads(key, recovery.Stretch.Whole) }
-		for _, state := range copies[i].States {
+		for _, state := range replicas[i].States {
 			if err := f.state.Inherit(state, best, whole); err != nil {
 				return err
 			}
@@ -101,7 +101,7 @@ func (f *founder) gather(ctx context.Context, view *meta.View) error {
 
 // copyRecords passes on the rows, and then the outcomes by which repeats are known.
 func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) error) error {
-	read := func(c *recovery.Copy, start, end string) (recovery.Page, error) {
+	read := func(c *recovery.Replica, start, end string) (recovery.Page, error) {
 		ctx, cancel := context.WithTimeout(ctx, pageTime)
 		defer cancel()
 		answer, err := f.ask(ctx, c.Node, recovery.Question{Read: &recovery.Read{Range: c.Descriptor.ID, Term: c.Term, Index: c.Index, Start: start, End: end}})
@@ -119,9 +119,9 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 	}
 	for _, prefix := range f.state.OutcomePrefixes() {
 		for _, s := range f.stretches {
-			// An outcome is written once, so any copy will do, and those of a damaged one may be in a bad block.
-			sources, in := s.Copies, filedUnder(prefix, s.Span)
-			if sound := slices.IndexFunc(sources, func(c *recovery.Copy) bool { return !c.Damaged }); sound >= 0 {
+			// An outcome is written once, so any replica will do, and those of a damaged one may be in a bad block.
+			sources, in := s.Replicas, filedUnder(prefix, s.Span)
+			if sound := slices.IndexFunc(sources, func(c *recovery.Replica) bool { return !c.Damaged }); sound >= 0 {
 				sources = sources[:sound+1]
 			}
 			if err := recovery.Merge(read, sources, in.Start, in.End, func(_, _ []byte) bool { return false }, set); err != nil {

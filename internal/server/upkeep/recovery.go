@@ -15,12 +15,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
-// This file is the side of a recovery that every node with an old copy takes.
+// This file is the side of a recovery that every node with an old replica takes.
 
 var (
 	errUnheard = errors.New("the node has not heard of that recovery, or a later one has taken its place")
 	errRunning = errors.New("the node has a replica with some of those keys, which has yet to split or be removed")
-	errAltered = errors.New("the copy has changed")
+	errAltered = errors.New("the replica has changed")
 )
 
 // retire stops a replica that a recovery replaces, and deletes it once that has finished.
@@ -66,9 +66,9 @@ func (k *Keeper) ServeRecovery(ctx context.Context, body []byte) ([]byte, error)
 func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recovery.Answer, err error) {
 	if q.For == 0 {
 		held := slices.DeleteFunc(k.Host.Replicas(), func(r *replica.Replica) bool { return !slices.ContainsFunc(q.Examine, r.Descriptor().Span.Overlaps) })
-		answer.Copies, err = k.examine(ctx, held, (*replica.Replica).Remains)
-		for i := range answer.Copies {
-			answer.Copies[i].States = nil
+		answer.Replicas, err = k.examine(ctx, held, (*replica.Replica).Remains)
+		for i := range answer.Replicas {
+			answer.Replicas[i].States = nil
 		}
 		return answer, cmp.Or(err, k.addLeftovers(&answer, q.Examine))
 	}
@@ -90,8 +90,8 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 	case q.Read != nil:
 		answer.Page, err = k.read(ctx, retired, q.Read)
 	default:
-		answer.Copies, err = k.examine(ctx, retired, k.remainsOf)
-		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine), k.addLeftoverEpochs(answer.Copies))
+		answer.Replicas, err = k.examine(ctx, retired, k.remainsOf)
+		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine), k.addLeftoverEpochs(answer.Replicas))
 	}
 	return answer, err
 }
@@ -119,13 +119,13 @@ func (k *Keeper) remainsOf(r *replica.Replica) *replica.Remains {
 	return m.(*replica.Remains)
 }
 
-func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, remainsOf func(*replica.Replica) *replica.Remains) (copies []recovery.Copy, _ error) {
+func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, remainsOf func(*replica.Replica) *replica.Remains) (replicas []recovery.Replica, _ error) {
 	for _, r := range held {
 		m := remainsOf(r)
 		if m == nil {
 			return nil, errAltered
 		}
-		c := recovery.Copy{
+		c := recovery.Replica{
 			Node: k.Host.Node, Descriptor: m.Descriptor, Term: m.Reached.Term, Index: m.Reached.Index, Stuck: m.Stuck,
 			Observer: r.Observes(), Damaged: k.Host.Damaged, States: m.States,
 		}
@@ -135,12 +135,12 @@ func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, remainsOf
 				return nil, err
 			}
 		}
-		copies = append(copies, c)
+		replicas = append(replicas, c)
 	}
-	return copies, nil
+	return replicas, nil
 }
 
-// addLeftovers adds a stateless copy of each span in which this node has rows that belong to no replica.
+// addLeftovers adds a stateless replica of each span in which this node has rows that belong to no replica.
 func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error {
 	for _, span := range spans {
 		held := slices.ContainsFunc(k.Host.Overlapping(span), func(r *replica.Replica) bool { return r.Descriptor().Span == span })
@@ -150,7 +150,7 @@ func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error 
 				return err
 			}
 			if in.Start, held = page.Next, len(page.Keys) > 0; held {
-				answer.Copies = append(answer.Copies, recovery.Copy{
+				answer.Replicas = append(answer.Replicas, recovery.Replica{
 					Node: k.Host.Node, Descriptor: base.Descriptor{Span: span}, Stateless: true, Stuck: true, Damaged: true, Doubtful: []base.Span{span},
 				})
 			}
@@ -159,9 +159,9 @@ func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error 
 	return nil
 }
 
-// addLeftoverEpochs has the founder take the stateless copies' outcomes too, or a repeat would be applied again.
-func (k *Keeper) addLeftoverEpochs(copies []recovery.Copy) error {
-	i := slices.IndexFunc(copies, func(c recovery.Copy) bool { return c.Stateless })
+// addLeftoverEpochs has the founder take the stateless replicas' outcomes too, or a repeat would be applied again.
+func (k *Keeper) addLeftoverEpochs(replicas []recovery.Replica) error {
+	i := slices.IndexFunc(replicas, func(c recovery.Replica) bool { return c.Stateless })
 	if i < 0 {
 		return nil
 	}
@@ -169,11 +169,11 @@ func (k *Keeper) addLeftoverEpochs(copies []recovery.Copy) error {
 		page, err := k.Host.Leftovers(in)
 		return page.Keys, page.Next, err
 	})
-	copies[i].States = [][]byte{state}
+	replicas[i].States = [][]byte{state}
 	return err
 }
 
-// doubtsOf returns the spans in which bad blocks hide a copy's rows. A block's bounds
+// doubtsOf returns the spans in which bad blocks hide a replica's rows. A block's bounds
 // are no keys that an operator could read, so each span is widened to the rows around it.
 func (k *Keeper) doubtsOf(ctx context.Context, m *replica.Remains) (spans []base.Span, _ error) {
 	all := filedUnder(statemachine.RowSpace, m.Descriptor.Span)

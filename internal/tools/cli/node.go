@@ -66,7 +66,7 @@ SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certi
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the node's data")
 	// Export nodes make a night several times quicker, and keep its work away from live traffic. The role is not the default
-	// because a cluster needs storage nodes first, and export nodes hold a fourth copy of the rows. Add them wherever
+	// because a cluster needs storage nodes first, and export nodes hold the rows a fourth time. Add them wherever
 	// partners pull beside live traffic. journal/export-nodes.md has the numbers.
 	flags.StringVar(&f.role, "role", "", "storage, or export for a node that only serves exports (default: the folder's, or storage if it is new)")
 	flags.StringVar(&cfg.Zone, "zone", "", "`name` of the nodes that may fail with this one, such as a rack's (default: it is a zone of its own)")

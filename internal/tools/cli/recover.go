@@ -34,7 +34,7 @@ func newRecoverCommand(flags *clientFlags) *cobra.Command {
 	var yes bool
 	cmd := &cobra.Command{
 		Use:   "recover TABLE",
-		Short: "Rebuild a table's lost ranges from the best copies that are left",
+		Short: "Rebuild a table's lost ranges from the best replicas that are left",
 		Long: `Recover rebuilds each range that has lost its majority for good, or that has bad blocks on every replica.
 It lists the keys whose last writes may be lost, and asks before it changes anything.
 A node that is down counts as gone once it has been given up or removed, or has been silent for --dead-after.

@@ -78,7 +78,7 @@ func describeOutage(o client.Outage) string {
 	}
 	if len(o.WentBack) > 0 {
 		return text + ": the disks of " + nameNodes(o.WentBack) + " have gone back, so acknowledged writes may be missing. " +
-			"Start every node, each on the latest folder that it has, and then run 'tidemark nodes vouch' to go on from the latest copy that is left"
+			"Start every node, each on the latest folder that it has, and then run 'tidemark nodes vouch' to go on from the latest replica that is left"
 	}
 	if len(o.LostState) > 0 {
 		text += ": a bad block has taken the saved state on " + nameNodes(o.LostState) + ", and no running node can supply it"

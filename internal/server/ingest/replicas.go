@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// copyStall is how long a node waits for more of a copy.
-	copyStall = 15 * time.Second
+	// replicaStall is how long a node waits for more of a part's files.
+	replicaStall = 15 * time.Second
 	// electionTime is how long a new range gets to commit its first command.
 	electionTime = 5 * time.Second
 )
@@ -33,8 +33,8 @@ func (s *Service) store(ctx context.Context, load meta.LoadID, part *builder) er
 		return err
 	}
 	s.Ranges.Update(*entered.Range)
-	// A node that misses its copy is sent a snapshot later, like any other that lacks a replica.
-	missed := s.sendCopies(ctx, entered.Range.Descriptor, part)
+	// A node that misses the files is sent a snapshot later, like any other that lacks a replica.
+	missed := s.sendReplicas(ctx, entered.Range.Descriptor, part)
 	if errors.Is(missed, store.ErrSpoiltDraft) {
 		return missed
 	}
@@ -56,17 +56,17 @@ func (s *Service) report(ctx context.Context, r meta.Range) error {
 	return err
 }
 
-// sendCopies returns once each of a range's nodes has the part, has refused it, or is down.
-func (s *Service) sendCopies(ctx context.Context, d base.Descriptor, part *builder) error {
-	head := statemachine.Encode(nil, &copyHead{Range: d, State: part.state.StateAs(d), Sizes: part.sizes})
+// sendReplicas returns once each of a range's nodes has the part, has refused it, or is down.
+func (s *Service) sendReplicas(ctx context.Context, d base.Descriptor, part *builder) error {
+	head := statemachine.Encode(nil, &replicaHead{Range: d, State: part.state.StateAs(d), Sizes: part.sizes})
 	head = append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...)
 	var senders sync.WaitGroup
 	if d.Observer != 0 {
-		senders.Go(func() { _ = s.sendCopy(ctx, d.Observer, head, part) }) // or it is seeded later
+		senders.Go(func() { _ = s.sendReplica(ctx, d.Observer, head, part) }) // or it is seeded later
 	}
 	failures := make([]error, len(d.Replicas))
 	for i, member := range d.Replicas {
-		senders.Go(func() { failures[i] = s.sendCopy(ctx, member.ID.Node(), head, part) })
+		senders.Go(func() { failures[i] = s.sendReplica(ctx, member.ID.Node(), head, part) })
 	}
 	senders.Wait()
 	if i := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, store.ErrSpoiltDraft) }); i >= 0 {
@@ -75,7 +75,7 @@ func (s *Service) sendCopies(ctx context.Context, d base.Descriptor, part *build
 	return cmp.Or(failures...)
 }
 
-func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, part *builder) (err error) {
+func (s *Service) sendReplica(ctx context.Context, to base.NodeID, head []byte, part *builder) (err error) {
 	body, sink := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
@@ -91,8 +91,8 @@ func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, par
 	}()
 	var a answer
 	if to == s.Host.Node {
-		err = s.takeCopy(ctx, body)
-	} else if a, err = s.post(ctx, to, copyPath, body, int64(len(head))+sum(part.sizes)); a.Err != nil {
+		err = s.takeReplica(ctx, body)
+	} else if a, err = s.post(ctx, to, replicaPath, body, int64(len(head))+sum(part.sizes)); a.Err != nil {
 		err = a.Err
 	}
 	body.Close()
@@ -106,17 +106,17 @@ func (s *Service) sendCopy(ctx context.Context, to base.NodeID, head []byte, par
 	return err
 }
 
-func (s *Service) serveCopy(w http.ResponseWriter, req *http.Request) {
+func (s *Service) serveReplica(w http.ResponseWriter, req *http.Request) {
 	control := http.NewResponseController(w)
-	reply(w, false, s.takeCopy(req.Context(), base.ReaderFunc(func(p []byte) (int, error) {
-		if err := control.SetReadDeadline(time.Now().Add(copyStall)); err != nil {
+	reply(w, false, s.takeReplica(req.Context(), base.ReaderFunc(func(p []byte) (int, error) {
+		if err := control.SetReadDeadline(time.Now().Add(replicaStall)); err != nil {
 			return 0, err
 		}
 		return req.Body.Read(p)
 	})))
 }
 
-func (s *Service) takeCopy(ctx context.Context, body io.Reader) error {
+func (s *Service) takeReplica(ctx context.Context, body io.Reader) error {
 	head, err := readHead(body)
 	if err != nil {
 		return err
@@ -142,7 +142,7 @@ func (s *Service) takeCopy(ctx context.Context, body io.Reader) error {
 	})
 }
 
-func readHead(body io.Reader) (head copyHead, _ error) {
+func readHead(body io.Reader) (head replicaHead, _ error) {
 	var size uint32
 	if err := binary.Read(body, binary.BigEndian, &size); err != nil {
 		return head, err

@@ -23,11 +23,11 @@ func TestAPartnerCannotMakeRecordsOfExportsWithoutLimit(t *testing.T) {
 	}
 	must.Equal(t, "the first export", ask("a", busy), "")
 	granted := 1
-	for r.lobby.ration(&meta.Key{ID: busy}, 1) == nil {
+	for r.waitlist.ration(&meta.Key{ID: busy}, 1) == nil {
 		granted++
 	}
 	must.Equal(t, "the whole share was granted", granted >= exportsPerDay, true)
-	r.lobby.rations[busy].SetLimit(0) // however slowly this test runs
+	r.waitlist.rations[busy].SetLimit(0) // however slowly this test runs
 	must.Equal(t, "one more", ask("b", busy), base.Busy)
 	must.Equal(t, "a repeat, and other keys", []base.Code{ask("a", busy), ask("c", calm), ask("d", admin)}, []base.Code{"", "", ""})
 }

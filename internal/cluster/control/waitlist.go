@@ -22,16 +22,16 @@ type applicant struct {
 	lease  time.Duration
 }
 
-// lobby holds the exports that have been admitted, but are still waiting for their instant or for their entry in the catalog.
+// waitlist holds the exports that have been admitted, but are still waiting for their instant or for their entry in the catalog.
 // Without it, each request of a rush would be judged as if it were the only one.
-type lobby struct {
+type waitlist struct {
 	mu      sync.Mutex
 	waiting []applicant
 	rations map[meta.KeyID]*rate.Limiter // only within judge
 }
 
-// enter calls judge for one request at a time. The applicant that judge returns, if any, is in the lobby until it leaves.
-func (b *lobby) enter(judge func(others []applicant) *applicant) (leave func()) {
+// enter calls judge for one request at a time. The applicant that judge returns, if any, is on the waitlist until it leaves.
+func (b *waitlist) enter(judge func(others []applicant) *applicant) (leave func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	admitted := judge(slices.Clone(b.waiting))
@@ -48,7 +48,7 @@ func (b *lobby) enter(judge func(others []applicant) *applicant) (leave func()) 
 }
 
 // ration counts some exports against their partner's share, or refuses them. Only a judge may call it.
-func (b *lobby) ration(partner *meta.Key, exports int) *base.Error {
+func (b *waitlist) ration(partner *meta.Key, exports int) *base.Error {
 	const every = 24 * time.Hour / exportsPerDay
 	if b.rations == nil {
 		b.rations = map[meta.KeyID]*rate.Limiter{}

@@ -130,20 +130,22 @@ func (c *Client) sendBatch(req *Request, done func(Response, error)) {
 	})
 }
 
-// Plead is [txn.Cluster.Plead], except that it only names the catalog, in [Client.Revoked].
-func (c *Client) Plead(ctx context.Context, plea meta.Plea) (_ meta.Ruling, repeated bool, _ error) {
+// AskVerdict is [txn.Cluster.AskVerdict], except that it only names the catalog, in [Client.Revoked].
+func (c *Client) AskVerdict(ctx context.Context, request meta.VerdictRequest) (_ meta.VerdictReply, repeated bool, _ error) {
 	if err := ctx.Err(); err != nil {
-		return meta.Ruling{}, false, fmt.Errorf("%w: %w", txn.ErrNotApplied, err)
+		return meta.VerdictReply{}, false, fmt.Errorf("%w: %w", txn.ErrNotApplied, err)
 	}
 	var place int
-	resp, err := c.share(ctx, &c.pleas, func(r *Request) { place, r.Pleas = len(r.Pleas), append(r.Pleas, plea) })
+	resp, err := c.share(ctx, &c.verdicts, func(r *Request) {
+		place, r.VerdictRequests = len(r.VerdictRequests), append(r.VerdictRequests, request)
+	})
 	if refusal, is := errors.AsType[*base.Error](err); is && refusal.Code != base.OutcomeUnknown {
 		err = fmt.Errorf("%w: %w", txn.ErrNotApplied, err)
 	}
 	if err != nil {
-		return meta.Ruling{}, false, err
+		return meta.VerdictReply{}, false, err
 	}
-	return resp.Result.Rulings[place], resp.Repeated, nil
+	return resp.Result.VerdictReplies[place], resp.Repeated, nil
 }
 
 // Finish implements [txn.Cluster], but waits.
@@ -167,33 +169,33 @@ func (c *Client) Inquire(ctx context.Context, attempts []ranges.TxnID) (*ranges.
 
 // concernsVerdicts reports whether a request is answered by the log or by any replica's state, so that its leader need not be confirmed.
 func (r *Request) concernsVerdicts() bool {
-	return r.Pleas != nil || r.Finished != nil || r.Inquiry != nil
+	return r.VerdictRequests != nil || r.Finished != nil || r.Inquiry != nil
 }
 
-// hear logs the verdicts on a batch of pleas. It proposes under the oracle's lock, so that they are in the order of their timestamps.
-func (l *Leader) hear(ctx context.Context, req *Request) (meta.Result, error) {
+// logVerdicts logs the verdicts on a batch of requests. It proposes under the oracle's lock, so that they are in the order of their timestamps.
+func (l *Leader) logVerdicts(ctx context.Context, req *Request) (meta.Result, error) {
 	l.oracleMu.Lock()
-	first, err := l.issueLocked(ctx, len(req.Pleas))
+	first, err := l.issueLocked(ctx, len(req.VerdictRequests))
 	if err != nil {
 		l.oracleMu.Unlock()
 		return meta.Result{}, err
 	}
-	await := l.submit(l.hearing(req, first))
+	await := l.submit(l.verdictBatch(req, first))
 	l.oracleMu.Unlock()
 	result, err := await(ctx)
 	result.TS = first
 	return result, err
 }
 
-// tryHear is [Leader.serve] for a batch of pleas, without a goroutine to wait for the log. It reports false if it would have to wait for the oracle.
-func (l *Leader) tryHear(req *Request, done func(Response)) bool {
-	if req.Pleas == nil || !l.oracleMu.TryLock() {
+// tryLogVerdicts is [Leader.serve] for a batch of requests, without a goroutine to wait for the log. It reports false if it would have to wait for the oracle.
+func (l *Leader) tryLogVerdicts(req *Request, done func(Response)) bool {
+	if req.VerdictRequests == nil || !l.oracleMu.TryLock() {
 		return false
 	}
 	defer l.oracleMu.Unlock()
-	first, ok := l.tryIssueLocked(len(req.Pleas))
+	first, ok := l.tryIssueLocked(len(req.VerdictRequests))
 	if ok {
-		l.submitThen(l.hearing(req, first), func(result meta.Result, err error) {
+		l.submitThen(l.verdictBatch(req, first), func(result meta.Result, err error) {
 			result.TS = first
 			done(l.conclude(req, Response{Result: result}, err))
 		})
@@ -201,9 +203,9 @@ func (l *Leader) tryHear(req *Request, done func(Response)) bool {
 	return ok
 }
 
-// hearing returns the command for a batch of pleas. The caller holds the oracle's lock.
-func (l *Leader) hearing(req *Request, first base.Timestamp) []byte {
-	hearing := l.machine.NewHearing(l.oracle.Term, first, req.Pleas)
-	hearing.Finished = req.Finished
-	return statemachine.Encode(nil, &meta.Command{Hearing: hearing})
+// verdictBatch returns the command for a batch of requests. The caller holds the oracle's lock.
+func (l *Leader) verdictBatch(req *Request, first base.Timestamp) []byte {
+	verdictBatch := l.machine.NewVerdictBatch(l.oracle.Term, first, req.VerdictRequests)
+	verdictBatch.Finished = req.Finished
+	return statemachine.Encode(nil, &meta.Command{VerdictBatch: verdictBatch})
 }

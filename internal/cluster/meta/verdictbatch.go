@@ -9,15 +9,15 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-//msgp:vartuple Plea Ruling
+//msgp:vartuple VerdictRequest VerdictReply
 
 // The meta group decides every attempt that takes locks, and gives it its timestamp in the same entry. Two rules follow:
 //   - The first verdict on an attempt stands.
 //   - Commits are logged in the order of their timestamps. So any replica can tell a range, for each holder of a key,
 //     either that it has committed or that it can only commit above all that have. The range waits for no holder.
 
-// Plea asks for a verdict on an attempt. Only its coordinator may ask for a commit, and only once it is prepared everywhere.
-type Plea struct {
+// VerdictRequest asks for a verdict on an attempt. Only its coordinator may ask for a commit, and only once it is prepared everywhere.
+type VerdictRequest struct {
 	Txn    ranges.TxnID
 	Commit bool
 	// It is aborted instead if its timestamp would not exceed Floor, if the cluster's time has passed an Expires
@@ -27,29 +27,29 @@ type Plea struct {
 	Catalog CatalogVersion
 }
 
-// Ruling answers a plea with the verdict that stands.
-type Ruling struct {
+// VerdictReply answers a request with the verdict that stands.
+type VerdictReply struct {
 	TS base.Timestamp // zero for an abort
 	// TooOld says that the attempt began before the [Verdicts.Horizon]. It will never commit from now on, and may have long ago.
 	TooOld bool
 }
 
-// Hearing is a batch of pleas, as it is logged.
-type Hearing struct {
+// VerdictBatch is a batch of requests, as it is logged.
+type VerdictBatch struct {
 	Term     uint64           // in which the timestamps were issued
 	Verdicts []ranges.Verdict `msg:",omitempty"` // those that are asked for
-	// Finished has commits that every participant has logged, and for which no second plea is on its way.
+	// Finished has commits that every participant has logged, and for which no second request is on its way.
 	Finished []ranges.TxnID `msg:",omitempty"`
 }
 
 // Commits are kept in memory, since nearly all are finished within a second. One that has outlasted inMemory moves to the store.
 const inMemory = 15 * time.Second
 
-// NewHearing gives each plea one of the timestamps from first on, which were issued after the pleas came. It is safe for concurrent use.
-func (m *Machine) NewHearing(term uint64, first base.Timestamp, pleas []Plea) *Hearing {
-	h := &Hearing{Term: term, Verdicts: make([]ranges.Verdict, len(pleas))}
+// NewVerdictBatch gives each request one of the timestamps from first on, which were issued after the requests came. It is safe for concurrent use.
+func (m *Machine) NewVerdictBatch(term uint64, first base.Timestamp, requests []VerdictRequest) *VerdictBatch {
+	h := &VerdictBatch{Term: term, Verdicts: make([]ranges.Verdict, len(requests))}
 	revoked, now := m.Revoked(), m.Logged()
-	for i, p := range pleas {
+	for i, p := range requests {
 		ts := first + base.Timestamp(i)
 		if h.Verdicts[i].Txn = p.Txn; p.Commit && ts > p.Floor && p.Catalog >= revoked && (p.Expires == 0 || now <= p.Expires) {
 			h.Verdicts[i].TS = ts
@@ -59,25 +59,25 @@ func (m *Machine) NewHearing(term uint64, first base.Timestamp, pleas []Plea) *H
 }
 
 // hear takes a timestamp only from an entry of the term that issued it. That entry's commit shows that no later leader had issued any by then.
-func (m *Machine) hear(term uint64, h *Hearing) Result {
+func (m *Machine) hear(term uint64, h *VerdictBatch) Result {
 	for _, id := range h.Finished {
 		m.Verdicts.Forgotten = max(m.Verdicts.Forgotten, m.commits[id])
 		delete(m.commits, id)
 	}
-	rulings := make([]Ruling, len(h.Verdicts))
+	replies := make([]VerdictReply, len(h.Verdicts))
 	for i, v := range h.Verdicts {
 		switch ts, stands := m.verdictOn(v.Txn); {
 		case stands:
-			rulings[i].TS = ts
+			replies[i].TS = ts
 		case v.Txn.Began < m.Verdicts.Horizon:
-			rulings[i].TooOld = true
+			replies[i].TooOld = true
 		case term == h.Term && v.TS > m.Verdicts.Highest:
-			m.commits[v.Txn], m.Verdicts.Highest, rulings[i].TS = v.TS, v.TS, v.TS
+			m.commits[v.Txn], m.Verdicts.Highest, replies[i].TS = v.TS, v.TS, v.TS
 		default:
 			m.record(ranges.Verdict{Txn: v.Txn})
 		}
 	}
-	return Result{Rulings: rulings}
+	return Result{VerdictReplies: replies}
 }
 
 // Inquire tells a range what it needs to know of some attempts. The answer is true on any replica, however far behind.

@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// FindSeat returns the seat of this process, whose files are in dir.
-func FindSeat(dir string) Seat {
+// FindFootprint returns the footprint of this process, whose files are in dir.
+func FindFootprint(dir string) Footprint {
 	var stat unix.Stat_t
 	var allowed unix.CPUSet
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id") // containers on one machine have the same
 	if err != nil || unix.Stat(dir, &stat) != nil || unix.SchedGetaffinity(os.Getpid(), &allowed) != nil {
-		return Seat{}
+		return Footprint{}
 	}
 	cores := make([]byte, unsafe.Sizeof(allowed))
 	for core := range 8 * len(cores) {
@@ -22,5 +22,5 @@ func FindSeat(dir string) Seat {
 			cores[core/8] |= 1 << (core % 8)
 		}
 	}
-	return Seat{Machine: string(bytes.TrimSpace(boot)), Disk: stat.Dev, Cores: bytes.TrimRight(cores, "\x00")}
+	return Footprint{Machine: string(bytes.TrimSpace(boot)), Disk: stat.Dev, Cores: bytes.TrimRight(cores, "\x00")}
 }
