@@ -91,6 +91,7 @@ The last column below says where an entry describes a mechanism that has since b
 | [ending-an-overload](ending-an-overload.md) | What kept a cluster overloaded after the cause had gone | |
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
 | [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
+| [dedicated-leaders](dedicated-leaders.md) | Why the meta leader of a large cluster, and the leader of a very hot range, lead nothing else | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
 | [several-rows](several-rows.md) | Scans and reads of several keys at one timestamp, and a minimum on an add | |
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |

@@ -92,8 +92,6 @@ const (
 	// leaderMoves bounds the handovers of one plan, since each pauses its range's writes.
 	// A large cluster may make one for every two nodes.
 	leaderMoves = 16
-	// baseLoad is what leading an idle range counts for, in requests a second.
-	baseLoad = 100
 	// A node's caches are cold for the ranges that it takes over, and each handover pauses a range. So a node comes to
 	// a usual share of the load in rampSteps steps, of at least leastStep requests a second each.
 	rampSteps, leastStep = 4, 500
@@ -196,8 +194,8 @@ func (p *planner) shiftLeader(r Range) (Move, bool) {
 			to = node
 		}
 	}
-	margin := max(r.weight()/2, p.led[r.Leader]/8)
-	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > r.weight()+margin && p.canAbsorb(to, r)
+	margin := max(p.scale.weigh(r)/2, p.led[r.Leader]/8)
+	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > p.scale.weigh(r)+margin && p.canAbsorb(to, r)
 }
 
 // canAbsorb reports whether a node may be handed a range now, or must first get used to those that it has just been handed.

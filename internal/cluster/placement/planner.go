@@ -15,6 +15,7 @@ type planner struct {
 	live   Liveness
 	zones  zones
 	sets   Sets
+	scale  scale
 
 	meta, all   *tally // the latter has all tables
 	tables      map[base.TableID]*tally
@@ -36,7 +37,7 @@ type planner struct {
 
 func newPlanner(sets Sets, live Liveness, nodes []Node, ranges []Range) *planner {
 	p := &planner{
-		order: nodes, nodes: map[base.NodeID]Node{}, ranges: ranges, live: live, zones: newZones(nodes), sets: sets,
+		order: nodes, nodes: map[base.NodeID]Node{}, ranges: ranges, live: live, zones: newZones(nodes), sets: sets, scale: newScale(nodes, ranges),
 		meta: newTally(nil), tables: map[base.TableID]*tally{}, peers: peers{}, arrivals: map[base.NodeID]int{},
 		led: map[base.NodeID]int64{}, newLoad: map[base.NodeID]int64{}, behind: map[base.NodeID]bool{}, voteChanges: map[base.NodeID]int{},
 		idle: make([]bool, len(ranges)), steady: make([]bool, len(ranges)), waiting: map[need]bool{},
@@ -48,7 +49,7 @@ func newPlanner(sets Sets, live Liveness, nodes []Node, ranges []Range) *planner
 		}
 	}
 	for _, r := range ranges {
-		p.led[r.Leader] += r.weight()
+		p.led[r.Leader] += p.scale.weigh(r)
 		if p.load += r.Load; r.NewLeader {
 			p.newLoad[r.Leader] += r.Load
 		}
@@ -83,8 +84,6 @@ func (r Range) nodes() []base.NodeID {
 	}
 	return nodes
 }
-
-func (r Range) weight() int64 { return baseLoad + r.Load }
 
 // table returns zero for the meta group.
 func (r Range) table() base.TableID {
@@ -127,8 +126,8 @@ func (p *planner) follow(r Range, m Move) []base.NodeID {
 			on = slices.DeleteFunc(append(without(on, s.Add), s.Add), func(node base.NodeID) bool { return !p.staying(node) && !p.nodes[node].Up })
 		}
 		if on = without(on, s.Remove); s.Lead != 0 {
-			p.led[r.Leader] -= r.weight()
-			p.led[s.Lead] += r.weight()
+			p.led[r.Leader] -= p.scale.weigh(r)
+			p.led[s.Lead] += p.scale.weigh(r)
 			p.newLoad[s.Lead] += r.Load
 		}
 	}
