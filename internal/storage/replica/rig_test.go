@@ -140,8 +140,10 @@ type rig struct {
 
 	mu    sync.Mutex
 	hosts map[base.NodeID]*Host // those that are running
-	loses func(from, to base.NodeID, m *message) bool
-	lane  transport.Lane // of the message that loses is looking at
+	// starting has the sends of each host that is not yet in hosts. Its replicas begin to speak before [Start] returns.
+	starting map[base.NodeID][]func() bool
+	loses    func(from, to base.NodeID, m *message) bool
+	lane     transport.Lane // of the message that loses is looking at
 	// shipping, if set, is called while a snapshot is on its way.
 	shipping  func()
 	installed int // snapshots
@@ -155,7 +157,7 @@ func withRig(t *testing.T, nodes, members base.NodeID, test func(*testing.T, *ri
 // withLogOf is withRig for nodes that keep so many bytes of log.
 func withLogOf(t *testing.T, logBytes int64, nodes, members base.NodeID, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, began: time.Now(), logBytes: logBytes, disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}}
+		r := &rig{t: t, began: time.Now(), logBytes: logBytes, disks: map[base.NodeID]*vfs.MemFS{}, hosts: map[base.NodeID]*Host{}, starting: map[base.NodeID][]func() bool{}}
 		r.heal()
 		defer func() {
 			for id := range r.disks {
@@ -205,6 +207,9 @@ func (r *rig) open(id base.NodeID, disk vfs.FS) (*store.Store, *raftlog.Log) {
 func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	r.t.Helper()
 	db, log := r.open(id, disk)
+	r.mu.Lock()
+	r.starting[id] = nil
+	r.mu.Unlock()
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
 		LogBytes: r.logBytes, TrustDisks: r.trusted, Heritage: r.heritage, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
@@ -217,6 +222,10 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	if r.hosts[id] = h; !r.unbriefed {
 		h.Brief(lastTable, r.expelled)
 	}
+	for _, send := range r.starting[id] {
+		send()
+	}
+	delete(r.starting, id)
 }
 
 func (r *rig) peersOf(id base.NodeID) []base.NodeID {
@@ -350,12 +359,22 @@ func (p port) Alive(id base.NodeID) bool       { return p.host(id) != nil }
 func (p port) Pace(context.Context, int) error { return nil }
 
 func (p port) Send(to base.NodeID, lane transport.Lane, frame []byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if sends, found := p.starting[p.from]; found {
+		frame = bytes.Clone(frame)
+		p.starting[p.from] = append(sends, func() bool { return p.deliver(to, lane, frame) })
+		return true
+	}
+	return p.deliver(to, lane, frame)
+}
+
+// deliver passes on the messages that are not lost. The caller holds p.mu.
+func (p port) deliver(to base.NodeID, lane transport.Lane, frame []byte) bool {
 	_, _, messages, err := decodeFrame(nil, frame)
 	if err != nil {
 		panic(err)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if p.hosts[p.from] == nil || p.hosts[to] == nil {
 		return false
 	}

@@ -182,10 +182,25 @@ func TestARestartIsConfirmedAtOnceAndKeepsTheLeader(t *testing.T) {
 		time.Sleep(2 * idleTicks * tick)
 		before := leader.Leadership()
 		r.reboot(2)
-		time.Sleep(livenessTicks * tick)
+		synctest.Wait()
 		must.Equal(t, "the unconfirmed ranges", len(r.host(2).Unconfirmed()), 0)
+		time.Sleep(livenessTicks * tick)
 		must.Equal(t, "the members that have caught up", len(leader.CaughtUp()), 3)
 		must.Equal(t, "the leadership", leader.Leadership(), before)
+	})
+}
+
+func TestARestartIsConfirmedThoughItsFirstMessagesAreLost(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		time.Sleep(2 * idleTicks * tick)
+		r.isolate(2)
+		r.reboot(2)
+		synctest.Wait()
+		r.heal()
+		must.Equal(t, "the unconfirmed ranges at first", len(r.host(2).Unconfirmed()), 1)
+		time.Sleep(livenessTicks * tick)
+		synctest.Wait()
+		must.Equal(t, "the unconfirmed ranges", len(r.host(2).Unconfirmed()), 0)
 	})
 }
 
