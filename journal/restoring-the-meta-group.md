@@ -52,6 +52,16 @@ So the meta leader now reads all of its records from the disk before it gives up
 
 The cases are in `replica/restore_test.go`, and `recordsum.TestAPuzzleGivesTheRecordsOfItsMomentOrNone` checks the solver against random histories.
 
+## Records had other bytes after an upgrade
+
+The sum is of bytes, so a record must have the same ones whichever release applied its entry. A node that is behind at an upgrade applies under the new release what the others applied under the old.
+We recorded 3,170 steps of the tests of `3d4643c`, and applied each again. Every state and record meant the same, but four of the five kinds of encoded record had other bytes, so no copy could have supplied them to another.
+
+The generator ignores `omitempty` on a type of another package, without a word, which added three fields. An error's tuple had gained an element, and a name's history had its fields in another order.
+All are now written as they were, and `meta.TestARecordIsEncodedAsEarlierReleasesDid` holds them to that. About forty more such tags do nothing in commands, states and messages, whose bytes nobody compares.
+
+Encoding all records anew when the sum begins would write them all in one command, and would not help a rolling upgrade. A sum of a canonical form cannot tell a tuple's empty tail from a list's.
+
 ## Cost
 
 The state is larger by 8 bytes a record, and is saved whole every 5 s. That is nothing at ten thousand records, and 1.6 MB a second at a million, where adding or dropping a fingerprint takes 1.5 µs.

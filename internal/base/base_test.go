@@ -41,3 +41,13 @@ func TestCodeOf(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorKeepsItsFieldsWhenEncoded(t *testing.T) {
+	for _, want := range []Error{{}, {Busy, "why", EndIdle, 7, 0}, {Busy, "why", EndIdle, 7, 1.5}} {
+		var got Error
+		encoded, _ := want.MarshalMsg(nil)
+		if rest, err := got.UnmarshalMsg(encoded); got != want || err != nil || len(rest) > 0 || len(encoded) > want.Msgsize() {
+			t.Errorf("%#v came back from %q as %#v: %v", want, encoded, got, err)
+		}
+	}
+}

@@ -14,6 +14,9 @@ const (
 
 const parquetPrefix = "parquet-"
 
+// IsZero lets an encoding leave an encoder out.
+func (e Encoder) IsZero() bool { return e == "" }
+
 // IsParquet reports whether e is any release's encoder of Parquet.
 func (e Encoder) IsParquet() bool { return strings.HasPrefix(string(e), parquetPrefix) }
 

@@ -36,13 +36,8 @@ func (e *Extent) MarshalMsg(b []byte) (_ []byte, err error) {
 
 // UnmarshalMsg is the inverse of [Extent.MarshalMsg].
 func (e *Extent) UnmarshalMsg(b []byte) ([]byte, error) {
-	count, b, err := msgp.ReadArrayHeaderBytes(b)
-	fields := [...]func([]byte) ([]byte, error){e.Span.UnmarshalMsg, e.Totals.UnmarshalMsg, e.Revision.UnmarshalMsg, msgp.Skip}
 	e.Revision = 0
-	for i := 0; i < int(count) && err == nil; i++ {
-		b, err = fields[min(i, len(fields)-1)](b)
-	}
-	return b, err
+	return readTuple(b, e.Span.UnmarshalMsg, e.Totals.UnmarshalMsg, e.Revision.UnmarshalMsg)
 }
 
 // Msgsize bounds the length of the encoding.

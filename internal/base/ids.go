@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Span Replica Expulsion Descriptor Error Totals Size
+//msgp:vartuple Span Replica Expulsion Descriptor Totals Size
 
 // NodeID names one store. A node that comes back without its data gets a new one.
 type NodeID uint32
@@ -35,6 +35,9 @@ func (t Timestamp) String() string { return strconv.FormatUint(uint64(t), 10) }
 // Time is the cluster's own clock, in nanoseconds since the cluster was created.
 // It times leases and retention; no answer's correctness depends on it.
 type Time int64
+
+// IsZero lets an encoding leave a time out.
+func (t Time) IsZero() bool { return t == 0 }
 
 // Add returns t+d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }

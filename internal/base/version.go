@@ -5,6 +5,9 @@ package base
 // docs/versions.md says how to add to the formats.
 type Version uint8
 
+// IsZero lets an encoding leave a version out.
+func (v Version) IsZero() bool { return v == 0 }
+
 // OldestVersion is the first that this release can run at. A folder of an earlier one is raised to it at its start.
 const OldestVersion Version = 4
 

@@ -207,7 +207,7 @@ type Export struct {
 	Size     base.Size // of the whole file, a CSV header included
 
 	// With an encoder, the file is a row of parts, and Size has the sum of their lengths and the checksum of the text that they stand for.
-	Encoder   base.Encoder `msg:",omitempty"`
+	Encoder   base.Encoder `msg:",omitzero"`
 	Parts     int          `msg:",omitempty"` // zero until all are listed
 	TextBytes int64        `msg:",omitempty"`
 

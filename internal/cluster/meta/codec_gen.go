@@ -5586,6 +5586,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Encoder.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
 	if z.Parts == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
@@ -5730,12 +5734,14 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Size")
 			return
 		}
-		// string "Encoder"
-		o = append(o, 0xa7, 0x45, 0x6e, 0x63, 0x6f, 0x64, 0x65, 0x72)
-		o, err = z.Encoder.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Encoder")
-			return
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Encoder"
+			o = append(o, 0xa7, 0x45, 0x6e, 0x63, 0x6f, 0x64, 0x65, 0x72)
+			o, err = z.Encoder.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoder")
+				return
+			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Parts"
@@ -7286,22 +7292,19 @@ func (z *Grant) Msgsize() (s int) {
 func (z *GuessedHistory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
 	_ = zb0001Mask
 	if z.Route == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2
+		zb0001Mask |= 0x1
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
-		// string "Unanswered"
-		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
-		o = msgp.AppendUint64(o, uint64(z.Unanswered))
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
 			// string "Route"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
 			o = msgp.AppendString(o, z.Route)
@@ -7335,16 +7338,6 @@ func (z *GuessedHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Unanswered":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unanswered")
-					return
-				}
-				z.Unanswered = KeyID(zb0002)
-			}
 		case "Route":
 			z.Route, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -7371,7 +7364,7 @@ func (z *GuessedHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GuessedHistory) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
 	return
 }
 
@@ -7678,7 +7671,7 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	_ = zb0001Mask
 	if z.Tables == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	if z.Route == "" {
 		zb0001Len--
@@ -7709,7 +7702,10 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Freed"
 		o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x65, 0x64)
 		o = msgp.AppendUint64(o, uint64(z.Freed))
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		// string "Unanswered"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Unanswered))
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Tables"
 			o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
@@ -7717,9 +7713,6 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Tables[za0001])
 			}
 		}
-		// string "Unanswered"
-		o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
-		o = msgp.AppendUint64(o, uint64(z.Unanswered))
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Route"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
@@ -7782,17 +7775,27 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Freed = CatalogVersion(zb0002)
 			}
+		case "Unanswered":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unanswered")
+					return
+				}
+				z.Unanswered = KeyID(zb0003)
+			}
 		case "Tables":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tables")
 				return
 			}
-			if cap(z.Tables) >= int(zb0003) {
-				z.Tables = (z.Tables)[:zb0003]
+			if cap(z.Tables) >= int(zb0004) {
+				z.Tables = (z.Tables)[:zb0004]
 			} else {
-				z.Tables = make([]string, zb0003)
+				z.Tables = make([]string, zb0004)
 			}
 			for za0001 := range z.Tables {
 				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -7800,16 +7803,6 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Tables", za0001)
 					return
 				}
-			}
-		case "Unanswered":
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unanswered")
-					return
-				}
-				z.Unanswered = KeyID(zb0004)
 			}
 		case "Route":
 			z.Route, bts, err = msgp.ReadStringBytes(bts)
@@ -7837,11 +7830,11 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *History) Msgsize() (s int) {
-	s = 1 + 8 + z.Created.Msgsize() + 8 + z.Deleted.Msgsize() + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	s = 1 + 8 + z.Created.Msgsize() + 8 + z.Deleted.Msgsize() + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0001])
 	}
-	s += 11 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
+	s += 6 + msgp.StringPrefixSize + len(z.Route) + 11 + z.Questioned.Msgsize()
 	return
 }
 
@@ -11784,6 +11777,10 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
+	if z.Version.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
 	if z.Loads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
@@ -11951,12 +11948,14 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o, err = z.Version.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Version"
+			o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o, err = z.Version.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Loads"
@@ -14500,6 +14499,10 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(4)
 	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
+	if z.Began.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
 
@@ -14522,12 +14525,14 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "TS")
 			return
 		}
-		// string "Began"
-		o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
-		o, err = z.Began.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Began")
-			return
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Began"
+			o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
+			o, err = z.Began.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Began")
+				return
+			}
 		}
 	}
 	return

@@ -182,7 +182,7 @@ type Result struct {
 	Claims         []Result       `msg:",omitempty"`
 	Load           LoadID         `msg:",omitempty"`
 	Range          *Range         `msg:",omitempty"` // of a part of a load
-	Version        base.Version   `msg:",omitempty"` // the cluster's
+	Version        base.Version   `msg:",omitzero"`  // the cluster's
 	// Loads and NewCluster answer a [BeginRestore].
 	Loads      []HiddenTable `msg:",omitempty"`
 	NewCluster bool          `msg:",omitempty"`

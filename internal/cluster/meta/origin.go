@@ -62,8 +62,10 @@ type History struct {
 	Created, Deleted base.Time // when each last happened
 	Exists           bool
 	// Freed is the first version of the catalog that shows the last deletion.
-	Freed  CatalogVersion
-	Tables []string `msg:",omitempty"` // of a snapshot
+	Freed CatalogVersion
+	// Unanswered, only in format 3, made the last deletion, if that was bare and its node had yet to answer it.
+	Unanswered KeyID
+	Tables     []string `msg:",omitempty"` // of a snapshot
 
 	GuessedHistory `msg:",flatten"`
 }

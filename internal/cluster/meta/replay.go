@@ -19,9 +19,8 @@ type GuessedOrigin struct {
 	Route   string `msg:",omitempty"` // the proxy or the client from which the node had it
 }
 
-// GuessedHistory is the part of a [History] that only the commands of format 3 go by.
+// GuessedHistory, with [History.Unanswered], is what only the commands of format 3 go by.
 type GuessedHistory struct {
-	Unanswered KeyID     // made the last deletion, if that was bare and its node had yet to answer it
 	Route      string    `msg:",omitempty"` // of the last deletion
 	Questioned base.Time `msg:",omitempty"` // when a later one was last asked to come again
 }
@@ -32,7 +31,7 @@ type Answering struct {
 	Freed   CatalogVersion
 }
 
-func (h *GuessedHistory) replayChange(o *Origin, deleted bool) {
+func (h *History) replayChange(o *Origin, deleted bool) {
 	if !deleted {
 		h.Questioned = 0
 	} else if h.Route, h.Unanswered = o.Route, 0; o.Bare {

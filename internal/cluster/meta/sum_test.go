@@ -1,11 +1,16 @@
 package meta
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
 
@@ -26,4 +31,18 @@ func TestTheSumCoversTheRecordsOfAnEarlierFormatAndAllLaterChanges(t *testing.T)
 		seen[string(slices.Concat(r.Sum...))] = true
 	}
 	must.Equal(t, "different sums", len(seen), 3)
+}
+
+// Replicas may apply one entry under different releases, and a restore takes another's record only if it has the same bytes.
+func TestARecordIsEncodedAsEarlierReleasesDid(t *testing.T) {
+	for name, then := range machinetest.Golden("records-3.txt") {
+		record := map[string]interface {
+			statemachine.Reply
+			msgp.Unmarshaler
+		}{"Export": new(Export), "History": new(History), "Done": new(Done), "Sections": new(Sections), "Verdict": new(Verdict)}[strings.Fields(name)[0]]
+		must.Get(record.UnmarshalMsg(then))
+		if now := statemachine.Encode(nil, record); !bytes.Equal(now, then) {
+			t.Errorf("%s has other bytes: see docs/versions.md\nnow  %q\nthen %q", name, now, then)
+		}
+	}
 }

@@ -14,7 +14,7 @@ type Verdict struct {
 	Coordinator base.NodeID
 	Serial      uint64         // of the attempt, at its coordinator
 	TS          base.Timestamp // zero for an abort
-	Began       base.Time      `msg:",omitempty"` // zero in format 3, whose verdicts are kept for good
+	Began       base.Time      `msg:",omitzero"` // zero in format 3, whose verdicts are kept for good
 }
 
 // Verdicts bounds those that the meta group has, by when their attempts began and by their timestamps.
