@@ -11,7 +11,7 @@ A node also keeps its own count when that fits within a heartbeat's round trip, 
 
 **What was weighed.** Reading the clock again at each try would have mended the search, but not a heartbeat that waits in the socket of a leader that is stalled.
 
-**Test.** `control.TestANewLeaderSetsTheClock`, in the case "a report that waited counts for nothing", and `node.TestASlowAnswerDoesNotSetTheClockBack`. After 14 failovers, the export was last served 0.2 s after its lease, which is the usual time that an end takes to be logged.
+**Test.** `control.TestANewLeaderSetsTheClock`, in the case "a report that waited counts for nothing", and `clustertime.TestASlowAnswerDoesNotSetTheClockBack`. After 14 failovers, the export was last served 0.2 s after its lease, which is the usual time that an end takes to be logged.
 
 **Cost.** A new leader takes one more round of heartbeats, about 25 ms, before it gives out the time. Reads and timestamps do not wait for that.
 

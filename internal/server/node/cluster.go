@@ -16,7 +16,7 @@ import (
 const postPatience = 2500 * time.Millisecond
 
 // Now does not wait for a heartbeat to correct a clock that has been frozen. Each batch of timestamps does so too.
-func (m *member) Now() base.Time { return max(m.node.clock.now(), m.node.meta.Logged()) }
+func (m *member) Now() base.Time { return max(m.node.clock.Now(), m.node.meta.Logged()) }
 
 func (m *member) Random() uint64                { return rand.Uint64() }
 func (m *member) Locate(key base.Key) base.Span { return m.router.Locate(key) }
@@ -40,7 +40,7 @@ func (m *member) LastTimestamp() base.Timestamp { return m.node.meta.LastTimesta
 
 func (m *member) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []txn.Reply {
 	defer m.steps.observe(commands, time.Now())
-	return m.router.Send(ctx, m.node.clock.stamp(m.node.meta.Logged()), patience, commands)
+	return m.router.Send(ctx, m.node.clock.Stamp(m.node.meta.Logged()), patience, commands)
 }
 
 func (m *member) SendWithin(ctx context.Context, limit time.Duration, commands ...ranges.Command) []txn.Reply {
@@ -54,5 +54,5 @@ func (m *member) Post(commands ...ranges.Command) {
 }
 
 func (m *member) SendThen(patience time.Duration, commands []ranges.Command, done func([]txn.Reply)) {
-	m.router.SendThen(m.node.life, m.node.clock.stamp(m.node.meta.Logged()), patience, commands, done)
+	m.router.SendThen(m.node.life, m.node.clock.Stamp(m.node.meta.Logged()), patience, commands, done)
 }

@@ -79,15 +79,15 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
 	id, sent := n.folder.Identity(), n.Clock.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
 	}
 	hb.Footprint, hb.Outages, hb.Unconfirmed = n.reportedFootprint(), m.router.Outages.Hash(), m.host.Unconfirmed()
-	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.timers.report(sent)
+	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.leases.Report(sent)
 	old := n.briefing.view.Load()
 	if old != nil {
 		hb.Catalog, hb.Deleted, hb.Confirmed = old.Version, m.deletedReplicas(old.Expelled), m.hearers(old)
-		n.briefing.view.Store(n.clock.upToNow(old))
+		n.briefing.view.Store(n.clock.UpToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())
 	defer cancel()
@@ -104,7 +104,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	}
 	n.book.SetRevoked(resp.Revoked) // before the map and the catalog, which let others count on it
 	if resp.Briefing.Clock != 0 {
-		n.clock.hear(resp.Briefing, n.Clock.Now()-sent)
+		n.clock.Hear(resp.Briefing, n.Clock.Now()-sent)
 	}
 	incomplete, err := x.catalog.Complete(resp.Briefing)
 	if err != nil {
@@ -121,8 +121,8 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	case incomplete:
 		return partial
 	}
-	n.briefing.view.Store(n.clock.upToNow(n.briefing.view.Load()))
-	n.timers.brief(n.Clock.Now(), &n.briefing.view.Load().Catalog, resp.Briefing.Clock)
+	n.briefing.view.Store(n.clock.UpToNow(n.briefing.view.Load()))
+	n.leases.Brief(&n.briefing.view.Load().Catalog, resp.Briefing.Clock)
 	n.followVersion(n.briefing.view.Load())
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
 	if !resp.Briefing.More || int64(sent) < n.briefing.goodTo.Load() {
@@ -165,7 +165,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		}
 		return
 	}
-	view := n.clock.upToNow(meta.NewView(*b.Catalog))
+	view := n.clock.UpToNow(meta.NewView(*b.Catalog))
 	if b.Progress != nil {
 		view = view.With(b.Progress)
 	}
@@ -224,7 +224,7 @@ func (n *Node) load(m *member) meta.Load {
 
 // remember has the catalog list the node's addresses, and keeps on disk what it will need to find the time after a restart.
 func (n *Node) remember(view *meta.View) error {
-	id, boot := n.folder.Identity(), n.clock.boot()
+	id, boot := n.folder.Identity(), n.clock.Boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
 		self := n.self()
 		self.Moves = max(me.Moves, n.moves())

@@ -42,7 +42,7 @@ type member struct {
 func (n *Node) startMember(db *store.Store) (*member, error) {
 	id := n.folder.Identity()
 	n.book.Learn(id.Members)
-	n.clock.resume(id.Boot)
+	n.clock.Resume(id.Boot)
 	disk, err := n.FS.GetDiskUsage(n.Dir)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
 		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
 		FS: n.FS, ProcessCPU: n.Cores.ProcessCPU, Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
-		Nudged: nudged, Now: n.clock.now, View: n.View, RequestHeartbeat: n.briefing.request, Remember: n.remember,
+		Nudged: nudged, Now: n.clock.Now, View: n.View, RequestHeartbeat: n.briefing.request, Remember: n.remember,
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.briefing.mapSeen.Load()) },
 	})
 	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
@@ -95,10 +95,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
 		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
 	})
-	n.resumeTimers()
+	n.leases.Start(n.life, m.host)
 	go n.heartbeatLoop(m)
-	go n.timeLeases()
-	go n.keepTimers(m)
 	go n.keepFolder(m, id.LoneVoter)
 	go n.keepRoster()
 	go m.scrubber.Run(n.life)

@@ -24,7 +24,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
@@ -36,6 +35,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/server/logging"
+	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -99,8 +99,8 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
-	clock     clock
-	timers    leaseTimers
+	clock     *clustertime.Clock
+	leases    *clustertime.Leases
 	briefing  briefing
 	bigFrames bigFrames
 	governor  *governor.Governor
@@ -144,7 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
-	n.clock.machine, n.briefing.clock = cfg.Clock, cfg.Clock
+	n.briefing.clock = cfg.Clock
 	n.secrets = meta.SecretIDs{Own: transport.SecretID(cfg.Secret), Other: transport.SecretID(cfg.OtherSecret)}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
@@ -244,6 +244,7 @@ func (n *Node) assemble() (err error) {
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
+	n.clock, n.leases = clustertime.NewClock(n.Clock), clustertime.NewLeases(n.Clock, n.folder, n.Logger)
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {

@@ -21,7 +21,7 @@ func (n *Node) handlePeers() {
 	t.Handle(route.MethodGuest, n.serveGuest)
 	t.Handle(route.MethodOrder, n.serveOrder)
 	t.Handle(route.MethodRecovery, n.serveRecovery)
-	t.Handle(route.MethodLeases, n.serveLeases)
+	t.Handle(route.MethodLeases, n.leases.Serve)
 	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.briefing.request() })
 	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
 		if n.refusal.err() != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -36,7 +35,7 @@ func (n *Node) Self() base.NodeID {
 }
 
 // Now implements [api.Cluster].
-func (n *Node) Now() base.Time { return n.clock.now() }
+func (n *Node) Now() base.Time { return n.clock.Now() }
 
 // LiveNodes implements [api.Cluster].
 func (n *Node) LiveNodes() []meta.Node {

@@ -1,4 +1,6 @@
-package node
+// Package clustertime keeps a node's count of the cluster's time between heartbeats, and times the leases
+// of exports and snapshots through outages that the meta group could not count.
+package clustertime
 
 import (
 	"sync/atomic"
@@ -11,11 +13,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
-// clock is a node's copy of the cluster's time. It runs on [boottime.Now] between heartbeats.
-type clock struct {
+// Clock is a node's count of the cluster's time. It runs on [boottime.Now] between heartbeats.
+type Clock struct {
 	machine boottime.Clock
 	last    atomic.Pointer[setting] // nil while it has no idea of the time
 }
+
+// NewClock returns a clock that has yet to be told the time.
+func NewClock(machine boottime.Clock) *Clock { return &Clock{machine: machine} }
 
 // setting is how the clock was last set.
 type setting struct {
@@ -25,33 +30,35 @@ type setting struct {
 	walls  meta.WallClocks // as they were then
 }
 
-func (c *clock) setting() setting {
+func (c *Clock) setting() setting {
 	if s := c.last.Load(); s != nil {
 		return *s
 	}
 	return setting{}
 }
 
-func (c *clock) now() base.Time { return c.setting().offset.Add(c.machine.Now()) }
+// Now returns the cluster's time.
+func (c *Clock) Now() base.Time { return c.setting().offset.Add(c.machine.Now()) }
 
-// hear takes in a briefing's time, which the leader read at some moment of a round trip that has just ended.
+// Hear takes in a briefing's time, which the leader read at some moment of a round trip that has just ended.
 // A clock that fits that is left alone, since an answer that was slow to come would otherwise set it back.
-func (c *clock) hear(b *control.Briefing, roundTrip time.Duration) {
+func (c *Clock) Hear(b *control.Briefing, roundTrip time.Duration) {
 	now := b.Clock
 	if s := c.setting(); s.told != 0 && s.losses == b.Losses {
-		now = min(max(c.now(), b.Clock), b.Clock.Add(roundTrip))
+		now = min(max(c.Now(), b.Clock), b.Clock.Add(roundTrip))
 	}
 	c.last.Store(&setting{now.Add(-c.machine.Now()), b.Losses, b.Clock, b.Walls})
 }
 
-// stamp returns the time to send to ranges. logged is a time that is known to have passed.
+// Stamp returns the time to send to ranges. logged is a time that is known to have passed.
 //
 // Ranges drop outcomes by it, and the others may have left out an outage that this node has counted through. So it stops soon after the last time that the node was told.
-func (c *clock) stamp(logged base.Time) base.Time {
-	return max(min(c.now(), c.setting().told.Add(control.ViewTime)), logged)
+func (c *Clock) Stamp(logged base.Time) base.Time {
+	return max(min(c.Now(), c.setting().told.Add(control.ViewTime)), logged)
 }
 
-func (c *clock) reckoning() control.Reckoning {
+// Reckoning returns what a heartbeat says of the time.
+func (c *Clock) Reckoning() control.Reckoning {
 	s := c.last.Load()
 	if s == nil {
 		return control.Reckoning{}
@@ -59,26 +66,26 @@ func (c *clock) reckoning() control.Reckoning {
 	return control.Reckoning{Time: s.offset.Add(c.machine.Now()), Losses: s.losses, Running: s.told != 0}
 }
 
-// resume goes on with the count of an earlier process, if the machine has kept running since.
-func (c *clock) resume(last folder.Boot) {
+// Resume goes on with the count of an earlier process, if the machine has kept running since.
+func (c *Clock) Resume(last folder.Boot) {
 	if last.ID != "" && last.ID == c.machine.Boot() {
 		c.last.Store(&setting{offset: last.Began.Add(c.machine.Uptime() - c.machine.Now()), losses: last.Era})
 	}
 }
 
-// boot returns the machine's present run, or nothing if the clock has not been set.
-func (c *clock) boot() folder.Boot {
-	r := c.reckoning()
+// Boot returns the machine's present run, or nothing if the clock has not been set.
+func (c *Clock) Boot() folder.Boot {
+	r := c.Reckoning()
 	if r.Time == 0 {
 		return folder.Boot{}
 	}
 	return folder.Boot{ID: c.machine.Boot(), Began: r.Time.Add(-c.machine.Uptime()), Era: r.Losses}
 }
 
-// upToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
-func (c *clock) upToNow(view *meta.View) *meta.View {
+// UpToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
+func (c *Clock) UpToNow(view *meta.View) *meta.View {
 	if s := c.setting(); s.told != 0 {
-		return view.At(c.now(), s.walls)
+		return view.At(c.Now(), s.walls)
 	}
 	return view
 }

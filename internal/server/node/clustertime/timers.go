@@ -1,4 +1,4 @@
-package node
+package clustertime
 
 import (
 	"sync"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -88,20 +87,4 @@ func (t *leaseTimers) save(now time.Duration, write func(meta.Remainders) error)
 		t.saved = left
 	}
 	return err
-}
-
-// timeLeases keeps the timers counting, whatever the heartbeats are waiting for.
-func (n *Node) timeLeases() {
-	for wait.For(n.life, tickEvery) == nil {
-		n.timers.hear(n.Clock.Now(), nil)
-	}
-}
-
-func (n *Node) serveLeases(body []byte, _ func([]byte, error)) {
-	var granted meta.Remainders
-	if _, err := granted.UnmarshalMsg(body); err != nil {
-		n.Logger.Warn("could not decode the meta leader's news of leases", "error", err)
-		return
-	}
-	n.timers.hear(n.Clock.Now(), granted)
 }
