@@ -43,12 +43,28 @@ func layers(t *testing.T) (all []layer) {
 		t.Fatal(err)
 	}
 	for _, row := range regexp.MustCompile("(?m)^\\| (\\w+) \\| `(.*)` \\| (yes|no) \\|$").FindAllStringSubmatch(string(page), -1) {
-		all = append(all, layer{row[1], strings.Split(row[2], "`, `"), row[3] == "no"})
+		l := layer{name: row[1], pure: row[3] == "no"}
+		for name := range strings.SplitSeq(row[2], "`, `") {
+			l.packages = append(l.packages, expand(name)...)
+		}
+		all = append(all, l)
 	}
 	if !slices.ContainsFunc(all, func(l layer) bool { return l.pure }) {
 		t.Fatal("the table of layers was not found")
 	}
 	return all
+}
+
+// expand returns the packages that a name in the table stands for. One that ends in /* stands for all in a folder.
+func expand(name string) (packages []string) {
+	if !strings.HasSuffix(name, "/*") {
+		return []string{name}
+	}
+	paths, _ := filepath.Glob(name + "/*.go")
+	for _, path := range paths {
+		packages = append(packages, filepath.Dir(path))
+	}
+	return slices.Compact(packages)
 }
 
 // eachFile visits a package's files, other than its tests.

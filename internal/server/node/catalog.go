@@ -35,7 +35,7 @@ func (n *Node) change(ctx context.Context, req *control.Request) (meta.Result, e
 	if err != nil {
 		return resp.Result, err
 	}
-	_, _ = n.Refresh(ctx) // the change stands even if this fails
+	_, _ = n.directory.Refresh(ctx) // the change stands even if this fails
 	if resp.WaitingFor != nil {
 		return resp.Result, &base.PendingError{WaitingFor: resp.WaitingFor}
 	}
@@ -57,7 +57,7 @@ func (n *Node) CreateExports(ctx context.Context, specs []meta.ExportSpec) ([]me
 		digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", n.folder.Identity().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
 		var random [8]byte
 		rand.Read(random[:])
-		spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), n.Self()
+		spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), n.directory.Self()
 	}
 	result, err := n.change(ctx, &control.Request{Claim: &meta.Claim{Export: &specs[0], With: specs[1:], WallTime: n.Clock.Wall()}})
 	if err != nil {
@@ -72,7 +72,7 @@ func (n *Node) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export,
 	if err != nil {
 		return e, err
 	}
-	return e, n.catchUpTo(ctx, revoked)
+	return e, n.directory.CatchUpTo(ctx, revoked)
 }
 
 // ReleaseExport implements [api.Cluster].

@@ -29,7 +29,7 @@ func (m *member) AskTimestamp() txn.PendingTimestamp {
 		began := time.Now()
 		ts, err := pending(ctx)
 		if err == nil {
-			err = m.node.catchUpTo(ctx, m.node.meta.Revoked())
+			err = m.node.directory.CatchUpTo(ctx, m.node.meta.Revoked())
 		}
 		m.steps.timestamp.Observe(time.Since(began).Seconds())
 		return ts, err

@@ -52,8 +52,8 @@ func (n *Node) cure(m *member) {
 
 // mustCureItself reports whether the cluster is too small to rebuild this node, and has all the nodes that a restart would wait for.
 func (n *Node) mustCureItself() bool {
-	view, err := n.View()
-	absent := func(m meta.Node) bool { return m.ID != n.Self() && !m.Lost && !n.book.Alive(m.ID) }
+	view, err := n.directory.View()
+	absent := func(m meta.Node) bool { return m.ID != n.directory.Self() && !m.Lost && !n.book.Alive(m.ID) }
 	return err == nil && n.folder.Role() == meta.StorageNode && view.Replicas < meta.MaxReplicas && !slices.ContainsFunc(meta.StorageNode.Among(view.Nodes), absent)
 }
 

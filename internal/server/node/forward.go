@@ -34,7 +34,7 @@ func (n *Node) acceptForwarded(handler http.Handler) {
 // forward is an [api.Forwarder]. It tries the live storage nodes until one can be reached.
 // It gives up on one that is cut off meanwhile, since the client would not: this node still answers its pings.
 func (n *Node) forward(ctx context.Context, request func(context.Context, string) *http.Request) (*http.Response, error) {
-	nodes := slices.DeleteFunc(meta.StorageNode.Among(n.LiveNodes()), func(m meta.Node) bool { return !n.book.Alive(m.ID) })
+	nodes := slices.DeleteFunc(meta.StorageNode.Among(n.directory.LiveNodes()), func(m meta.Node) bool { return !n.book.Alive(m.ID) })
 	order := rand.Perm(len(nodes))
 	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(nodes[i].Yield(), nodes[j].Yield()) }) // those that should lead nothing come last
 	for _, i := range order {

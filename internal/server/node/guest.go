@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -85,15 +86,15 @@ func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 		_, err = req.UnmarshalMsg(guest.Request)
 	}
 	go func() {
-		switch {
+		switch refusal := n.directory.Refusal(); {
 		case err != nil:
 			reply(nil, err)
 		case n.member.Load() == nil:
-			reply(nil, errStarting)
+			reply(nil, directory.ErrStarting)
 		case guest.Cluster != n.folder.Identity().Cluster || guest.Lineage != n.folder.Identity().LineageName:
 			reply(nil, errors.New("the node belongs to another cluster"))
-		case n.refusal.err() != nil:
-			reply(nil, n.refusal.err())
+		case refusal != nil:
+			reply(nil, refusal)
 		case !guestMay(&req):
 			reply(nil, errors.New("only a member may ask that"))
 		default:

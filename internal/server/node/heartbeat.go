@@ -41,12 +41,9 @@ type exchange struct {
 }
 
 func (n *Node) heartbeatLoop(m *member) {
-	b, x := &n.briefing, new(exchange)
+	x := new(exchange)
 	for {
-		b.mu.Lock()
-		answered := b.next
-		b.next = make(chan struct{})
-		b.mu.Unlock()
+		answered := n.directory.BeginHeartbeat()
 
 		for activity := n.exports.TakeActivity(); ; {
 			if n.life.Err() != nil {
@@ -64,13 +61,13 @@ func (n *Node) heartbeatLoop(m *member) {
 				activity = n.exports.TakeActivity()
 			}
 		}
-		close(answered)
+		answered()
 
 		// Any request with an unknown key or table asks for a heartbeat, so this pause keeps a flood of those from flooding the meta leader.
 		time.Sleep(2 * time.Millisecond)
 		select {
-		case <-b.wanted:
-		case <-time.After(max(heartbeatEvery, time.Duration(len(b.view.Load().Nodes))*time.Second/heartbeatsPerSecond)):
+		case <-n.directory.HeartbeatWanted():
+		case <-time.After(max(heartbeatEvery, time.Duration(len(n.directory.Last().Nodes))*time.Second/heartbeatsPerSecond)):
 		}
 	}
 }
@@ -79,15 +76,15 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
 	id, sent := n.folder.Identity(), n.Clock.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.briefing.mapSeen.Load()),
-		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: int64(sent) >= n.briefing.goodTo.Load(),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.mapSeen.Load()),
+		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: !n.directory.IsCurrentAt(sent),
 	}
 	hb.Footprint, hb.Outages, hb.Unconfirmed = n.reportedFootprint(), m.router.Outages.Hash(), m.host.Unconfirmed()
 	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.leases.Report(sent)
-	old := n.briefing.view.Load()
+	old := n.directory.Last()
 	if old != nil {
 		hb.Catalog, hb.Deleted, hb.Confirmed = old.Version, m.deletedReplicas(old.Expelled), m.hearers(old)
-		n.briefing.view.Store(n.clock.UpToNow(old))
+		n.directory.Publish(n.clock.UpToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())
 	defer cancel()
@@ -111,7 +108,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		n.fail(fmt.Errorf("decode the catalog: %w", err))
 	}
 	if x.news.answered(hb, resp.Briefing) {
-		n.briefing.request()
+		n.directory.RequestHeartbeat()
 	}
 	x.news.tell(m.host.Replicas())
 	n.absorb(m, x, resp.Briefing)
@@ -121,12 +118,12 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	case incomplete:
 		return partial
 	}
-	n.briefing.view.Store(n.clock.UpToNow(n.briefing.view.Load()))
-	n.leases.Brief(&n.briefing.view.Load().Catalog, resp.Briefing.Clock)
-	n.followVersion(n.briefing.view.Load())
+	n.directory.Publish(n.clock.UpToNow(n.directory.Last()))
+	n.leases.Brief(&n.directory.Last().Catalog, resp.Briefing.Clock)
+	n.followVersion(n.directory.Last())
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
-	if !resp.Briefing.More || int64(sent) < n.briefing.goodTo.Load() {
-		n.briefing.goodTo.Store(int64(sent + control.ViewTime))
+	if !resp.Briefing.More || n.directory.IsCurrentAt(sent) {
+		n.directory.Renew(sent)
 	}
 	if resp.Briefing.More {
 		return partial
@@ -144,24 +141,24 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 		n.meta.ShareOracle(coordinators)
 		m.writes.ShareLeaders(coordinators)
 	}
-	if view := n.briefing.view.Load(); view != nil && view.IsSlow(m.host.Node) {
+	if view := n.directory.Last(); view != nil && view.IsSlow(m.host.Node) {
 		n.governor.KeepMeasuring() // or it would seem to have recovered once it leads nothing
 	}
 	n.book.SetDown(b.Down)
 	if b.Outages != nil {
 		m.router.Outages.Set(b.Outages.Hash, b.Outages.Ranges)
 	}
-	n.briefing.full.Store(&b.Full)
+	n.directory.SetFull(b.Full)
 	m.keeper.NoteFull(b.Full)
 	n.governor.Share(governor.Sharing(b.Shared))
 	for _, mark := range b.Marks {
 		m.host.Log.Learn(mark.Node, base.Mark{Run: mark.Run, Seq: mark.Seq}, mark.MadeUp)
 	}
 	n.ranges.Update(b.Ranges...)
-	n.briefing.mapSeen.Store(uint64(b.Map))
+	n.mapSeen.Store(uint64(b.Map))
 	if b.Catalog == nil {
 		if b.Progress != nil {
-			n.briefing.view.Store(n.briefing.view.Load().With(b.Progress))
+			n.directory.Publish(n.directory.Last().With(b.Progress))
 		}
 		return
 	}
@@ -172,7 +169,8 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	for _, r := range view.Recoveries { // the map may lag, but no call may go to a range that the catalog has replaced
 		n.ranges.Update(meta.Range{Descriptor: r.Range})
 	}
-	old := n.briefing.view.Swap(view)
+	old := n.directory.Last()
+	n.directory.Publish(view)
 	n.exports.Prune(view)
 	if old != nil {
 		n.logEndings(old, view)
@@ -180,7 +178,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if old == nil || !sameTables(old, view) {
 		n.ranges.Prune(b.Catalog)
 		x.news.briefed.Prune(b.Catalog)
-		n.briefing.request() // the leader waits to hear that every node knows
+		n.directory.RequestHeartbeat() // the leader waits to hear that every node knows
 		m.keeper.Nudge()
 	}
 }

@@ -31,7 +31,7 @@ func (n *Node) makeWill() string {
 		return ""
 	}
 	withoutWaitingPast(willTime, func() {
-		made <- will{Heritage: m.host.Bequeath(), Token: n.folder.Identity().Token, Seq: m.host.Log.Seq(), Heard: n.briefing.isCurrent()}
+		made <- will{Heritage: m.host.Bequeath(), Token: n.folder.Identity().Token, Seq: m.host.Log.Seq(), Heard: n.directory.IsCurrent()}
 	})
 	var encoded bytes.Buffer
 	if len(made) == 0 || gob.NewEncoder(&encoded).Encode(<-made) != nil || base64.StdEncoding.EncodedLen(encoded.Len()) > mostWillBytes {

@@ -33,7 +33,7 @@ func (n *Node) keepFolder(m *member, wasAlone bool) {
 			noted = time.Now()
 			n.noteReached()
 		}
-		view, err := n.View()
+		view, err := n.directory.View()
 		if err != nil {
 			// A replica may have voted alone for only a moment. The next start must not go by that, even if the cluster is down until then.
 			if !wasAlone && n.folder.Identity().LoneVoter && !m.host.VotesAlone() {

@@ -35,7 +35,7 @@ func (n *Node) AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) 
 func (n *Node) startIngest(m *member) *ingest.Service {
 	return ingest.Start(n.life, ingest.Config{
 		Host: m.host, Ranges: &n.ranges, Book: n.book, Cluster: m, Governor: n.governor, Logger: n.Logger,
-		View: n.View, Refresh: n.Refresh, HasRoom: m.keeper.HasRoom,
+		View: n.directory.View, Refresh: n.directory.Refresh, HasRoom: m.keeper.HasRoom,
 		Propose: func(ctx context.Context, c *meta.Command) (meta.Result, error) {
 			resp, err := n.askMeta(ctx, &control.Request{Command: c})
 			return resp.Result, err
@@ -63,7 +63,7 @@ func (n *Node) EndPart(ctx context.Context, load meta.LoadID, id ingest.UploadID
 
 // formerKeys returns a row's keys in the tables that its own has replaced so lately that a repeat's outcome may be there.
 func (n *Node) formerKeys(key base.Key) (former []base.Key) {
-	view := n.briefing.view.Load()
+	view := n.directory.Last()
 	t := view.TableByID(key.Table())
 	if t == nil {
 		return nil

@@ -77,8 +77,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
 		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
 		FS: n.FS, ProcessCPU: n.Cores.ProcessCPU, Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
-		Nudged: nudged, Now: n.clock.Now, View: n.View, RequestHeartbeat: n.briefing.request, Remember: n.remember,
-		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.briefing.mapSeen.Load()) },
+		Nudged: nudged, Now: n.clock.Now, View: n.directory.View, RequestHeartbeat: n.directory.RequestHeartbeat, Remember: n.remember,
+		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.mapSeen.Load()) },
 	})
 	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
 	m.ingest = n.startIngest(m)
@@ -117,4 +117,12 @@ func openMachine(id base.RangeID, state []byte, s statemachine.Store) (statemach
 		return meta.Open(state, s)
 	}
 	return ranges.OpenSharing(state, s, shareTable)
+}
+
+// memberID returns the node's id, or zero until its replicas have started.
+func (n *Node) memberID() base.NodeID {
+	if m := n.member.Load(); m != nil {
+		return m.host.Node
+	}
+	return 0
 }

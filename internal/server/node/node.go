@@ -24,7 +24,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
@@ -36,6 +35,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -86,7 +86,7 @@ type Config struct {
 	Will string
 }
 
-// Node is one process. It is the [api.Cluster] and the [export.Source].
+// Node is one process.
 type Node struct {
 	Config
 	life      context.Context // ends when [Run] returns, and every goroutine of the node ends with it
@@ -99,9 +99,10 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
+	directory *directory.Directory
+	mapSeen   atomic.Uint64 // a [meta.MapVersion]
 	clock     *clustertime.Clock
 	leases    *clustertime.Leases
-	briefing  briefing
 	bigFrames bigFrames
 	governor  *governor.Governor
 	footprint atomic.Pointer[governor.Footprint]
@@ -109,7 +110,6 @@ type Node struct {
 	callers  callers
 	word     word
 	movers   movers
-	refusal  refusal
 	reached  atomic.Bool                     // a peer has called it at its address
 	misled   atomic.Uint64                   // the last process whose address led to another when this node called it back
 	run      uint64                          // the number of this process's run
@@ -130,8 +130,6 @@ type Node struct {
 	quitting  <-chan struct{}
 }
 
-var errStarting = base.Errorf(base.Unavailable, "the node has not joined a cluster yet")
-
 const (
 	handOverTime = 3 * time.Second
 	drainTime    = 2 * time.Second
@@ -144,7 +142,6 @@ func Run(ctx context.Context, cfg Config) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
-	n.briefing.clock = cfg.Clock
 	n.secrets = meta.SecretIDs{Own: transport.SecretID(cfg.Secret), Other: transport.SecretID(cfg.OtherSecret)}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
@@ -173,7 +170,7 @@ func Run(ctx context.Context, cfg Config) error {
 		public = listener.WithTLS(public, cfg.TLS)
 	}
 	handler := api.New(api.Config{
-		Cluster: n, Exports: n.exports, Secret: cfg.Secret, OtherSecret: cfg.OtherSecret, Logger: cfg.Logger, Metrics: n.metrics,
+		Cluster: n.cluster(), Exports: n.exports, Secret: cfg.Secret, OtherSecret: cfg.OtherSecret, Logger: cfg.Logger, Metrics: n.metrics,
 		ObserveRead: func(d time.Duration) { n.governor.Observe(governor.Read, d) }, Governor: n.governor,
 		Forward: n.forwarder(), PublicPath: cfg.PublicURL.Path, Memory: cfg.Memory.Scale,
 		Clock: cfg.Clock,
@@ -239,12 +236,12 @@ func (n *Node) assemble() (err error) {
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
 	n.meta.Clock, n.meta.Crew = n.Clock, wait.NewCrew(n.life)
-	n.briefing.init()
 	n.governor = governor.Start(n.life, governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})
 	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
 	n.clock, n.leases = clustertime.NewClock(n.Clock), clustertime.NewLeases(n.Clock, n.folder, n.Logger)
+	n.directory = directory.New(directory.Config{Clock: n.Clock, Book: n.book, Meta: n.meta, Member: n.memberID})
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {
@@ -259,7 +256,7 @@ func (n *Node) assemble() (err error) {
 		held = n.Memory.Spare()
 	}
 	n.exports, err = export.New(export.Config{
-		Source: n, Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
+		Source: n.cluster(), Governor: n.governor, Peers: n.transport.BulkClient(), Mux: n.transport.BulkMux(),
 		CacheDir: n.CacheDir, CacheBytes: min(n.CacheBytes, n.ExportDiskBytes), Memory: n.Memory.Scale, HeldBytes: held,
 		Logger: n.Logger, Metrics: n.metrics,
 	})
@@ -270,9 +267,9 @@ func (n *Node) assemble() (err error) {
 func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
 	if n.curedByRebuilding(err) {
-		n.refusal.set(fmt.Sprintf("it keeps its data in place until the cluster can spare it: %v", err))
+		n.directory.Refuse(fmt.Sprintf("it keeps its data in place until the cluster can spare it: %v", err))
 		if err = n.giveUpData(ctx, err); err == nil {
-			n.refusal.lift()
+			n.directory.LiftRefusal()
 			db, err = n.openData(ctx)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/logging"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -28,7 +29,7 @@ const (
 func (n *Node) knownMembers() ([]meta.Node, error) {
 	members := n.roster().Members
 	if len(members) == 0 {
-		return nil, errStarting
+		return nil, directory.ErrStarting
 	}
 	members = n.book.Latest(members)
 	for i, m := range members {
@@ -49,7 +50,7 @@ func (n *Node) callMembers(ctx context.Context, orderFor func(base.NodeID) contr
 // askMetaBriefly is [Node.askMeta] for a caller who can do without an answer.
 func (n *Node) askMetaBriefly(ctx context.Context, req *control.Request) (control.Response, error) {
 	if n.member.Load() == nil {
-		return control.Response{}, errStarting
+		return control.Response{}, directory.ErrStarting
 	}
 	ctx, cancel := context.WithTimeout(ctx, metaPatience)
 	defer cancel()
@@ -190,7 +191,7 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 			report.Load = n.load(m)
 			report.Describe(m.host)
 		}
-		if why := n.refusal.why.Load(); why != nil {
+		if why := n.directory.Refusal(); why != nil {
 			report.Load.Waiting = why.Message
 		}
 		reply(statemachine.Encode(nil, &report), nil)
@@ -225,7 +226,7 @@ func (n *Node) passWordOn() {
 	vouched, givenUp := n.word.given()
 	if vouched {
 		m.host.Vouch()
-		n.briefing.request()
+		n.directory.RequestHeartbeat()
 	}
 	for _, id := range givenUp {
 		m.host.GiveUp(id)

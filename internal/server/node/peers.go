@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/transport"
@@ -22,9 +23,9 @@ func (n *Node) handlePeers() {
 	t.Handle(route.MethodOrder, n.serveOrder)
 	t.Handle(route.MethodRecovery, n.serveRecovery)
 	t.Handle(route.MethodLeases, n.leases.Serve)
-	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.briefing.request() })
+	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.directory.RequestHeartbeat() })
 	t.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
-		if n.refusal.err() != nil {
+		if n.directory.Refusal() != nil {
 			reply(statemachine.Encode(nil, &control.Response{Elsewhere: true}), nil)
 		} else {
 			n.meta.Serve(body, reply, n.metaGuess)
@@ -45,21 +46,21 @@ func (n *Node) handlePeers() {
 		if m := n.member.Load(); m != nil {
 			reply(n.book.Confirmer.Answer(m.host, question), nil)
 		} else {
-			reply(nil, errStarting)
+			reply(nil, directory.ErrStarting)
 		}
 	})
 	t.Handle(route.MethodObserve, func(frame []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
 			go func() { reply(contain.Value(func() ([]byte, error) { return m.host.Answer(frame) })) }()
 		} else {
-			reply(nil, errStarting)
+			reply(nil, directory.ErrStarting)
 		}
 	})
 	t.Handle(route.MethodRunning, func(body []byte, reply func([]byte, error)) {
 		if m := n.member.Load(); m != nil {
 			reply(m.keeper.ServeRunning(body))
 		} else {
-			reply(nil, errStarting)
+			reply(nil, directory.ErrStarting)
 		}
 	})
 }

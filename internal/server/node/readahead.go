@@ -8,10 +8,10 @@ import (
 
 // TryRead implements [api.Cluster].
 func (n *Node) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
-	if t := n.briefing.view.Load().TableByID(key.Table()); t == nil || t.Withheld || n.outageAt(key) != nil {
+	if t := n.directory.Last().TableByID(key.Table()); t == nil || t.Withheld || n.outageAt(key) != nil {
 		return false
 	}
 	return n.member.Load().router.ReadHere(key, func(got route.Reading, err error) {
-		done(got.Row, got.TS, err == nil && n.briefing.view.Load().Version >= got.Revoked && !n.isReplaced(key, got.Era))
+		done(got.Row, got.TS, err == nil && n.directory.Last().Version >= got.Revoked && !n.isReplaced(key, got.Era))
 	})
 }

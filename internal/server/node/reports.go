@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -51,7 +52,7 @@ func (n *Node) moves() uint32 {
 // report returns what this process says of itself to anybody.
 func (n *Node) report() identity.Report {
 	id := n.folder.Identity()
-	_, stale := n.View()
+	_, stale := n.directory.View()
 	r := identity.Report{
 		Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: n.folder.Role(), Roster: n.roster(), Empty: id.Empty,
 		Process: n.transport.Process(), Addr: n.Addr, Join: n.Join, Moves: n.moves(), Moving: id.Node != 0 && id.Home() != n.Addr,
@@ -103,7 +104,7 @@ func (n *Node) serveReport(body []byte, reply func([]byte, error)) {
 		return
 	}
 	if err != nil || log == nil {
-		reply(nil, errStarting)
+		reply(nil, directory.ErrStarting)
 		return
 	}
 	go n.callBack(n.life, asker)

@@ -10,15 +10,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// A machine whose clocks were frozen cannot tell how old its view is. So no read, commit or download is answered without a word that names
-// the last version of the catalog that took a right away. A read has that from a majority of its range, and the others from the meta leader.
-
 // vet returns once the node's view has every revocation that was complete before a read began. It fails if the row's range has been recovered.
 func (n *Node) vet(ctx context.Context, key base.Key, got route.Reading) (err error) {
 	if got.Revoked == route.UnknownRevoked {
-		err = n.awaitRevocations(ctx, n.meta.AskRevocations())
+		err = n.directory.AwaitRevocations(ctx, n.meta.AskRevocations())
 	} else {
-		err = n.catchUpTo(ctx, got.Revoked)
+		err = n.directory.CatchUpTo(ctx, got.Revoked)
 	}
 	if err == nil && n.isReplaced(key, got.Era) {
 		return base.Errorf(base.Unavailable, "the row's range has just been recovered")
@@ -40,31 +37,11 @@ func (m *member) hearers(view *meta.View) (ranges []base.RangeID) {
 }
 
 func (n *Node) isReplaced(key base.Key, era base.Era) bool {
-	if len(n.briefing.view.Load().Recoveries) == 0 {
+	if len(n.directory.Last().Recoveries) == 0 {
 		return false
 	}
 	entry, _ := n.ranges.Find(key)
 	return entry.Descriptor.Era().Replaces(era)
-}
-
-// awaitRevocations returns once the node's view has every deletion that was made before asked was begun.
-// It outlasts an election, for as long as the view does.
-func (n *Node) awaitRevocations(ctx context.Context, asked func(context.Context) error) error {
-	for goodTo := n.briefing.goodTo.Load(); asked(ctx) != nil; asked = n.meta.AskRevocations() {
-		if ctx.Err() != nil || int64(n.Clock.Now()) >= goodTo {
-			return errCutOff
-		}
-	}
-	return n.catchUpTo(ctx, n.meta.Revoked())
-}
-
-// catchUpTo returns once the node's view is no older than a version that the meta leader has named.
-func (n *Node) catchUpTo(ctx context.Context, revoked meta.CatalogVersion) error {
-	if view := n.briefing.view.Load(); view != nil && view.Version >= revoked {
-		return nil
-	}
-	_, err := n.Refresh(ctx)
-	return err
 }
 
 // A request waits up to withheldTime for a table that is withheld, and looks every withheldPause. It is longer than a swap takes while all ranges work.
@@ -73,7 +50,7 @@ const withheldTime, withheldPause = 2 * time.Second, 2 * time.Millisecond
 // awaitTable returns once no node can serve the table that one has replaced.
 func (n *Node) awaitTable(ctx context.Context, id base.TableID) error {
 	for waited := time.Duration(0); ; {
-		view := n.briefing.view.Load()
+		view := n.directory.Last()
 		if len(view.Revocations) == 0 {
 			return nil
 		}

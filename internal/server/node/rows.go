@@ -26,25 +26,8 @@ const (
 	answerTime, leastLockWait = 3 * time.Second, time.Second
 )
 
-// Self implements [api.Cluster].
-func (n *Node) Self() base.NodeID {
-	if m := n.member.Load(); m != nil {
-		return m.host.Node
-	}
-	return 0
-}
-
 // Now implements [api.Cluster].
 func (n *Node) Now() base.Time { return n.clock.Now() }
-
-// LiveNodes implements [api.Cluster].
-func (n *Node) LiveNodes() []meta.Node {
-	view, down := n.briefing.view.Load(), n.book.Down()
-	if view == nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(view.Nodes), func(m meta.Node) bool { return m.Lost || slices.Contains(down, m.ID) })
-}
 
 // Ranges implements [api.Cluster].
 func (n *Node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
@@ -168,7 +151,7 @@ func (n *Node) reserve(req *txn.Request) (release func(), _ error) {
 // recheck returns an error if a transaction's key or one of its tables has been deleted.
 // One that fails on what its rows hold may not have waited for a timestamp, and so for the meta leader's word.
 func (n *Node) recheck(ctx context.Context, req txn.Request) error {
-	err := n.awaitRevocations(ctx, n.meta.AskRevocations())
+	err := n.directory.AwaitRevocations(ctx, n.meta.AskRevocations())
 	for i := 0; err == nil && i < len(req.Ops); i++ {
 		err = req.Check(req.Ops[i].Key.Table())
 	}
@@ -206,7 +189,7 @@ func (n *Node) targetsOf(req txn.Request) []admission.Target {
 
 // checkRoom refuses a transaction that a range could not store on a majority of its disks.
 func (n *Node) checkRoom(req txn.Request) error {
-	full := *n.briefing.full.Load()
+	full := n.directory.Full()
 	for i := 0; len(full) > 0 && i < len(req.Ops); i++ {
 		r, _ := n.ranges.Find(req.Ops[i].Key)
 		if !r.Descriptor.HasQuorum(func(id base.NodeID) bool { return !slices.Contains(full, id) && n.book.Alive(id) }) {

@@ -11,12 +11,12 @@ import (
 
 // SigningKey implements [api.Cluster]. A cluster makes its key when that is first needed, so one from an earlier release gets one too.
 func (n *Node) SigningKey(ctx context.Context) (ed25519.PrivateKey, error) {
-	view, err := n.View()
+	view, err := n.directory.View()
 	if err == nil && len(view.SigningKey) == 0 {
 		seed := make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
 		_ = n.command(ctx, meta.Command{SigningKey: seed}) // the view shows whether this or another node's has been adopted
-		view, err = n.View()
+		view, err = n.directory.View()
 	}
 	switch {
 	case err != nil:

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -38,7 +37,7 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 		}
 	}
 	stages := [][]base.Key{keys}
-	if seeds := seedsPerNode * len(meta.StorageNode.Among(n.LiveNodes())); len(keys) > 2*seeds && n.ranges.Count(keys[0].Table()) < seeds {
+	if seeds := seedsPerNode * len(meta.StorageNode.Among(n.directory.LiveNodes())); len(keys) > 2*seeds && n.ranges.Count(keys[0].Table()) < seeds {
 		var some []base.Key
 		for i := 1; i < seeds; i++ {
 			some = append(some, keys[i*len(keys)/seeds])
@@ -53,7 +52,7 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 		}
 		// The ranges exist now. If they are not yet spread out, they soon will be.
 		_, _ = n.meta.Call(ctx, &control.Request{Balance: true})
-		_, _ = n.Refresh(ctx)
+		_, _ = n.directory.Refresh(ctx)
 	}
 	return nil
 }
@@ -70,7 +69,7 @@ func (n *Node) newStarts(keys []base.Key) (count int) {
 
 // checkRangeCount refuses more ranges if the storage nodes have no memory for them. It takes them to have as much as this node.
 func (n *Node) checkRangeCount(more int) error {
-	nodes := len(meta.StorageNode.Among(n.briefing.view.Load().Nodes))
+	nodes := len(meta.StorageNode.Among(n.directory.Last().Nodes))
 	if most := mostRanges(nodes, n.Memory.Scale); n.ranges.Len()+more > most {
 		return base.Errorf(base.TooLarge,
 			"the cluster would have more than %d ranges, which is all that its nodes' memory allows: split at fewer keys, add nodes or raise --memory-limit", most)

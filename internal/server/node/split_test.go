@@ -7,12 +7,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 func TestASplitIsRefusedIfTheNodesCouldNotHoldItsRanges(t *testing.T) {
-	n := &Node{Config: Config{Memory: must.Get(memory.NewPlan(1<<40, memory.LeastLimit, 0))}}
-	n.briefing.view.Store(meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}}))
+	n := &Node{directory: directory.New(directory.Config{}), Config: Config{Memory: must.Get(memory.NewPlan(1<<40, memory.LeastLimit, 0))}}
+	n.directory.Publish(meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}}))
 	n.ranges.Update(meta.Range{Descriptor: base.Descriptor{ID: 2, Span: base.TableSpan(1), Generation: 1}})
 	keys := make([]base.Key, 12_500)
 	for i := range keys {

@@ -36,7 +36,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	floor, served, err := n.awaitStart(ctx)
 	if err != nil {
-		n.refusal.lift()
+		n.directory.LiftRefusal()
 		return err
 	}
 	n.heritage = n.inherit(floor, served)
@@ -95,7 +95,7 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, served bool, _ err
 				explained = time.Now()
 				n.Logger.Warn("waiting for peers", "reason", v.Why)
 			}
-			n.refusal.set(v.Why)
+			n.directory.Refuse(v.Why)
 		}
 		if err := wait.For(ctx, retryPause); err != nil {
 			return 0, false, err
@@ -147,7 +147,7 @@ func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
 // identify opens the transport to the other members, once this store may run or has joined.
 func (n *Node) identify() {
 	id := n.folder.Identity()
-	n.refusal.lift()
+	n.directory.LiftRefusal()
 	n.members.Store(new(id.Roster()))
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
 	runs := map[base.NodeID]base.Run{}
@@ -166,7 +166,7 @@ func (n *Node) identify() {
 func (n *Node) admit(peer transport.Identity, addr string) error {
 	roster := n.roster()
 	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
-		n.briefing.request() // it may just have joined
+		n.directory.RequestHeartbeat() // it may just have joined
 	}
 	return identity.Admit(n.folder.Role(), roster, n.log.Load().Witnessed(peer.Node),
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})

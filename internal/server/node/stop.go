@@ -12,7 +12,7 @@ import (
 
 // withdraw hands over the node's leaderships, and then waits for the changes of voters that its ranges must finish before it may restart.
 func (n *Node) withdraw(ctx context.Context, m *member) {
-	n.briefing.request() // the meta leader must stop counting on this node, and may just have given another up
+	n.directory.RequestHeartbeat() // the meta leader must stop counting on this node, and may just have given another up
 	m.host.Leave(ctx)
 	for slices.ContainsFunc(m.host.Replicas(), n.stillCountsLostNode) && wait.For(ctx, 20*time.Millisecond) == nil {
 		continue
@@ -21,7 +21,7 @@ func (n *Node) withdraw(ctx context.Context, m *member) {
 
 // stillCountsLostNode reports whether a range has yet to demote a node that was given up. Until then, no voter that restarts can be confirmed.
 func (n *Node) stillCountsLostNode(r *replica.Replica) bool {
-	view := n.briefing.view.Load()
+	view := n.directory.Last()
 	return view != nil && !r.Observes() && slices.ContainsFunc(r.Descriptor().Replicas, func(member base.Replica) bool {
 		node := view.Node(member.ID.Node())
 		return !member.Learner && node != nil && node.Lost

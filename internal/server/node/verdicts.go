@@ -16,7 +16,7 @@ import (
 )
 
 // Catalog implements [txn.Cluster].
-func (m *member) Catalog() meta.CatalogVersion { return m.node.briefing.view.Load().Version }
+func (m *member) Catalog() meta.CatalogVersion { return m.node.directory.Last().Version }
 
 // AskVerdict implements [txn.Cluster].
 func (m *member) AskVerdict(ctx context.Context, request meta.VerdictRequest) (meta.VerdictReply, bool, error) {
@@ -24,7 +24,7 @@ func (m *member) AskVerdict(ctx context.Context, request meta.VerdictRequest) (m
 	verdict, repeated, err := m.node.meta.AskVerdict(ctx, request)
 	if request.Commit {
 		if err == nil && verdict.TS == 0 {
-			_ = m.node.catchUpTo(ctx, m.node.meta.Revoked()) // without that, the next attempt is aborted too
+			_ = m.node.directory.CatchUpTo(ctx, m.node.meta.Revoked()) // without that, the next attempt is aborted too
 		}
 		m.steps.decide.Observe(time.Since(began).Seconds())
 	}

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -18,19 +16,6 @@ const (
 	// refusalTime is how long a lone voter goes on refusing after it last heard of writes that it lacks.
 	refusalTime = 10 * time.Second
 )
-
-// refusal is why the node must not serve, if there is such a reason. It is never saved.
-type refusal struct{ why atomic.Pointer[base.Error] }
-
-func (r *refusal) set(why string) { r.why.Store(base.Errorf(base.Unavailable, "%s", why)) }
-func (r *refusal) lift()          { r.why.Store(nil) }
-
-func (r *refusal) err() error {
-	if why := r.why.Load(); why != nil {
-		return why
-	}
-	return nil
-}
 
 // callAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
 func (n *Node) callAbsent() {
@@ -54,7 +39,7 @@ func (n *Node) watch() {
 		case <-time.After(watchEvery):
 		}
 		if time.Since(refused) > refusalTime {
-			n.refusal.lift()
+			n.directory.LiftRefusal()
 		}
 		self, addrs := n.facts(), slices.Concat(leads, n.callers.take())
 		storage := meta.StorageNode.Among(self.Roster.Members)
@@ -84,7 +69,7 @@ type complaint struct {
 
 func (n *Node) obey(v identity.Decision, answers identity.Answers, last *complaint) {
 	if v.Action == identity.Wait {
-		n.refusal.set(v.Why)
+		n.directory.Refuse(v.Why)
 	}
 	switch err := n.askAboutDismissal(n.life, v, answers); {
 	case errors.Is(err, errGivenUp):
@@ -102,7 +87,7 @@ func (n *Node) obey(v identity.Decision, answers identity.Answers, last *complai
 		last.why, last.at = v.Why, time.Now()
 		n.Logger.Error("this node does not serve", "reason", v.Why)
 	}
-	if v.Roster != nil && !n.briefing.isCurrent() {
+	if v.Roster != nil && !n.directory.IsCurrent() {
 		n.book.Learn(v.Roster.Members)
 		n.members.Store(v.Roster)
 		wait.Signal(n.unsaved)

@@ -91,7 +91,7 @@ func (n *Node) inquire(m *member) {
 		if group := m.host.Replica(base.MetaRange); q.tables.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
 			q.meta.Store(true)
 		}
-		if q.tables.Load() && n.briefing.isCurrent() && m.router.Outages.Hash() == 0 && len(m.host.Unconfirmed()) == 0 {
+		if q.tables.Load() && n.directory.IsCurrent() && m.router.Outages.Hash() == 0 && len(m.host.Unconfirmed()) == 0 {
 			n.closeInquiry()
 			return
 		}
@@ -109,7 +109,7 @@ func (n *Node) inquire(m *member) {
 func (n *Node) clearSurvivors(m *member) {
 	madeUp, clean := n.madeUp(), map[base.NodeID]bool{m.host.Node: true}
 	for wait.For(n.life, heartbeatEvery) == nil && len(m.host.Unconfirmed()) > 0 {
-		view, err := n.View()
+		view, err := n.directory.View()
 		if err != nil || len(view.Expelled) == 0 {
 			continue
 		}

@@ -1,0 +1,13 @@
+package node
+
+import (
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
+)
+
+// facade joins a node's parts into the [api.Cluster] and the [export.Source].
+type facade struct {
+	*Node
+	*directory.Directory
+}
+
+func (n *Node) cluster() *facade { return &facade{n, n.directory} }
