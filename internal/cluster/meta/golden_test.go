@@ -74,25 +74,10 @@ func TestAnOldMetaGroupCarriesOn(t *testing.T) {
 	must.Equal(t, "the next pin", r.beginPin(), 3*windowSize)
 }
 
-// Each of these commands was encoded by the release that wrote its disk format, with every field set.
 func TestEveryFieldOfEveryEarlierFormatIsKnown(t *testing.T) {
-	all := machinetest.Golden("commands-every-field.txt")
-	all["the present format"] = machinetest.Full(new(Command))
-	must.Equal(t, "formats", len(all), 4)
-	for format, encoded := range all {
-		must.Equal(t, format, commandDecoder.Decode(encoded, new(Command)), nil)
-	}
+	machinetest.WantEveryFormatKnown(t, commandDecoder)
 }
 
 func TestACommandWithAnUnknownFieldIsNotApplied(t *testing.T) {
-	r, later := newRig(t), machinetest.WithOneMoreField(machinetest.Full(new(Command)), true)
-	if len(later) < 30 {
-		t.Fatalf("only %d structs were found", len(later))
-	}
-	machinetest.WantUnknown(t, r.Machine, later)
-	for _, unset := range machinetest.WithOneMoreField(machinetest.Full(new(Command)), false) {
-		if _, err := new(Command).UnmarshalMsg(unset); err == nil { // a tuple of a fixed length takes no more
-			must.Equal(t, "a field that is not set", commandDecoder.Decode(unset, new(Command)), nil)
-		}
-	}
+	machinetest.WantLaterFieldsUnknown(t, newRig(t).Machine, commandDecoder, 30)
 }

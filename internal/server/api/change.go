@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -135,6 +136,16 @@ func (c *call) origin(settings ...any) *meta.Origin {
 		id = rand.Text() // for the duplicates that this node makes
 	}
 	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent}
+}
+
+// deleteNamed makes and answers a deletion. Its audit line has the message what, and the name in the given field.
+func (s *server) deleteNamed(c *call, what, field, name string, remove func(context.Context, *meta.Origin, string) error) error {
+	origin, err := s.deletion(c, name)
+	if err != nil {
+		return err
+	}
+	end := s.beginChange(c, what, field, name)
+	return c.replyDone(end(true, remove(c.ctx(), origin, name)))
 }
 
 // deletion is origin for the deletion of a name that can be used again. The request must say which holder of the name it means, by its etag or by a date.

@@ -107,13 +107,7 @@ func (s *server) listKeys(c *call) error {
 }
 
 func (s *server) deleteKey(c *call) error {
-	name := c.r.PathValue("name")
-	origin, err := s.deletion(c, name)
-	if err != nil {
-		return err
-	}
-	end := s.beginChange(c, "key deleted", "name", name)
-	return c.replyDone(end(true, s.Cluster.DeleteKey(c.ctx(), origin, name)))
+	return s.deleteNamed(c, "key deleted", "name", c.r.PathValue("name"), s.Cluster.DeleteKey)
 }
 
 func describeKey(key meta.Key, secret string) client.Key {

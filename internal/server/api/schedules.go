@@ -55,13 +55,7 @@ func (s *server) listSchedules(c *call) error {
 }
 
 func (s *server) deleteSchedule(c *call) error {
-	name := c.r.PathValue("name")
-	origin, err := s.deletion(c, name)
-	if err != nil {
-		return err
-	}
-	end := s.beginChange(c, "schedule deleted", "schedule", name)
-	return c.replyDone(end(true, s.Cluster.DeleteSchedule(c.ctx(), origin, name)))
+	return s.deleteNamed(c, "schedule deleted", "schedule", c.r.PathValue("name"), s.Cluster.DeleteSchedule)
 }
 
 func describeSchedule(s meta.Schedule) client.Schedule {

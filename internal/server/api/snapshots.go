@@ -58,13 +58,7 @@ func (s *server) listSnapshots(c *call) error {
 }
 
 func (s *server) deleteSnapshot(c *call) error {
-	name := c.r.PathValue("name")
-	origin, err := s.deletion(c, name)
-	if err != nil {
-		return err
-	}
-	end := s.beginChange(c, "snapshot deleted", "snapshot", name)
-	return c.replyDone(end(true, s.Cluster.DeleteSnapshot(c.ctx(), origin, name)))
+	return s.deleteNamed(c, "snapshot deleted", "snapshot", c.r.PathValue("name"), s.Cluster.DeleteSnapshot)
 }
 
 // describeSnapshot leaves out the tables that the caller may not use.

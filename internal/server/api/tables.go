@@ -70,13 +70,7 @@ func (c *call) describe(id base.TableID, d schema.Definition, tag meta.ETag) cli
 }
 
 func (s *server) deleteTable(c *call) error {
-	name := c.r.PathValue("table")
-	origin, err := s.deletion(c, name)
-	if err != nil {
-		return err
-	}
-	end := s.beginChange(c, "table deleted", "table", name)
-	return c.replyDone(end(true, s.Cluster.DeleteTable(c.ctx(), origin, name)))
+	return s.deleteNamed(c, "table deleted", "table", c.r.PathValue("table"), s.Cluster.DeleteTable)
 }
 
 func (s *server) listRanges(c *call) error {

@@ -72,14 +72,42 @@ func WithOneMoreField(command []byte, set bool) (later [][]byte) {
 	return later
 }
 
-// WantUnknown checks that a machine refuses each of some commands, and stays as it is.
-func WantUnknown(t *testing.T, m statemachine.Machine, commands [][]byte) {
+// commandOf is a pointer to a machine's type of command.
+type commandOf[C any] interface {
+	*C
+	statemachine.Reply
+	msgp.Unmarshaler
+}
+
+// WantEveryFormatKnown checks that a decoder takes a command of each disk format. The release that wrote the format encoded it, with every field set.
+func WantEveryFormatKnown[C any, P commandOf[C]](t *testing.T, decoder statemachine.Decoder[P]) {
 	t.Helper()
-	before := m.AppendState(nil)
-	for _, command := range commands {
+	all := Golden("commands-every-field.txt")
+	all["the present format"] = Full(P(new(C)))
+	must.Equal(t, "formats", len(all), 4)
+	for format, encoded := range all {
+		must.Equal(t, format, decoder.Decode(encoded, new(C)), nil)
+	}
+}
+
+// WantLaterFieldsUnknown adds a field to each of the structs in a command, of which there are at least leastStructs.
+// The machine must refuse that command and stay as it is, unless the field is empty.
+func WantLaterFieldsUnknown[C any, P commandOf[C]](t *testing.T, m statemachine.Machine, decoder statemachine.Decoder[P], leastStructs int) {
+	t.Helper()
+	full, before := Full(P(new(C))), m.AppendState(nil)
+	later := WithOneMoreField(full, true)
+	if len(later) < leastStructs {
+		t.Fatalf("only %d structs were found", len(later))
+	}
+	for _, command := range later {
 		if out := m.Apply(1, command); out.Unknown == nil || out.Reply != nil {
 			t.Fatalf("the command %x was answered with %+v", command, out.Reply)
 		}
 	}
 	must.Equal(t, "the state", m.AppendState(nil), before)
+	for _, unset := range WithOneMoreField(full, false) {
+		if _, err := P(new(C)).UnmarshalMsg(unset); err == nil { // a tuple of a fixed length takes no more
+			must.Equal(t, "a field that is not set", decoder.Decode(unset, new(C)), nil)
+		}
+	}
 }
