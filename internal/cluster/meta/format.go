@@ -2,9 +2,6 @@ package meta
 
 import "github.com/quarrytide/tidemark/internal/base"
 
-// CurrentFormat is the [Command.Format] of a cluster that has all of this release's rules.
-const CurrentFormat = base.LatestVersion
-
 // upgrade brings the state of an earlier format under the present rules, at the first command that was proposed under those.
 func (m *Machine) upgrade(to base.Version) {
 	from := m.Format

@@ -12,6 +12,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
 
+// CurrentFormat is the [Command.Format] of a cluster that has all of this release's rules.
+const CurrentFormat = base.LatestVersion
+
 var definition = schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}
 
 // rig is one replica of the meta group, on a real store.

@@ -300,7 +300,6 @@ func (l *link) dispatch(h header, body []byte) {
 	if l.closed.Load() {
 		return
 	}
-	l.t.counters.framesReceived.Add(1)
 	if !l.used.Load() {
 		l.used.Store(true)
 	}

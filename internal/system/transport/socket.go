@@ -32,7 +32,6 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.reading.Store(false)
 	if n > 0 {
 		s.heard.Store(true)
-		s.counters.bytesReceived.Add(uint64(n))
 	}
 	return n, err
 }

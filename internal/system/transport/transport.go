@@ -98,15 +98,15 @@ type Config struct {
 	Raising func(base.Version) error
 }
 
-// Stats counts live traffic since the start. Bulk traffic is not included.
+// Stats counts the live traffic sent since the start. Bulk traffic is not included.
 type Stats struct {
-	FramesSent, FramesReceived uint64 // messages, requests and replies
-	BytesSent, BytesReceived   uint64 // on the socket
-	Writes                     uint64 // to the socket
+	FramesSent uint64 // messages, requests and replies
+	BytesSent  uint64 // on the socket
+	Writes     uint64 // to the socket
 }
 
 type counters struct {
-	framesSent, framesReceived, bytesSent, bytesReceived, writes atomic.Uint64
+	framesSent, bytesSent, writes atomic.Uint64
 
 	sharedWrites atomic.Uint64 // those that count against the budget
 }
@@ -283,11 +283,9 @@ func (t *Transport) requestDirect(addr string, m Method, body []byte, timeout ti
 func (t *Transport) Stats() Stats {
 	c := &t.counters
 	return Stats{
-		FramesSent:     c.framesSent.Load(),
-		FramesReceived: c.framesReceived.Load(),
-		BytesSent:      c.bytesSent.Load(),
-		BytesReceived:  c.bytesReceived.Load(),
-		Writes:         c.writes.Load(),
+		FramesSent: c.framesSent.Load(),
+		BytesSent:  c.bytesSent.Load(),
+		Writes:     c.writes.Load(),
 	}
 }
 

@@ -139,7 +139,7 @@ func TestADamagedParquetPartIsNotContinued(t *testing.T) {
 		"a page":    func(p *pullTest, saved state) { p.flipPartByte(saved.Mark.File.Size / 2) },
 		"a trailer": func(p *pullTest, saved state) { p.flipPartByte(saved.Mark.File.Size - 1) },
 		"release 0.1's": func(p *pullTest, _ state) {
-			p.must(os.WriteFile(p.paths.state, bytes.Replace(p.read(p.paths.state), []byte(Parquet), []byte(firstParquet), 1), 0o600))
+			p.must(os.WriteFile(p.paths.state, bytes.Replace(p.read(p.paths.state), []byte(Parquet), []byte("parquet"), 1), 0o600))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -38,9 +38,6 @@ const (
 	Zstd    Container = "zstd"
 	Parquet Container = "parquet-groups" // made from an NDJSON export
 	Parts   Container = "parquet-parts"  // those of a Parquet export, only for [ToFolder]
-
-	// firstParquet is how release 0.1's state names Parquet. Its part holds compressed text, not row groups.
-	firstParquet Container = "parquet"
 )
 
 // Job describes a pull. Notify and Progress are required.
@@ -169,8 +166,6 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 		return Result{}, err
 	case r.state.Expired:
 		return Result{}, unusable("the last run's snapshot expired")
-	case r.state.Container == firstParquet:
-		return Result{}, unusable("the unfinished Parquet download is from an earlier release")
 	case !r.state.serves(r.Request, r.Container):
 		return Result{}, unusable("the unfinished download is of another table, slice, format or snapshot")
 	case r.state.Export == nil && !sameJSON(r.state.Request, r.Request):
