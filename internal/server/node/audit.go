@@ -20,7 +20,7 @@ func (n *Node) logEndings(old, view *meta.View) {
 	for _, was := range old.Exports {
 		if was.Ended == "" && view.Export(was.ID) == nil {
 			go func() {
-				if e, err := n.LookupExport(context.Background(), was.ID); err == nil {
+				if e, err := n.catalog.LookupExport(context.Background(), was.ID); err == nil {
 					was = e
 				}
 				n.logEnding(was)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 )
 
@@ -8,6 +9,7 @@ import (
 type facade struct {
 	*Node
 	*directory.Directory
+	*catalog.Client
 }
 
-func (n *Node) cluster() *facade { return &facade{n, n.directory} }
+func (n *Node) cluster() *facade { return &facade{n, n.directory, n.catalog} }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -40,9 +41,9 @@ func (n *Node) findSponsor(ctx context.Context) (sponsor, error) {
 	return sponsor{answers[addr], addr}, nil
 }
 
-// askVia is [Node.askMeta] by way of a member, which passes the request on only if it still belongs to the cluster that it reported.
+// askVia is [catalog.Client.Ask] by way of a member, which passes the request on only if it still belongs to the cluster that it reported.
 func (n *Node) askVia(ctx context.Context, via sponsor, req *control.Request) (resp control.Response, err error) {
-	ctx, cancel := context.WithTimeout(ctx, metaTime+askTime)
+	ctx, cancel := context.WithTimeout(ctx, catalog.CallTime+askTime)
 	defer cancel()
 	guest := &guestRequest{cmp.Or(n.folder.Identity().Cluster, via.Cluster), via.Lineage.Name, statemachine.Encode(nil, req)}
 	body, err := n.transport.Call(ctx, via.at, route.MethodGuest, statemachine.Encode(nil, guest))
@@ -98,7 +99,7 @@ func (n *Node) serveGuest(body []byte, reply func([]byte, error)) {
 		case !guestMay(&req):
 			reply(nil, errors.New("only a member may ask that"))
 		default:
-			resp, err := n.askMeta(n.life, &req)
+			resp, err := n.catalog.Ask(n.life, &req)
 			if resp.Result.Err != nil {
 				err = nil // the guest finds the refusal in the response
 			}

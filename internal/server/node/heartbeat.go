@@ -226,7 +226,7 @@ func (n *Node) remember(view *meta.View) error {
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
 		self := n.self()
 		self.Moves = max(me.Moves, n.moves())
-		if _, err := n.askMeta(n.life, &control.Request{Command: &meta.Command{Join: &self}}); err != nil {
+		if _, err := n.catalog.Ask(n.life, &control.Request{Command: &meta.Command{Join: &self}}); err != nil {
 			return err
 		}
 	}

@@ -158,7 +158,7 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 	}
 	// The key exists now, so it must be handed out even if the cluster is slow to form.
 	for wait.For(ctx, retryPause/4) == nil {
-		if u, err := n.Usage(ctx); err == nil && countStorage(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
+		if u, err := n.catalog.Usage(ctx); err == nil && countStorage(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
 			break
 		}
 	}

@@ -99,7 +99,7 @@ func (n *Node) noteAlone() {
 // unless it takes the room that the rebuilding needs, and every range works without it.
 func (n *Node) isSpent(m *member, view *meta.View, node base.NodeID) bool {
 	if node == 0 {
-		usage, err := n.Usage(n.life)
+		usage, err := n.catalog.Usage(n.life)
 		if err == nil && usage.UnderReplicated == 0 {
 			return true
 		}
@@ -109,7 +109,7 @@ func (n *Node) isSpent(m *member, view *meta.View, node base.NodeID) bool {
 	if control.PressureOf(m.keeper.Load()) < control.NoNewPins {
 		return false
 	}
-	return n.canSpare(n.life, node, n.askMeta)
+	return n.canSpare(n.life, node, n.catalog.Ask)
 }
 
 // canSpare reports whether the meta leader says that every range works without the data that was set aside for a node.

@@ -10,34 +10,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 )
 
-// BeginLoad implements [api.Cluster].
-func (n *Node) BeginLoad(ctx context.Context, o *meta.Origin, load meta.BeginLoad) (meta.LoadID, error) {
-	result, err := n.change(ctx, &control.Request{Command: &meta.Command{Origin: o, BeginLoad: &load}})
-	return result.Load, err
-}
-
-// RenewLoad implements [api.Cluster].
-func (n *Node) RenewLoad(ctx context.Context, id meta.LoadID) error {
-	return n.command(ctx, meta.Command{RenewLoad: id})
-}
-
-// FinishLoad implements [api.Cluster].
-func (n *Node) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (bool, error) {
-	result, err := n.change(ctx, &control.Request{Command: &meta.Command{Origin: o, FinishLoad: id}})
-	return result.Created, err
-}
-
-// AbandonLoad implements [api.Cluster].
-func (n *Node) AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) error {
-	return n.command(ctx, meta.Command{Origin: o, AbandonLoad: id})
-}
-
 func (n *Node) startIngest(m *member) *ingest.Service {
 	return ingest.Start(n.life, ingest.Config{
 		Host: m.host, Ranges: &n.ranges, Book: n.book, Cluster: m, Governor: n.governor, Logger: n.Logger,
 		View: n.directory.View, Refresh: n.directory.Refresh, HasRoom: m.keeper.HasRoom,
 		Propose: func(ctx context.Context, c *meta.Command) (meta.Result, error) {
-			resp, err := n.askMeta(ctx, &control.Request{Command: c})
+			resp, err := n.catalog.Ask(ctx, &control.Request{Command: c})
 			return resp.Result, err
 		},
 	})

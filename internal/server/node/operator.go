@@ -47,14 +47,14 @@ func (n *Node) callMembers(ctx context.Context, orderFor func(base.NodeID) contr
 	return members, control.CallMembers(ctx, n.transport, members, orderFor), err
 }
 
-// askMetaBriefly is [Node.askMeta] for a caller who can do without an answer.
+// askMetaBriefly is [catalog.Client.Ask] for a caller who can do without an answer.
 func (n *Node) askMetaBriefly(ctx context.Context, req *control.Request) (control.Response, error) {
 	if n.member.Load() == nil {
 		return control.Response{}, directory.ErrStarting
 	}
 	ctx, cancel := context.WithTimeout(ctx, metaPatience)
 	defer cancel()
-	return n.askMeta(ctx, req)
+	return n.catalog.Ask(ctx, req)
 }
 
 // Survey implements [api.Cluster].
@@ -157,15 +157,6 @@ func (n *Node) settleGiveUp(id base.NodeID) {
 func isUnanswered(err error) bool {
 	code := base.CodeOf(err)
 	return code == base.Unavailable || code == base.OutcomeUnknown
-}
-
-// OutagesWithout implements [api.Cluster].
-func (n *Node) OutagesWithout(ctx context.Context, ids []base.NodeID) ([]meta.Outage, error) {
-	resp, err := n.askMeta(ctx, &control.Request{Without: ids})
-	if err != nil {
-		return nil, err
-	}
-	return resp.Usage.Outages, nil
 }
 
 // serveOrder answers a node at which an operator has called.

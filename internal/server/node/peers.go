@@ -96,3 +96,11 @@ func (n *Node) metaCandidates() []string {
 	}
 	return addrs
 }
+
+func (n *Node) serveRecovery(body []byte, reply func([]byte, error)) {
+	if m := n.member.Load(); m != nil {
+		go func() { reply(contain.Value(func() ([]byte, error) { return m.keeper.ServeRecovery(n.life, body) })) }()
+	} else {
+		reply(nil, directory.ErrStarting)
+	}
+}

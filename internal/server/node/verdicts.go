@@ -37,7 +37,7 @@ func (m *member) Finish(commits []ranges.TxnID) { go m.node.meta.Finish(m.node.l
 // Arbitrate implements [txn.Cluster].
 func (m *member) Arbitrate(ctx context.Context, id ranges.TxnID, ts base.Timestamp) (base.Timestamp, error) {
 	verdict := &meta.Verdict{Coordinator: id.Coordinator, Serial: id.Serial, TS: ts, Began: id.Began}
-	resp, err := m.node.askMeta(ctx, &control.Request{Command: &meta.Command{Verdict: verdict}})
+	resp, err := m.node.catalog.Ask(ctx, &control.Request{Command: &meta.Command{Verdict: verdict}})
 	if base.CodeOf(err) == base.NotFound {
 		return 0, txn.ErrForgotten
 	}

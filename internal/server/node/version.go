@@ -1,12 +1,10 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -57,10 +55,4 @@ func (n *Node) commandGate() func(base.RangeID, []byte) error {
 		}
 		return nil
 	}
-}
-
-// FinishUpgrade implements [api.Cluster].
-func (n *Node) FinishUpgrade(ctx context.Context, o *meta.Origin) (version base.Version, raised bool, _ error) {
-	result, err := n.change(ctx, &control.Request{Command: &meta.Command{Origin: o, RaiseVersion: n.Release}})
-	return result.Version, result.Created, err
 }

@@ -1,4 +1,4 @@
-package node
+package catalog
 
 import (
 	"context"
@@ -10,13 +10,13 @@ import (
 )
 
 // SigningKey implements [api.Cluster]. A cluster makes its key when that is first needed, so one from an earlier release gets one too.
-func (n *Node) SigningKey(ctx context.Context) (ed25519.PrivateKey, error) {
-	view, err := n.directory.View()
+func (c *Client) SigningKey(ctx context.Context) (ed25519.PrivateKey, error) {
+	view, err := c.cfg.Directory.View()
 	if err == nil && len(view.SigningKey) == 0 {
 		seed := make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
-		_ = n.command(ctx, meta.Command{SigningKey: seed}) // the view shows whether this or another node's has been adopted
-		view, err = n.directory.View()
+		_ = c.command(ctx, meta.Command{SigningKey: seed}) // the view shows whether this or another node's has been adopted
+		view, err = c.cfg.Directory.View()
 	}
 	switch {
 	case err != nil:

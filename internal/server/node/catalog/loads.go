@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// BeginLoad implements [api.Cluster].
+func (c *Client) BeginLoad(ctx context.Context, o *meta.Origin, load meta.BeginLoad) (meta.LoadID, error) {
+	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, BeginLoad: &load}})
+	return result.Load, err
+}
+
+// RenewLoad implements [api.Cluster].
+func (c *Client) RenewLoad(ctx context.Context, id meta.LoadID) error {
+	return c.command(ctx, meta.Command{RenewLoad: id})
+}
+
+// FinishLoad implements [api.Cluster].
+func (c *Client) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (bool, error) {
+	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, FinishLoad: id}})
+	return result.Created, err
+}
+
+// AbandonLoad implements [api.Cluster].
+func (c *Client) AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) error {
+	return c.command(ctx, meta.Command{Origin: o, AbandonLoad: id})
+}
+
+// BeginRestore implements [api.Cluster].
+func (c *Client) BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) ([]meta.HiddenTable, bool, error) {
+	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, BeginRestore: &r}})
+	return result.Loads, result.NewCluster, err
+}
+
+// FinishRestore implements [api.Cluster].
+func (c *Client) FinishRestore(ctx context.Context, o *meta.Origin, r meta.FinishRestore) (bool, error) {
+	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, FinishRestore: &r}})
+	return result.Created, err
+}
