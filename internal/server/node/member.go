@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
+	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -24,7 +25,6 @@ import (
 
 // member is the parts of a node that need an id.
 type member struct {
-	node        *Node
 	host        *replica.Host
 	feed        *replica.Feed // nil on a storage node
 	router      *route.Router
@@ -33,9 +33,8 @@ type member struct {
 	keeper      *upkeep.Keeper
 	ingest      *ingest.Service
 	scrubber    *scrub.Scrubber
-	steps       stepTimes
-	inquirers   inquirers
 	syncs       *monitoring.Syncs
+	link        *txnlink.Link
 }
 
 // startMember starts the replicas and the loops. They run until the node's life ends.
@@ -47,7 +46,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &member{node: n, steps: newStepTimes(n.metrics), syncs: monitoring.NewSyncs(n.metrics)}
+	m := &member{syncs: monitoring.NewSyncs(n.metrics)}
 	nudged := make(chan struct{}, 1)
 	var peers []base.NodeID
 	for _, other := range meta.StorageNode.Among(id.Members) {
@@ -60,7 +59,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: n.paceCopy,
-		Waiting: m.noteWaiter,
+		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    n.commandGate(),
 		Restart: func() { n.restartIf(true, true) },
 		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
@@ -72,7 +71,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.writes = admission.NewWrites()
 	m.router.OnRound, m.router.Crew = m.writes.Answered, wait.NewCrew(n.life)
-	m.coordinator = txn.NewCoordinator(id.Node, m)
+	m.link = txnlink.New(n.life, txnlink.Config{Router: m.router, Meta: n.meta, Catalog: n.catalog, Directory: n.directory, Clock: n.clock, Metrics: n.metrics})
+	m.coordinator = txn.NewCoordinator(id.Node, m.link)
 	m.keeper = upkeep.New(upkeep.Config{
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
 		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
@@ -92,7 +92,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	n.registerMetrics(m)
 
 	go n.meta.Lead(n.life, control.Config{
-		Host: m.host, Router: m.router, Cluster: m, Book: n.book, Logger: n.Logger,
+		Host: m.host, Router: m.router, Cluster: m.link, Book: n.book, Logger: n.Logger,
 		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
 	})
 	n.leases.Start(n.life, m.host)

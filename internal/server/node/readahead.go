@@ -8,7 +8,7 @@ import (
 
 // TryRead implements [api.Cluster].
 func (n *Node) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
-	if t := n.directory.Last().TableByID(key.Table()); t == nil || t.Withheld || n.outageAt(key) != nil {
+	if t := n.directory.Last().TableByID(key.Table()); t == nil || t.Withheld || n.member.Load().link.OutageAt(key) != nil {
 		return false
 	}
 	return n.member.Load().router.ReadHere(key, func(got route.Reading, err error) {

@@ -1,17 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // A read of several rows hears of revocations with its timestamp, before it asks any range.
@@ -22,7 +18,7 @@ const instantTime = 5 * time.Second
 // ReadPage implements [api.Cluster].
 func (n *Node) ReadPage(ctx context.Context, q ranges.Query) (page txn.Page, err error) {
 	err = n.readTables(ctx, []base.Key{q.Span.Start}, func(ctx context.Context) (err error) {
-		page, err = txn.ReadPage(ctx, n.member.Load(), q)
+		page, err = txn.ReadPage(ctx, n.member.Load().link, q)
 		return err
 	})
 	return page, err
@@ -31,7 +27,7 @@ func (n *Node) ReadPage(ctx context.Context, q ranges.Query) (page txn.Page, err
 // ReadKeys implements [api.Cluster].
 func (n *Node) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (rows map[base.Key]ranges.Found, ts base.Timestamp, err error) {
 	err = n.readTables(ctx, keys, func(ctx context.Context) (err error) {
-		rows, ts, err = txn.ReadKeys(ctx, n.member.Load(), keys, mostBytes)
+		rows, ts, err = txn.ReadKeys(ctx, n.member.Load().link, keys, mostBytes)
 		return err
 	})
 	return rows, ts, err
@@ -52,26 +48,4 @@ func (n *Node) readTables(ctx context.Context, keys []base.Key, read func(contex
 		return base.Errorf(base.Unavailable, "the rows could not be read at one instant within %s: the meta group, or a transaction on them, has yet to answer", instantTime)
 	}
 	return err
-}
-
-// Tenure implements [txn.Cluster].
-func (m *member) Tenure(key base.Key) (ranges.Tenure, bool) { return m.router.Tenure(key) }
-
-// LocateBefore implements [txn.Leaders].
-func (m *member) LocateBefore(span base.Span) base.Span { return m.router.LocateBefore(span) }
-
-// Look implements [txn.Leaders].
-func (m *member) Look(ctx context.Context, queries ...ranges.Query) ([]ranges.Sight, error) {
-	sights := make([]ranges.Sight, len(queries))
-	look := func(i int) (err error) {
-		if err = cmp.Or(ctx.Err(), m.node.outageAt(queries[i].Span.Start)); err == nil {
-			sights[i], err = contain.Value(func() (ranges.Sight, error) { return m.router.Look(ctx, queries[i]) })
-		}
-		return err
-	}
-	var others errgroup.Group
-	for i := 1; i < len(queries); i++ {
-		others.Go(func() error { return look(i) })
-	}
-	return sights, cmp.Or(look(0), others.Wait())
 }

@@ -46,17 +46,9 @@ func (n *Node) lacksMajority(d base.Descriptor) bool {
 	return len(d.Replicas) > 0 && !d.HasQuorum(func(id base.NodeID) bool { return !slices.Contains(down, id) && n.book.Addr(id) != "" })
 }
 
-// outageAt returns an error if a key's range is known to be down, so that a call to it would only wait.
-func (n *Node) outageAt(key base.Key) error {
-	if nodes := n.member.Load().router.Awaited(key); nodes != nil {
-		return base.Errorf(base.Unavailable, "a range that the request needs cannot serve: it waits for the nodes %v, as 'tidemark status' explains", nodes)
-	}
-	return nil
-}
-
 func (n *Node) outageIn(ops []txn.Op) (err error) {
 	for i := 0; err == nil && i < len(ops); i++ {
-		err = n.outageAt(ops[i].Key)
+		err = n.member.Load().link.OutageAt(ops[i].Key)
 	}
 	return err
 }
@@ -70,7 +62,7 @@ func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(ke
 
 // Read implements [api.Cluster].
 func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
-	if err := cmp.Or(n.awaitTable(ctx, key.Table()), n.outageAt(key)); err != nil {
+	if err := cmp.Or(n.awaitTable(ctx, key.Table()), n.member.Load().link.OutageAt(key)); err != nil {
 		return nil, 0, 0, err
 	}
 	got, err := n.member.Load().router.Read(ctx, key)

@@ -88,7 +88,7 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 	var group errgroup.Group
 	group.SetLimit(parallelSplits)
 	for len(keys) > 0 {
-		parent := m.Locate(keys[0])
+		parent := m.link.Locate(keys[0])
 		end, _ := slices.BinarySearch(keys, parent.End)
 		inside := keys[:end]
 		keys = keys[end:]
@@ -113,7 +113,7 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 
 func (m *member) split(ctx context.Context, key base.Key) error {
 	for ctx.Err() == nil {
-		reply := m.Send(ctx, time.Second, ranges.NewSplit(key, control.NewRangeID()))[0]
+		reply := m.link.Send(ctx, time.Second, ranges.NewSplit(key, control.NewRangeID()))[0]
 		if reply.Err == nil && reply.Status == ranges.OK {
 			return nil
 		}

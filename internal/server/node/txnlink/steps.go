@@ -1,11 +1,10 @@
-package node
+package txnlink
 
 import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 

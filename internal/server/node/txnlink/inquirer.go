@@ -1,0 +1,71 @@
+package txnlink
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// A range's inquiries are at least inquireEvery apart, and timePerRival for each attempt that they name.
+// So they take a bounded share of its leader's time, and of the meta leader's, however many holders it has.
+const inquireEvery, timePerRival = time.Millisecond, 10 * time.Microsecond
+
+// Inquirer asks the meta group about the transactions whose locks others are waiting for.
+type Inquirer struct {
+	life context.Context
+	meta *control.Client
+	// running has the replicas for which [Inquirer.inquire] is running. An entry changes only while its replica applies nothing.
+	running sync.Map
+}
+
+// NewInquirer returns an inquirer that works until ctx ends.
+func NewInquirer(ctx context.Context, meta *control.Client) *Inquirer {
+	return &Inquirer{life: ctx, meta: meta}
+}
+
+// NoteWaiter is [replica.Config.Waiting].
+func (q *Inquirer) NoteWaiter(r *replica.Replica) {
+	if _, running := q.running.LoadOrStore(r, nil); !running {
+		q.meta.Crew.Go(func() { q.inquire(r) })
+	}
+}
+
+// inquire tells a range what the meta group knows of its rivals, until it has none.
+func (q *Inquirer) inquire(r *replica.Replica) {
+	life, done := q.life, make(chan struct{}, 1)
+	for rivals := q.rivalsIn(r); rivals != nil && life.Err() == nil; rivals = q.rivalsIn(r) {
+		next := time.Now().Add(max(inquireEvery, time.Duration(len(rivals))*timePerRival))
+		if findings, err := q.meta.Inquire(life, rivals); err == nil {
+			command := &ranges.Command{Key: r.Descriptor().Span.Start, Findings: findings}
+			r.Preview(statemachine.Encode(nil, command), func([]byte, error) { wait.Signal(done) })
+			select {
+			case <-done:
+			case <-life.Done():
+			}
+		}
+		time.Sleep(time.Until(next))
+	}
+}
+
+// rivalsIn ends the replica's inquiries if it returns nil.
+func (q *Inquirer) rivalsIn(r *replica.Replica) (rivals []ranges.TxnID) {
+	stopped := true
+	r.Inspect(func(machine statemachine.Machine) {
+		if stopped = false; r.Leads() {
+			rivals = machine.(*ranges.Range).Rivals()
+		}
+		if rivals == nil {
+			q.running.Delete(r)
+		}
+	})
+	if stopped {
+		q.running.Delete(r)
+	}
+	return rivals
+}

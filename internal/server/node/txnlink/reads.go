@@ -1,0 +1,38 @@
+package txnlink
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+	"golang.org/x/sync/errgroup"
+)
+
+// LocateBefore implements [txn.Leaders].
+func (l *Link) LocateBefore(span base.Span) base.Span { return l.cfg.Router.LocateBefore(span) }
+
+// Look implements [txn.Leaders].
+func (l *Link) Look(ctx context.Context, queries ...ranges.Query) ([]ranges.Sight, error) {
+	sights := make([]ranges.Sight, len(queries))
+	look := func(i int) (err error) {
+		if err = cmp.Or(ctx.Err(), l.OutageAt(queries[i].Span.Start)); err == nil {
+			sights[i], err = contain.Value(func() (ranges.Sight, error) { return l.cfg.Router.Look(ctx, queries[i]) })
+		}
+		return err
+	}
+	var others errgroup.Group
+	for i := 1; i < len(queries); i++ {
+		others.Go(func() error { return look(i) })
+	}
+	return sights, cmp.Or(look(0), others.Wait())
+}
+
+// OutageAt returns an error if a key's range is known to be down, so that a call to it would only wait.
+func (l *Link) OutageAt(key base.Key) error {
+	if nodes := l.cfg.Router.Awaited(key); nodes != nil {
+		return base.Errorf(base.Unavailable, "a range that the request needs cannot serve: it waits for the nodes %v, as 'tidemark status' explains", nodes)
+	}
+	return nil
+}
