@@ -23,7 +23,7 @@ func (n *Node) startIngest(m *member) *ingest.Service {
 
 // BeginPart implements [api.Cluster].
 func (n *Node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error) {
-	if err := n.checkRangeCount(n.newStarts([]base.Key{p.Span.Start})); err != nil {
+	if err := n.member.Load().splitter.CheckRoomAt(p.Span.Start); err != nil {
 		return "", err
 	}
 	return n.member.Load().ingest.BeginPart(ctx, load, p)

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
+	"github.com/quarrytide/tidemark/internal/server/node/split"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
@@ -34,6 +35,7 @@ type member struct {
 	ingest      *ingest.Service
 	scrubber    *scrub.Scrubber
 	syncs       *monitoring.Syncs
+	splitter    *split.Splitter
 	link        *txnlink.Link
 }
 
@@ -81,6 +83,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.mapSeen.Load()) },
 	})
 	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
+	m.splitter = split.New(split.Config{Cluster: m.link, Ranges: &n.ranges, Meta: n.meta, Directory: n.directory, Memory: n.Memory.Scale})
 	m.ingest = n.startIngest(m)
 	if err := n.bootstrapMeta(m); err != nil {
 		return nil, err

@@ -26,14 +26,8 @@ const (
 	answerTime, leastLockWait = 3 * time.Second, time.Second
 )
 
-// Now implements [api.Cluster].
-func (n *Node) Now() base.Time { return n.clock.Now() }
-
 // Ranges implements [api.Cluster].
 func (n *Node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
-
-// RangeCount implements [api.Cluster].
-func (n *Node) RangeCount(table base.TableID) int { return n.ranges.Count(table) }
 
 // Stranded implements [api.Cluster].
 func (n *Node) Stranded(key base.Key) bool {
@@ -56,9 +50,6 @@ func (n *Node) outageIn(ops []txn.Op) (err error) {
 func spansTables(ops []txn.Op) bool {
 	return slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Key.Table() != ops[0].Key.Table() })
 }
-
-// Locate implements [export.Source].
-func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
 
 // Read implements [api.Cluster].
 func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {

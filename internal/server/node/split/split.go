@@ -1,4 +1,5 @@
-package node
+// Package split splits a table at the keys that a user gives, and bounds the ranges that users can ask for by the memory of the nodes.
+package split
 
 import (
 	"context"
@@ -8,13 +9,17 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	splitTime = 25 * time.Second
+	splitTime  = 25 * time.Second
+	retryPause = 10 * time.Millisecond
 	// seedsPerNode is how many ranges for each node are first split off and moved, before the remaining splits are made in place.
 	// With fewer, long runs of neighbouring ranges would share their nodes, and a scan would keep only those nodes busy.
 	seedsPerNode = 8
@@ -24,20 +29,40 @@ const (
 	maxReplicas = 100_000
 )
 
+// Config is the parts of a member that a [Splitter] works with.
+type Config struct {
+	Cluster   txn.Cluster
+	Ranges    *route.Map
+	Meta      *control.Client
+	Directory *directory.Directory
+	Memory    memory.Scale
+}
+
+// Splitter makes the splits that one member is asked for.
+type Splitter struct{ cfg Config }
+
+// New returns a splitter.
+func New(cfg Config) *Splitter { return &Splitter{cfg} }
+
+// CheckRoomAt fails if the cluster would have too many ranges once one began at a key.
+func (s *Splitter) CheckRoomAt(key base.Key) error {
+	return s.checkRangeCount(s.newStarts([]base.Key{key}))
+}
+
 // SplitTable implements [api.Cluster]. A range is born on its parent's nodes, and a move costs
 // far more than a split. So a long list goes in two stages, with a wait for balance between them.
-func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
+func (s *Splitter) SplitTable(ctx context.Context, keys []base.Key) error {
 	ctx, cancel := context.WithTimeout(ctx, splitTime)
 	defer cancel()
 	keys = slices.Sorted(slices.Values(keys))
 	keys = slices.Compact(keys)
-	if more := n.newStarts(keys); more > 0 {
-		if err := n.checkRangeCount(more); err != nil {
+	if more := s.newStarts(keys); more > 0 {
+		if err := s.checkRangeCount(more); err != nil {
 			return err
 		}
 	}
 	stages := [][]base.Key{keys}
-	if seeds := seedsPerNode * len(meta.StorageNode.Among(n.directory.LiveNodes())); len(keys) > 2*seeds && n.ranges.Count(keys[0].Table()) < seeds {
+	if seeds := seedsPerNode * len(meta.StorageNode.Among(s.cfg.Directory.LiveNodes())); len(keys) > 2*seeds && s.cfg.Ranges.Count(keys[0].Table()) < seeds {
 		var some []base.Key
 		for i := 1; i < seeds; i++ {
 			some = append(some, keys[i*len(keys)/seeds])
@@ -45,22 +70,22 @@ func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 		stages = [][]base.Key{some, keys}
 	}
 	for _, stage := range stages {
-		if err := n.splitAt(ctx, stage); base.CodeOf(err) == base.TooLarge {
+		if err := s.splitAt(ctx, stage); base.CodeOf(err) == base.TooLarge {
 			return err
 		} else if err != nil {
 			return base.Errorf(base.Unavailable, "not all of the splits could be made in time; asking again is safe")
 		}
 		// The ranges exist now. If they are not yet spread out, they soon will be.
-		_, _ = n.meta.Call(ctx, &control.Request{Balance: true})
-		_, _ = n.directory.Refresh(ctx)
+		_, _ = s.cfg.Meta.Call(ctx, &control.Request{Balance: true})
+		_, _ = s.cfg.Directory.Refresh(ctx)
 	}
 	return nil
 }
 
 // newStarts counts the keys at which no range begins yet.
-func (n *Node) newStarts(keys []base.Key) (count int) {
+func (s *Splitter) newStarts(keys []base.Key) (count int) {
 	for _, key := range keys {
-		if r, _ := n.ranges.Find(key); r.Descriptor.Span.Start != key {
+		if r, _ := s.cfg.Ranges.Find(key); r.Descriptor.Span.Start != key {
 			count++
 		}
 	}
@@ -68,9 +93,9 @@ func (n *Node) newStarts(keys []base.Key) (count int) {
 }
 
 // checkRangeCount refuses more ranges if the storage nodes have no memory for them. It takes them to have as much as this node.
-func (n *Node) checkRangeCount(more int) error {
-	nodes := len(meta.StorageNode.Among(n.directory.Last().Nodes))
-	if most := mostRanges(nodes, n.Memory.Scale); n.ranges.Len()+more > most {
+func (s *Splitter) checkRangeCount(more int) error {
+	nodes := len(meta.StorageNode.Among(s.cfg.Directory.Last().Nodes))
+	if most := mostRanges(nodes, s.cfg.Memory); s.cfg.Ranges.Len()+more > most {
 		return base.Errorf(base.TooLarge,
 			"the cluster would have more than %d ranges, which is all that its nodes' memory allows: split at fewer keys, add nodes or raise --memory-limit", most)
 	}
@@ -83,12 +108,11 @@ func mostRanges(storageNodes int, scale memory.Scale) int {
 }
 
 // splitAt makes a range begin at each of some sorted keys, working on different ranges side by side.
-func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
-	m := n.member.Load()
+func (s *Splitter) splitAt(ctx context.Context, keys []base.Key) error {
 	var group errgroup.Group
 	group.SetLimit(parallelSplits)
 	for len(keys) > 0 {
-		parent := m.link.Locate(keys[0])
+		parent := s.cfg.Cluster.Locate(keys[0])
 		end, _ := slices.BinarySearch(keys, parent.End)
 		inside := keys[:end]
 		keys = keys[end:]
@@ -98,10 +122,10 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 				if key == parent.Start {
 					break // so a request that is repeated goes on where it stopped
 				}
-				if err := n.checkRangeCount(0); err != nil { // other requests may be splitting too
+				if err := s.checkRangeCount(0); err != nil { // other requests may be splitting too
 					return err
 				}
-				if err := m.split(ctx, key); err != nil {
+				if err := s.split(ctx, key); err != nil {
 					return err
 				}
 			}
@@ -111,13 +135,13 @@ func (n *Node) splitAt(ctx context.Context, keys []base.Key) error {
 	return group.Wait()
 }
 
-func (m *member) split(ctx context.Context, key base.Key) error {
+func (s *Splitter) split(ctx context.Context, key base.Key) error {
 	for ctx.Err() == nil {
-		reply := m.link.Send(ctx, time.Second, ranges.NewSplit(key, control.NewRangeID()))[0]
+		reply := s.cfg.Cluster.Send(ctx, time.Second, ranges.NewSplit(key, control.NewRangeID()))[0]
 		if reply.Err == nil && reply.Status == ranges.OK {
 			return nil
 		}
-		time.Sleep(retryPause / 10)
+		time.Sleep(retryPause)
 	}
 	return ctx.Err()
 }

@@ -1,4 +1,4 @@
-package node
+package split
 
 import (
 	"fmt"
@@ -6,20 +6,21 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 func TestASplitIsRefusedIfTheNodesCouldNotHoldItsRanges(t *testing.T) {
-	n := &Node{directory: directory.New(directory.Config{}), Config: Config{Memory: must.Get(memory.NewPlan(1<<40, memory.LeastLimit, 0))}}
-	n.directory.Publish(meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}}))
-	n.ranges.Update(meta.Range{Descriptor: base.Descriptor{ID: 2, Span: base.TableSpan(1), Generation: 1}})
+	s := New(Config{Ranges: new(route.Map), Directory: directory.New(directory.Config{}), Memory: must.Get(memory.NewPlan(1<<40, memory.LeastLimit, 0)).Scale})
+	s.cfg.Directory.Publish(meta.NewView(meta.Catalog{Nodes: []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}}))
+	s.cfg.Ranges.Update(meta.Range{Descriptor: base.Descriptor{ID: 2, Span: base.TableSpan(1), Generation: 1}})
 	keys := make([]base.Key, 12_500)
 	for i := range keys {
 		keys[i] = base.RowKey(1, fmt.Append(nil, i))
 	}
-	must.Equal(t, "code", base.CodeOf(n.SplitTable(t.Context(), keys)), base.TooLarge)
-	must.Do(n.checkRangeCount(len(keys) - 1))
+	must.Equal(t, "code", base.CodeOf(s.SplitTable(t.Context(), keys)), base.TooLarge)
+	must.Do(s.checkRangeCount(len(keys) - 1))
 	must.Equal(t, "the ranges of 64 large nodes", mostRanges(64, memory.Scale{}) > 2_000_000, true)
 }
