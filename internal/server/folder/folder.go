@@ -40,6 +40,9 @@ type Folder struct {
 // ErrDamaged marks data that must be set aside, and rebuilt from other nodes.
 var ErrDamaged = errors.New("the node's data is damaged")
 
+// ErrBadBlock is the damage of a store that can be read only in part.
+var ErrBadBlock = fmt.Errorf("%w: a part of its store cannot be read", ErrDamaged)
+
 // Open locks a directory, which it makes if need be. [Folder.SettleRole] and [Folder.Load] come next.
 func Open(files vfs.FS, dir string) (*Folder, error) {
 	f := &Folder{Latest: base.LatestVersion, fs: files, dir: dir}

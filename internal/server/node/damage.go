@@ -19,7 +19,6 @@ import (
 const firstRetireTime = 3 * time.Second
 
 var (
-	errBadBlock = fmt.Errorf("%w: a part of its store cannot be read", folder.ErrDamaged)
 	errGivenUp  = fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged)
 	errOutgrown = fmt.Errorf("%w: it is from when this node voted alone, and the cluster has gone on since", folder.ErrDamaged)
 )
@@ -98,13 +97,13 @@ func (n *Node) mindBadBlock(ctx context.Context) error {
 	defer cancel()
 	_, refusal := n.askToRetire(first)
 	if refusal == nil {
-		return errBadBlock
+		return folder.ErrBadBlock
 	}
-	n.logKeeping(errBadBlock, refusal)
+	n.logKeeping(folder.ErrBadBlock, refusal)
 	n.damaged.Store(true)
 	go func() {
-		if _, err := n.retire(ctx, errBadBlock); err == nil {
-			n.fail(errBadBlock)
+		if _, err := n.retire(ctx, folder.ErrBadBlock); err == nil {
+			n.fail(folder.ErrBadBlock)
 		}
 	}()
 	return nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
@@ -23,7 +22,7 @@ func TestDamageRestartsNoNodeThatWasToldToStop(t *testing.T) {
 		if stopping {
 			stop()
 		}
-		n.fail(errBadBlock)
+		n.fail(folder.ErrBadBlock)
 		must.Equal(t, "whether it starts again", restarts, []bool{!stopping})
 		stop()
 		n.folder.Close()

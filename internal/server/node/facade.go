@@ -5,8 +5,13 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // facade joins a node's parts into the [api.Cluster] and the [export.Source].
@@ -27,9 +32,73 @@ func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(ke
 // RangeCount implements [api.Cluster].
 func (n *Node) RangeCount(table base.TableID) int { return n.ranges.Count(table) }
 
+// Scan implements [export.Source].
+func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
+	if m := n.member.Load(); m != nil {
+		return m.rows.Scan(ts, span, read)
+	}
+	return render.ErrNotHere
+}
+
 // The methods below are called only after a successful View, so the node is a member.
 
 // SplitTable implements [api.Cluster].
 func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
 	return n.member.Load().splitter.SplitTable(ctx, keys)
+}
+
+// Ranges implements [api.Cluster].
+func (n *Node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
+
+// Pieces implements [export.Source].
+func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
+	return n.member.Load().router.Pieces(ctx, ts, section)
+}
+
+// BeginPart implements [api.Cluster].
+func (n *Node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error) {
+	if err := n.member.Load().splitter.CheckRoomAt(p.Span.Start); err != nil {
+		return "", err
+	}
+	return n.member.Load().ingest.BeginPart(ctx, load, p)
+}
+
+// AddRows implements [api.Cluster].
+func (n *Node) AddRows(ctx context.Context, load meta.LoadID, id ingest.UploadID, batch int64, rows []byte) error {
+	return n.member.Load().ingest.AddRows(ctx, load, id, batch, rows)
+}
+
+// EndPart implements [api.Cluster].
+func (n *Node) EndPart(ctx context.Context, load meta.LoadID, id ingest.UploadID) (bool, error) {
+	return n.member.Load().ingest.EndPart(ctx, load, id)
+}
+
+// Read implements [api.Cluster].
+func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+	return n.member.Load().rows.Read(ctx, key)
+}
+
+// TryRead implements [api.Cluster].
+func (n *Node) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
+	return n.member.Load().rows.TryRead(key, done)
+}
+
+// ReadPage implements [api.Cluster].
+func (n *Node) ReadPage(ctx context.Context, q ranges.Query) (txn.Page, error) {
+	return n.member.Load().rows.ReadPage(ctx, q)
+}
+
+// ReadKeys implements [api.Cluster].
+func (n *Node) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (map[base.Key]ranges.Found, base.Timestamp, error) {
+	return n.member.Load().rows.ReadKeys(ctx, keys, mostBytes)
+}
+
+// Stranded implements [api.Cluster].
+func (n *Node) Stranded(key base.Key) bool {
+	return n.member.Load().rows.Stranded(key)
+}
+
+// Commit implements [api.Cluster].
+func (n *Node) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
+	return n.member.Load().rows.Commit(ctx, req)
 }

@@ -83,7 +83,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.leases.Report(sent)
 	old := n.directory.Last()
 	if old != nil {
-		hb.Catalog, hb.Deleted, hb.Confirmed = old.Version, m.deletedReplicas(old.Expelled), m.hearers(old)
+		hb.Catalog, hb.Deleted, hb.Confirmed = old.Version, m.deletedReplicas(old.Expelled), m.confirmedRanges(old)
 		n.directory.Publish(n.clock.UpToNow(old))
 	}
 	ctx, cancel := context.WithTimeout(n.life, heartbeatTries*n.meta.Patience())
@@ -235,4 +235,17 @@ func (n *Node) remember(view *meta.View) error {
 		return nil
 	}
 	return n.folder.Update(func(id *folder.Identity) { id.Boot = boot })
+}
+
+// confirmedRanges returns the ranges for which this node has heard of a view's pending revocations. A clone's image may lack some that its original serves.
+func (m *member) confirmedRanges(view *meta.View) (ranges []base.RangeID) {
+	if len(view.Revocations) == 0 {
+		return nil
+	}
+	for _, r := range m.host.Replicas() {
+		if r.Confirmed() {
+			ranges = append(ranges, r.Descriptor().ID)
+		}
+	}
+	return ranges
 }

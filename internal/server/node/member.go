@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
+	"github.com/quarrytide/tidemark/internal/server/node/rows"
 	"github.com/quarrytide/tidemark/internal/server/node/split"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
@@ -35,6 +36,7 @@ type member struct {
 	ingest      *ingest.Service
 	scrubber    *scrub.Scrubber
 	syncs       *monitoring.Syncs
+	rows        *rows.Service
 	splitter    *split.Splitter
 	link        *txnlink.Link
 }
@@ -83,6 +85,10 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.mapSeen.Load()) },
 	})
 	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
+	m.rows = rows.New(rows.Config{
+		Directory: n.directory, Clock: n.clock, Book: n.book, Ranges: &n.ranges, Router: m.router,
+		Link: m.link, Coordinator: m.coordinator, Writes: m.writes, Governor: n.governor, Feed: m.feed,
+	})
 	m.splitter = split.New(split.Config{Cluster: m.link, Ranges: &n.ranges, Meta: n.meta, Directory: n.directory, Memory: n.Memory.Scale})
 	m.ingest = n.startIngest(m)
 	if err := n.bootstrapMeta(m); err != nil {
@@ -128,4 +134,15 @@ func (n *Node) memberID() base.NodeID {
 		return m.host.Node
 	}
 	return 0
+}
+
+func (n *Node) startIngest(m *member) *ingest.Service {
+	return ingest.Start(n.life, ingest.Config{
+		Host: m.host, Ranges: &n.ranges, Book: n.book, Cluster: m.link, Governor: n.governor, Logger: n.Logger,
+		View: n.directory.View, Refresh: n.directory.Refresh, HasRoom: m.keeper.HasRoom,
+		Propose: func(ctx context.Context, c *meta.Command) (meta.Result, error) {
+			resp, err := n.catalog.Ask(ctx, &control.Request{Command: c})
+			return resp.Result, err
+		},
+	})
 }

@@ -9,10 +9,10 @@ import (
 // A machine whose clocks were frozen cannot tell how old its view is. So no read, commit or download is answered without a word that names
 // the last version of the catalog that took a right away. A read has that from a majority of its range, and the others from the meta leader.
 
-// AwaitRevocations returns once the node's view has every deletion that was made before asked was begun.
+// AwaitRevocations returns once the node's view has every deletion that was made before the call.
 // It outlasts an election, for as long as the view does.
-func (d *Directory) AwaitRevocations(ctx context.Context, asked func(context.Context) error) error {
-	for goodTo := d.goodTo.Load(); asked(ctx) != nil; asked = d.cfg.Meta.AskRevocations() {
+func (d *Directory) AwaitRevocations(ctx context.Context) error {
+	for asked, goodTo := d.cfg.Meta.AskRevocations(), d.goodTo.Load(); asked(ctx) != nil; asked = d.cfg.Meta.AskRevocations() {
 		if ctx.Err() != nil || int64(d.cfg.Clock.Now()) >= goodTo {
 			return errCutOff
 		}

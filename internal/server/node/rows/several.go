@@ -1,4 +1,4 @@
-package node
+package rows
 
 import (
 	"context"
@@ -16,31 +16,31 @@ import (
 const instantTime = 5 * time.Second
 
 // ReadPage implements [api.Cluster].
-func (n *Node) ReadPage(ctx context.Context, q ranges.Query) (page txn.Page, err error) {
-	err = n.readTables(ctx, []base.Key{q.Span.Start}, func(ctx context.Context) (err error) {
-		page, err = txn.ReadPage(ctx, n.member.Load().link, q)
+func (s *Service) ReadPage(ctx context.Context, q ranges.Query) (page txn.Page, err error) {
+	err = s.readTables(ctx, []base.Key{q.Span.Start}, func(ctx context.Context) (err error) {
+		page, err = txn.ReadPage(ctx, s.cfg.Link, q)
 		return err
 	})
 	return page, err
 }
 
 // ReadKeys implements [api.Cluster].
-func (n *Node) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (rows map[base.Key]ranges.Found, ts base.Timestamp, err error) {
-	err = n.readTables(ctx, keys, func(ctx context.Context) (err error) {
-		rows, ts, err = txn.ReadKeys(ctx, n.member.Load().link, keys, mostBytes)
+func (s *Service) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (rows map[base.Key]ranges.Found, ts base.Timestamp, err error) {
+	err = s.readTables(ctx, keys, func(ctx context.Context) (err error) {
+		rows, ts, err = txn.ReadKeys(ctx, s.cfg.Link, keys, mostBytes)
 		return err
 	})
 	return rows, ts, err
 }
 
 // readTables runs a read of the tables that some keys are in.
-func (n *Node) readTables(ctx context.Context, keys []base.Key, read func(context.Context) error) error {
+func (s *Service) readTables(ctx context.Context, keys []base.Key, read func(context.Context) error) error {
 	for _, key := range keys {
-		if err := n.awaitTable(ctx, key.Table()); err != nil {
+		if err := s.awaitTable(ctx, key.Table()); err != nil {
 			return err
 		}
 	}
-	n.governor.NoteTraffic()
+	s.cfg.Governor.NoteTraffic()
 	ctx, cancel := context.WithTimeout(ctx, instantTime)
 	defer cancel()
 	err := read(ctx)
