@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"sync"
@@ -37,6 +38,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/server/node/forward"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -380,4 +382,19 @@ func (n *Node) settleDiskLimits() error {
 func (n *Node) onLoopback() bool {
 	local, _ := n.Listener.Addr().(*net.TCPAddr)
 	return local != nil && local.IP.IsLoopback()
+}
+
+// acceptForwarded lets export nodes reach this node's handler of transactions.
+func (n *Node) acceptForwarded(handler http.Handler) {
+	if n.folder.Role() == meta.StorageNode {
+		n.transport.BulkMux().Handle(api.TxnPattern, handler)
+	}
+}
+
+// forwarder returns how this node passes transactions on, or nil if it runs them itself.
+func (n *Node) forwarder() api.Forwarder {
+	if n.folder.Role() == meta.StorageNode {
+		return nil
+	}
+	return forward.New(n.book, n.directory.LiveNodes).Send
 }
