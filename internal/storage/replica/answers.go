@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // Raft counts plain majorities, and has no hook for another quorum. So it is told of an unconfirmed member's vote or
@@ -237,7 +238,7 @@ func (g *group) stepDown() {
 
 // noticeLoss begins a new term if a follower refuses to go on from an entry that it has acknowledged. Its disk
 // has gone back, and within a term Raft would never send it anything from before that entry.
-func (g *group) noticeLoss(m *message) {
+func (g *group) noticeLoss(m *wire.Message) {
 	lost := false
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		lost = lost || id == m.From && p.State == tracker.StateProbe && p.Match == m.Index
@@ -251,7 +252,7 @@ func (g *group) noticeLoss(m *message) {
 }
 
 // stepVoteRequest gives a term's vote once only. Raft would give it again to the same candidate, which may have led that term and forgotten it.
-func (g *group) stepVoteRequest(m *message) {
+func (g *group) stepVoteRequest(m *wire.Message) {
 	hasVote := func() bool { status := g.raft.BasicStatus(); return status.Term == m.Term && status.Vote == m.From }
 	if hasVote() {
 		return

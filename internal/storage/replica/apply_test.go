@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
 // Raft hears of most applied entries only in its next round, which may be a tick away.
@@ -63,12 +64,12 @@ func TestACommandThatNoFrameCouldCarryIsRefusedAndHoldsUpNoOther(t *testing.T) {
 
 func TestAnyNumberOfReplicasCanWaitToApply(t *testing.T) {
 	const replicas = 1<<16 + 1
-	waiting := newLine[int]()
+	waiting := workqueue.NewShared[int]()
 	for i := range replicas {
-		waiting.push(i)
+		waiting.Push(i)
 	}
 	for i := range replicas {
-		if got, ok := waiting.next(t.Context()); !ok || got != i {
+		if got, ok := waiting.Next(t.Context()); !ok || got != i {
 			t.Fatalf("got %d in place of %d", got, i)
 		}
 	}

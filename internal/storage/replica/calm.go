@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -42,7 +43,7 @@ func (s *stepper) sayIfWell(diskStalled bool) {
 	isWell := !diskStalled && !s.host.leaving.Load() && s.host.Store.Pinch() == store.Easy
 	for i, n := range s.neighbours {
 		if s.neighbours[i].awake = false; n.awake && isWell {
-			s.out.add(0, well, &raftpb.Message{From: uint64(s.host.Node), To: uint64(n.node)})
+			s.out.Add(0, wire.NodeHeartbeat, &raftpb.Message{From: uint64(s.host.Node), To: uint64(n.node)})
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // trickle keeps a range awake, with a write every second.
@@ -23,7 +24,7 @@ func TestACalmRangeSendsFewHeartbeatsAndKeepsItsLeader(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		var heartbeats, campaigns atomic.Int32
-		r.lose(func(_, to base.NodeID, m *message) bool {
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
 			if m.Type == raftpb.MsgPreVote {
 				campaigns.Add(1)
 			}
@@ -45,7 +46,7 @@ func TestACalmRangeReplacesASilentLeaderAsSoonAsAnyOther(t *testing.T) {
 			time.Sleep(phase * tick / 2)
 			r.check(propose(leader, "p ."))
 			var campaigned [4]atomic.Bool
-			r.lose(func(from, to base.NodeID, m *message) bool {
+			r.lose(func(from, to base.NodeID, m *wire.Message) bool {
 				if m.Type == raftpb.MsgPreVote {
 					campaigned[from].Store(true)
 				}
@@ -62,7 +63,7 @@ func TestACalmRangeReplacesASilentLeaderAsSoonAsAnyOther(t *testing.T) {
 func TestARangeIsNotLeftWithoutALeaderByANodeThatIsWell(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		r.trickle(r.leader("k", 1), 2)
-		r.lose(func(from, _ base.NodeID, m *message) bool { return from == 1 && m.kind != well })
+		r.lose(func(from, _ base.NodeID, m *wire.Message) bool { return from == 1 && m.Kind != wire.NodeHeartbeat })
 		time.Sleep((2*electionTicks + calmTicks + 1) * tick)
 		must.Equal(t, "whether a follower still follows", r.host(2).Holding("k").Leadership().Node == 1, false)
 		r.check(propose(r.leader("k", 2, 3), "k a"))

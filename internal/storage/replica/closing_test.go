@@ -7,14 +7,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
-// frameCounter is a [Network] that only counts.
-type frameCounter struct {
-	Network
-	frames int
-}
+// frameCounter is a [wire.Network] that only counts.
+type frameCounter struct{ frames int }
 
 func (n *frameCounter) Send(base.NodeID, transport.Lane, []byte) bool { n.frames++; return true }
 
@@ -24,7 +22,7 @@ func TestAHostThatStopsAcknowledgesNoEntryThatItHasNotWritten(t *testing.T) {
 		var g *group
 		r.check(h.Replica(firstRange).withGroup(func(own *group) { g = own }))
 		r.crash(2)
-		sent.Network, h.Network = h.Network, sent
+		h.writer.out = wire.NewOutbox(h.sender, sent)
 
 		// The second job answers a repeat of the append, and so has nothing to write.
 		entry := raftpb.Entry{Index: g.lastIndex + 1, Term: g.hard.Term}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/contain"
@@ -55,9 +56,9 @@ func (r *Replica) askForClues(node base.NodeID, q *raftpb.Message) (raftpb.Messa
 	if node == h.Node {
 		return h.clues(r.rangeID, q)
 	}
-	answers, err := h.ask(node, appendMessage(h.newFrame(nil), r.rangeID, clues, q), tileTime)
+	answers, err := h.ask(node, wire.Append(h.sender.NewFrame(nil), r.rangeID, wire.Versions, q), tileTime)
 	if err != nil || len(answers) != 1 {
-		return raftpb.Message{}, cmp.Or(err, errShortFrame)
+		return raftpb.Message{}, cmp.Or(err, wire.ErrShortFrame)
 	}
 	return answers[0].Message, nil
 }
@@ -66,7 +67,7 @@ func (r *Replica) askForClues(node base.NodeID, q *raftpb.Message) (raftpb.Messa
 // The answer is like a tile, but may have a key several times.
 func (h *Host) clues(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, _ error) {
 	if len(q.Entries) != 2 {
-		return answer, errShortFrame
+		return answer, wire.ErrShortFrame
 	}
 	var found []recordsum.Clue
 	if r := h.Replica(id); r != nil {

@@ -12,18 +12,19 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // inject hands a node a message from another member of firstRange.
 func (r *rig) inject(from, to base.NodeID, m raftpb.Message) {
 	m.From, m.To = uint64(base.NewReplicaID(base.FirstGeneration, from)), uint64(base.NewReplicaID(base.FirstGeneration, to))
-	r.host(to).Receive(frameOf(r.t, make([]byte, frameHeaderLen), []message{{firstRange, plain, m}}))
+	r.host(to).Receive(frameOf(0, 0, wire.Message{Range: firstRange, Message: m}))
 }
 
 // wouldVote cuts every link, and reports whether a node answers a well-qualified candidate with a yes.
 func (r *rig) wouldVote(voter, candidate base.NodeID) bool {
 	var granted atomic.Bool
-	r.lose(func(from, _ base.NodeID, m *message) bool {
+	r.lose(func(from, _ base.NodeID, m *wire.Message) bool {
 		if from == voter && m.Type == raftpb.MsgPreVoteResp && !m.Reject {
 			granted.Store(true)
 		}
@@ -52,7 +53,7 @@ func TestAReadAsksOneFollowerAndWakesNoGroup(t *testing.T) {
 		leader := r.leader("k", 1)
 		time.Sleep(2 * idleTicks * tick)
 		var sent []raftpb.MessageType
-		r.lose(func(_, _ base.NodeID, m *message) bool { sent = append(sent, m.Type); return false })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { sent = append(sent, m.Type); return false })
 		must.Equal(t, "the confirmation", must.Get(confirmerOf(leader).Confirm(t.Context(), leader)), Confirmation{Generation: base.FirstGeneration, Revoked: 2})
 		time.Sleep(time.Second)
 		r.heal()
@@ -76,9 +77,9 @@ func TestASilentFollowerDelaysReadsOnlyOnceAndBriefly(t *testing.T) {
 func TestAGroupOfFiveNeedsTwoFollowersForARead(t *testing.T) {
 	withRig(t, 5, 5, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
-		r.lose(func(_, to base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && to < 4 })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return m.Type == raftpb.MsgReadIndex && to < 4 })
 		must.Equal(t, "the highest number", must.Get(confirmerOf(leader).Confirm(t.Context(), leader)).Revoked, 5)
-		r.lose(func(_, to base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && to < 5 })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return m.Type == raftpb.MsgReadIndex && to < 5 })
 		must.Equal(t, "a read that one follower confirms", confirm(leader), context.DeadlineExceeded)
 	})
 }
@@ -87,7 +88,9 @@ func TestAFloodOfReadsAtSilentFollowersEndsAndSendsFewQuestions(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		var questions, failed atomic.Int32
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && questions.Add(1) > 0 })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
+			return m.Type == raftpb.MsgReadIndex && questions.Add(1) > 0
+		})
 		confirmer := confirmerOf(leader)
 		for range 1000 {
 			confirmer.Try(leader, func(_ Confirmation, ok bool) {
@@ -113,7 +116,9 @@ func TestANodeThatPassesAReadOnCountsItsOwnReplicaOnlyInTheLeadersTerm(t *testin
 			NewConfirmer(port{r, via}).TryFor(r.host(via), d, lead, func(_ Confirmation, ok bool) { confirmed <- ok })
 			return []any{<-confirmed, int(questions.Swap(0))}
 		}
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndex && questions.Add(1) < 0 })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
+			return m.Type == raftpb.MsgReadIndex && questions.Add(1) < 0
+		})
 		must.Equal(t, "through a follower", state(2), []any{true, 0})
 		must.Equal(t, "through another node", state(4), []any{true, 1})
 		must.Equal(t, "in office", []bool{old.InOffice(lead.Term, d.Generation), old.InOffice(lead.Term, d.Generation+1)}, []bool{true, false})
@@ -178,7 +183,7 @@ func TestAFollowerKeepsItsPromise(t *testing.T) {
 			withRig(t, 3, 3, func(t *testing.T, r *rig) {
 				leader := r.leader("k", 1)
 				r.reads(leader, "k", "")
-				r.lose(func(_, _ base.NodeID, _ *message) bool { return true })
+				r.lose(func(_, _ base.NodeID, _ *wire.Message) bool { return true })
 				if restart {
 					r.crash(2)
 					r.start(2)
@@ -201,7 +206,7 @@ func TestALateInvitationCausesNoStaleRead(t *testing.T) {
 		old := r.leader("k", 1)
 		r.reads(old, "k", "")
 		var delayed raftpb.Message
-		r.lose(func(_, _ base.NodeID, m *message) bool {
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
 			if m.Type == raftpb.MsgTimeoutNow {
 				delayed = m.Message
 			}
@@ -228,7 +233,7 @@ func TestAParentAnswersForNoKeyThatASplitHasTakenElsewhere(t *testing.T) {
 		r.reads(old, "x", "")
 		resume := make(chan struct{})
 		defer close(resume)
-		r.host(1).writer.jobs.push(logJob{alone: func() { <-resume }})
+		r.host(1).writer.jobs.Push(logJob{alone: func() { <-resume }})
 		submit(old, "split m")
 
 		r.check(propose(r.leader("x", 2, 3), "x 1"))
@@ -245,7 +250,7 @@ func TestAParentAnswersForNoKeyThatASplitHasTakenElsewhere(t *testing.T) {
 func TestAReadOutlastsTheRemovalOfTheVoterThatItWaitsFor(t *testing.T) {
 	withRig(t, 2, 2, func(_ *testing.T, r *rig) {
 		leader := r.leader("k", 1)
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.Type == raftpb.MsgReadIndexResp })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Type == raftpb.MsgReadIndexResp })
 		read := make(chan error)
 		go func() { read <- confirm(leader) }()
 		synctest.Wait()
@@ -259,7 +264,7 @@ func TestAnIdleGroupSleepsUntilItsLeaderDies(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		r.check(propose(r.leader("k", 1), "k 1"))
 		time.Sleep(2 * idleTicks * tick)
-		r.lose(func(from, _ base.NodeID, m *message) bool {
+		r.lose(func(from, _ base.NodeID, m *wire.Message) bool {
 			t.Errorf("node %d sent %v", from, m.Type)
 			return false
 		})

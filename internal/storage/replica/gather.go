@@ -22,7 +22,7 @@ func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 		return
 	}
 	_, data := r.withID(command)
-	r.host.steps.pushQuietly(func() {
+	r.host.steps.PushQuietly(func() {
 		if g := r.group; g != nil && g.leading && !g.sleep.asleep {
 			g.sleep.idle = 0
 			g.gathered.add(data, done)
@@ -33,7 +33,7 @@ func (r *Replica) ProposeUnhurried(command []byte, done Done) {
 		}
 	})
 	if !r.Leads() { // so that its sender can try elsewhere
-		r.host.steps.wake()
+		r.host.steps.Wake()
 	}
 }
 

@@ -10,12 +10,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // inOneRound has the stepper take together all that f gives it to do.
 func inOneRound(h *Host, f func()) {
 	resume := make(chan struct{})
-	h.steps.push(func() { <-resume })
+	h.steps.Push(func() { <-resume })
 	synctest.Wait()
 	f()
 	synctest.Wait()
@@ -27,8 +28,8 @@ func TestCommandsOfOneRoundShareAMessageAndKeepTheirOrder(t *testing.T) {
 		leader := r.leader("k", 1)
 		r.check(propose(leader, "p ."))
 		var appends atomic.Int32
-		r.lose(func(_, to base.NodeID, m *message) bool {
-			if to == 2 && m.kind == plain && m.Type == raftpb.MsgApp && len(m.Entries) > 0 {
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
+			if to == 2 && m.Kind == wire.Plain && m.Type == raftpb.MsgApp && len(m.Entries) > 0 {
 				appends.Add(1)
 			}
 			return false

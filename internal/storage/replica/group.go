@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -83,22 +84,22 @@ func (g *group) step(m raftpb.Message) {
 	g.touch()
 }
 
-func (g *group) receive(m *message) {
+func (g *group) receive(m *wire.Message) {
 	if partner := g.ignoredPartner(); g.forked || partner != nil && uint64(partner.id) == m.From {
 		return
 	}
-	switch m.kind {
-	case noReplica:
+	switch m.Kind {
+	case wire.NoReplica:
 		g.missing(base.ReplicaID(m.From))
 		return
-	case wakeUp:
+	case wire.WakeUp:
 		g.hear(m)
 		g.wake()
 		return
-	case confirmation:
+	case wire.Confirmation:
 		g.takeConfirmation(m)
 		return
-	case hints:
+	case wire.Hints:
 		g.store.receive(m.Entries, int(g.stepper.applyShare()/2))
 		g.store.passed(g.Progress()) // a heartbeat may have brought the commit first
 		return
@@ -132,7 +133,7 @@ func (g *group) receive(m *message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		g.probing = true
-		g.noteCondition(base.ReplicaID(m.From), m.kind)
+		g.noteCondition(base.ReplicaID(m.From), m.Kind)
 	case raftpb.MsgAppResp:
 		if m.Reject {
 			g.probing = true
@@ -151,7 +152,7 @@ func (g *group) receive(m *message) {
 		g.resendTo(base.ReplicaID(m.From), m.Commit != 0)
 	}
 	switch {
-	case m.kind == sleepNotice:
+	case m.Kind == wire.SleepNotice:
 		g.followToSleep(m)
 	case m.Type != raftpb.MsgHeartbeatResp:
 		g.wake()
@@ -160,8 +161,8 @@ func (g *group) receive(m *message) {
 
 // takeHeartbeat keeps a heartbeat's commit index only if the log has that leader's own entry there. Raft takes it on trust,
 // since it never exceeds what the follower has acknowledged, but a disk that has gone back may have another entry, or none.
-func (g *group) takeHeartbeat(m *message) {
-	if g.needed.Store(m.kind == needed); m.Commit > g.hard.Commit {
+func (g *group) takeHeartbeat(m *wire.Message) {
+	if g.needed.Store(m.Kind == wire.Needed); m.Commit > g.hard.Commit {
 		if term, err := g.log.Term(m.Commit); err != nil || term != m.Term {
 			m.Commit = 0
 		}
@@ -170,7 +171,7 @@ func (g *group) takeHeartbeat(m *message) {
 
 // contradicts reports whether an append has another entry in the place of a committed one, which Raft would answer as if the two logs matched.
 // It takes several disks that went back, or a false word for one. The replica then ignores its group, and so keeps what the others have lost.
-func (g *group) contradicts(m *message) bool {
+func (g *group) contradicts(m *wire.Message) bool {
 	if m.Index >= g.hard.Commit {
 		return false
 	}
@@ -276,7 +277,7 @@ func (g *group) process() {
 	g.confirmations.grant(g.appliedIndex)
 	confirming := g.leading && g.confirmMembers()
 	if awaits := confirming || g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.confirmations.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
-		g.host.steps.wake() // the news may be in the queue already
+		g.host.steps.Wake() // the news may be in the queue already
 	}
 }
 
@@ -302,23 +303,23 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural {
 			g.trimProbe(m)
 			g.withholdCommit(m)
-			g.stepper.out.addOn(g.laneOf(m), g.rangeID, plain, g.stamp(m))
+			g.stepper.out.AddOn(g.laneOf(m), g.rangeID, wire.Plain, g.stamp(m))
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
 		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load()
-		g.stepper.out.add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(g.markSated(m)))
+		g.stepper.out.Add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(g.markSated(m)))
 	case raftpb.MsgHeartbeat:
-		k := plain
+		k := wire.Plain
 		if g.needs(base.ReplicaID(m.To)) {
-			k = needed
+			k = wire.Needed
 		}
-		g.stepper.out.add(g.rangeID, k, g.stamp(m))
+		g.stepper.out.Add(g.rangeID, k, g.stamp(m))
 	case raftpb.MsgPreVote:
 		g.openBallot(ballotOf(g.raft.BasicStatus())) // Raft forgets the answers to its last try, which was for the same term
 		fallthrough
 	default:
-		g.stepper.out.add(g.rangeID, plain, g.stamp(m))
+		g.stepper.out.Add(g.rangeID, wire.Plain, g.stamp(m))
 	}
 }
 

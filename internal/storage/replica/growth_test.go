@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func addVoter(leader *Replica, node base.NodeID) error {
@@ -34,7 +35,7 @@ func TestNoStepOfGrowthNeedsOneNewcomer(t *testing.T) {
 			withRig(t, 3, 1, func(_ *testing.T, r *rig) {
 				leader := r.leader("k", 1)
 				r.check(propose(leader, "k 1"))
-				r.lose(func(from, to base.NodeID, _ *message) bool {
+				r.lose(func(from, to base.NodeID, _ *wire.Message) bool {
 					return (from == failing || to == failing) && leader.Descriptor().Generation > base.FirstGeneration+changes
 				})
 				_, _ = addVoter(leader, 2), addVoter(leader, 3)

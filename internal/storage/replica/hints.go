@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/transport"
@@ -177,7 +178,7 @@ func (g *group) share(made []raftpb.Entry) {
 	}
 	for _, member := range g.Descriptor().Replicas {
 		if member.ID != g.id && !member.Demoted { // which is too far behind to use them
-			g.stepper.out.addQuietly(lane, g.rangeID, hints, &raftpb.Message{From: uint64(g.id), To: uint64(member.ID), Entries: made})
+			g.stepper.out.AddQuietly(lane, g.rangeID, wire.Hints, &raftpb.Message{From: uint64(g.id), To: uint64(member.ID), Entries: made})
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -35,9 +36,9 @@ func withColdRow(t *testing.T, test func(t *testing.T, r *rig, leader *Replica))
 // The hints are forged on their way, so that a follower's value shows where it came from.
 func TestFollowersUseTheLeadersRowEvenWhileAppendsStream(t *testing.T) {
 	withColdRow(t, func(t *testing.T, r *rig, leader *Replica) {
-		r.lose(func(_, _ base.NodeID, m *message) bool {
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
 			for i := range m.Entries {
-				if value, ok := hintedValue(m.Entries[i].Data, "ck"); m.kind == hints && ok {
+				if value, ok := hintedValue(m.Entries[i].Data, "ck"); m.Kind == wire.Hints && ok {
 					copy(value, "OLD")
 				}
 			}
@@ -60,7 +61,7 @@ func TestFollowersUseTheLeadersRowEvenWhileAppendsStream(t *testing.T) {
 
 func TestFollowersDoWithoutHints(t *testing.T) {
 	withColdRow(t, func(_ *testing.T, r *rig, leader *Replica) {
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
 		must.Do(propose(leader, "k +"))
 		for id := range base.NodeID(3) {
 			r.awaitValue(id+1, "k", "old+")
@@ -82,7 +83,7 @@ func TestHintsThatComeTooLateAreNotKept(t *testing.T) {
 			})
 		}
 		hint := func(index uint64) {
-			m := &message{kind: hints, Message: raftpb.Message{Entries: []raftpb.Entry{newHint(index, "cz", nil)}}}
+			m := &wire.Message{Kind: wire.Hints, Message: raftpb.Message{Entries: []raftpb.Entry{newHint(index, "cz", nil)}}}
 			must.Do(follower.withGroup(func(g *group) { g.receive(m) }))
 		}
 		wantNone("once they are used")

@@ -30,11 +30,13 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/plug"
 	"github.com/quarrytide/tidemark/internal/system/transport"
+	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
 var (
@@ -108,16 +110,17 @@ type Config struct {
 // Host holds a node's replicas.
 type Host struct {
 	Config
+	sender  wire.Sender
 	started time.Duration
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	steps           *queue[func()] // run by the Raft goroutine
-	raft            stepper        // owned by the Raft goroutine
+	steps           *workqueue.Queue[func()] // run by the Raft goroutine
+	raft            stepper                  // owned by the Raft goroutine
 	writer          logWriter
 	spill           spiller
-	toApply         *line[*Replica]
+	toApply         *workqueue.Shared[*Replica]
 	proposals       atomic.Uint64                      // the last proposal id
 	sendSlots       *slots                             // for snapshots of tables' ranges
 	urgentSlots     *slots                             // for those that a range's writes are waiting for
@@ -150,9 +153,10 @@ type Host struct {
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
 		Config:       cfg,
+		sender:       wire.Sender{Node: cfg.Node, Seq: cfg.Log.Seq},
 		started:      cfg.Clock(),
-		steps:        newQueue[func()](),
-		toApply:      newLine[*Replica](),
+		steps:        workqueue.New[func()](),
+		toApply:      workqueue.NewShared[*Replica](),
 		sendSlots:    newSlots(),
 		urgentSlots:  newSlots(),
 		metaSlots:    newSlots(),
@@ -266,7 +270,7 @@ func (h *Host) unregister(r *Replica) {
 // inRaft runs f on the Raft goroutine and waits for it.
 func (h *Host) inRaft(f func()) error {
 	done := make(chan struct{})
-	h.steps.push(func() { f(); close(done) })
+	h.steps.Push(func() { f(); close(done) })
 	return h.wait(done)
 }
 

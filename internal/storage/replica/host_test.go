@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func TestACrashKeepsEveryAcknowledgedCommand(t *testing.T) {
@@ -67,7 +68,7 @@ func TestALostCommandIsNeverAcknowledged(t *testing.T) {
 func TestACommandThatSurvivesItsLeaderIsNotCalledLost(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		old := r.leader("k", 1)
-		r.lose(func(_, to base.NodeID, _ *message) bool { return to == 1 })
+		r.lose(func(_, to base.NodeID, _ *wire.Message) bool { return to == 1 })
 		answer := submit(old, "k 1")
 		r.reads(r.leader("k", 2, 3), "k", "1")
 		r.heal()
@@ -81,7 +82,7 @@ func TestADeposedLeaderThatHearsItsSuccessorWaitsForTheOutcome(t *testing.T) {
 	withRig(t, 5, 5, func(t *testing.T, r *rig) {
 		old := r.leader("k", 1)
 		// Only the successor gets the command, so it commits after the handover, and the old leader gets no entries.
-		r.lose(func(from, to base.NodeID, m *message) bool {
+		r.lose(func(from, to base.NodeID, m *wire.Message) bool {
 			return m.Type == raftpb.MsgApp && (to == 1 || from == 1 && to != 2)
 		})
 		answer := submit(old, "k 1")

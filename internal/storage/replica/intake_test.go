@@ -13,7 +13,7 @@ func TestAFollowerTakesNoEntriesWhileTooManyWaitForItsLog(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader, writer := r.leader("b", 1), &r.host(3).writer
 		stalled := make(chan struct{})
-		writer.jobs.push(logJob{alone: func() { <-stalled }})
+		writer.jobs.Push(logJob{alone: func() { <-stalled }})
 		write := func(text string) (unlogged int64) {
 			r.check(propose(leader, "b "+text))
 			synctest.Wait()
@@ -38,7 +38,7 @@ func TestEntriesThatAreAppliedInSeveralBatchesWaitForNoTick(t *testing.T) {
 	withRig(t, 1, 1, func(t *testing.T, r *rig) {
 		leader, began := r.leader("b", 1), time.Now()
 		stalled := make(chan struct{})
-		r.host(1).writer.jobs.push(logJob{alone: func() { <-stalled }}) // so that they are committed together
+		r.host(1).writer.jobs.Push(logJob{alone: func() { <-stalled }}) // so that they are committed together
 		small, large := submit(leader, "b ."), submit(leader, "c "+strings.Repeat(".", applyBatchBytes))
 		synctest.Wait()
 		close(stalled)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
@@ -18,11 +19,11 @@ func TestAGroupsAppendsAreHeavyUntilItsLargeOneIsAcknowledged(t *testing.T) {
 		leader := r.leader("k", 1)
 		var toThree []transport.Lane
 		slow := true
-		r.lose(func(from, to base.NodeID, m *message) bool {
+		r.lose(func(from, to base.NodeID, m *wire.Message) bool {
 			switch {
-			case m.Type != raftpb.MsgApp && m.kind != hints:
+			case m.Type != raftpb.MsgApp && m.Kind != wire.Hints:
 				must.Equal(t, "the lane of "+m.Type.String(), r.lane, transport.Urgent)
-			case to == 3 && m.kind == plain && len(m.Entries) > 0:
+			case to == 3 && m.Kind == wire.Plain && len(m.Entries) > 0:
 				toThree = append(toThree, r.lane)
 			}
 			return slow && from == 3 && m.Type == raftpb.MsgAppResp

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 const leaverAskTime = time.Second
@@ -16,7 +17,7 @@ const leaverAskTime = time.Second
 // A member that has left must keep its replica until then. The others go by the old members until they hear that
 // the change is committed, so if they lost their leader first, they could elect no other without the leaver's vote.
 func (h *Host) HaveReached(d base.Descriptor) bool {
-	question := appendMessage(h.newFrame(nil), d.ID, tail, &raftpb.Message{Index: math.MaxUint64})
+	question := wire.Append(h.sender.NewFrame(nil), d.ID, wire.Tail, &raftpb.Message{Index: math.MaxUint64})
 	return d.HasQuorum(func(node base.NodeID) bool {
 		if node == h.Node || !h.Network.Alive(node) {
 			return false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // Node 4 takes the place of node 3. Only the leader learns that the last change is committed, and its disk is then lost.
@@ -30,7 +31,7 @@ func TestALeaverIsKeptUntilTheOthersKnowThatItHasLeft(t *testing.T) {
 				r.awaitValue(4, "k", "1")
 
 				before := leader.Progress()
-				r.lose(func(from, _ base.NodeID, m *message) bool { return from == 1 && m.Commit > before })
+				r.lose(func(from, _ base.NodeID, m *wire.Message) bool { return from == 1 && m.Commit > before })
 				r.check(leader.endJoint(t.Context(), leader.Descriptor()))
 				removeIfSafe := func() {
 					if r.host(3).HaveReached(leader.Descriptor()) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -185,9 +186,9 @@ func (r *Replica) start(heir base.NodeID) {
 		CheckQuorum:               true,
 		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
-		MaxSizePerMsg:             fullFrameBytes,
+		MaxSizePerMsg:             wire.FullFrameBytes,
 		MaxInflightMsgs:           1024,
-		MaxInflightBytes:          uint64(max(h.Memory.Bytes(inflightBytes), fullFrameBytes)),
+		MaxInflightBytes:          uint64(max(h.Memory.Bytes(inflightBytes), wire.FullFrameBytes)),
 		MaxCommittedSizePerReady:  uint64(h.Memory.Bytes(applyBatchBytes)),
 		MaxUncommittedEntriesSize: 32 << 20,
 		Logger:                    raftLogger{h.Logger.With("range", r.rangeID)},
@@ -203,7 +204,7 @@ func (r *Replica) start(heir base.NodeID) {
 	if r.stopAt != 0 {
 		h.running.Go(r.mend)
 	}
-	h.steps.push(func() {
+	h.steps.Push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g
 		g.promise = promise{leader: heir, since: h.raft.now}
 		g.peer(r.id)

@@ -9,8 +9,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
 const (
@@ -35,8 +37,8 @@ const (
 // logWriter appends for every group. Whatever gathers during one sync shares the next.
 type logWriter struct {
 	host   *Host
-	jobs   *queue[logJob]
-	out    outbox
+	jobs   *workqueue.Queue[logJob]
+	out    wire.Outbox
 	writes []raftlog.Write
 	// grown has a token when the log is due to be cut. That cannot wait for a timer: a bulk load
 	// could fill a small disk meanwhile, and cutting the log needs room to flush the store.
@@ -63,7 +65,7 @@ type logJob struct {
 }
 
 func (w *logWriter) init(h *Host) {
-	w.host, w.jobs, w.out, w.grown = h, newQueue[logJob](), newOutbox(h), make(chan struct{}, 1)
+	w.host, w.jobs, w.out, w.grown = h, workqueue.New[logJob](), wire.NewOutbox(h.sender, h.Network), make(chan struct{}, 1)
 }
 
 func (w *logWriter) stalled(now time.Duration) bool {
@@ -96,7 +98,7 @@ func (w *logWriter) cut(f func() error) bool {
 // exclusively runs f after the appends that are queued, and waits for it.
 func (w *logWriter) exclusively(f func()) error {
 	done := make(chan struct{})
-	w.jobs.push(logJob{alone: func() { f(); close(done) }})
+	w.jobs.Push(logJob{alone: func() { f(); close(done) }})
 	return w.host.wait(done)
 }
 
@@ -113,10 +115,10 @@ func (w *logWriter) run() {
 			if w.append(nil); w.host.Store.Full() {
 				w.yieldRoom()
 			}
-		case <-w.jobs.ready:
+		case <-w.jobs.Ready():
 		}
 		began := time.Now()
-		jobs = w.jobs.take(jobs)
+		jobs = w.jobs.Take(jobs)
 		for rest := jobs; len(rest) > 0; {
 			rest = rest[w.runSome(rest):]
 		}
@@ -206,12 +208,12 @@ func (w *logWriter) respond(jobs []logJob) {
 		local[i] = localResponses{job.group, job.responses}
 		for j := range job.responses {
 			if m := &job.responses[j]; m.To != uint64(job.group.id) {
-				w.out.add(job.group.rangeID, plain, m)
+				w.out.Add(job.group.rangeID, wire.Plain, m)
 			}
 		}
 	}
-	w.out.flush()
-	w.host.steps.push(func() {
+	w.out.Flush()
+	w.host.steps.Push(func() {
 		for _, l := range local {
 			for i := range l.messages {
 				if l.messages[i].To == uint64(l.group.id) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -177,7 +178,7 @@ func (r *Replica) proposeAs(ctx context.Context, proposal uint64, change raftpb.
 		}
 	}
 	result := make(chan error, 1)
-	r.host.steps.push(func() {
+	r.host.steps.Push(func() {
 		r.submit(proposal, true, func(_ []byte, err error) { result <- err },
 			func(g *group) error { return g.raft.ProposeConfChange(change) })
 	})
@@ -320,7 +321,7 @@ func (r *Replica) passToAnyVoter() {
 // It returns when the successors have been elected, or when ctx ends.
 func (h *Host) Leave(ctx context.Context) {
 	h.leaving.Store(true)
-	h.steps.push(func() {
+	h.steps.Push(func() {
 		for _, g := range h.raft.groups {
 			g.declineToLead()
 		}
@@ -347,7 +348,7 @@ func (h *Host) Leave(ctx context.Context) {
 // find this node idle, and a handover that the follower ignores keeps the range from writing for an election's time.
 func (g *group) declineToLead() {
 	if status := g.raft.BasicStatus(); !g.leading && status.Lead != raft.None {
-		g.stepper.out.add(g.rangeID, lagging, g.stamp(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term}))
+		g.stepper.out.Add(g.rangeID, wire.Lagging, g.stamp(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term}))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -41,7 +42,7 @@ func TestNoStepOfARepairNeedsTheNewcomer(t *testing.T) {
 			leader := r.leader("k", 1)
 			r.check(propose(leader, "k 1"))
 			r.crash(3)
-			r.lose(func(from, to base.NodeID, _ *message) bool {
+			r.lose(func(from, to base.NodeID, _ *wire.Message) bool {
 				return (from == 4 || to == 4) && leader.Descriptor().Generation > base.FirstGeneration+changes
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
@@ -65,7 +66,7 @@ func TestNoStepOfARepairNeedsBothVotersThatStay(t *testing.T) {
 				leader := r.leader("k", 1)
 				r.check(propose(leader, "k 1"))
 				r.crash(3)
-				r.lose(func(from, to base.NodeID, _ *message) bool {
+				r.lose(func(from, to base.NodeID, _ *wire.Message) bool {
 					return (from == 2 || to == 2) && leader.Descriptor().Generation > base.FirstGeneration+changes
 				})
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
@@ -156,7 +157,7 @@ func TestALeaverIsReplacedBesideAVoterThatIsUpAndNeverCatchesUp(t *testing.T) {
 	for leaver := base.NodeID(1); leaver <= 2; leaver++ {
 		withRig(t, 4, 3, func(t *testing.T, r *rig) {
 			leader := r.leader("k", 1)
-			r.lose(func(_, to base.NodeID, m *message) bool { return to == 3 && m.Type == raftpb.MsgApp }) // as on a full disk
+			r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 3 && m.Type == raftpb.MsgApp }) // as on a full disk
 			for range closeEnough + 1 {
 				r.check(propose(leader, "k ."))
 			}

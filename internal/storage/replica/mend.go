@@ -73,7 +73,7 @@ func (r *Replica) mend() {
 		if r.Progress()+1 < r.stopAt {
 			continue
 		}
-		h.steps.push(r.passToAnyVoter)
+		h.steps.Push(r.passToAnyVoter)
 		err := r.mendFromAnyMember()
 		if err == nil {
 			h.Logger.Info("mended a replica from its peers", "range", r.rangeID)

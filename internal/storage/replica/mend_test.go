@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -127,9 +128,9 @@ func TestTwoVotersThatStallAtOneEntryMendEachOther(t *testing.T) {
 // Node 1 cannot mend itself until the network is healed.
 func withVoterAhead(t *testing.T, commands []string, test func(*rig)) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}}, func(r *rig, _ *Replica) {
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints || m.kind == lendStill })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints || m.Kind == wire.OpenView })
 		if one := r.host(1).Holding("b"); one.Leads() {
-			r.host(1).steps.push(one.passToAnyVoter)
+			r.host(1).steps.Push(one.passToAnyVoter)
 		}
 		for _, command := range commands {
 			r.check(propose(r.leader("b", 2), command))
@@ -143,7 +144,7 @@ func TestAVoterIsMendedFromOneThatIsAheadAndHasABadBlock(t *testing.T) {
 	withVoterAhead(t, []string{"b050 !", "b100 ?"}, func(r *rig) {
 		r.heal()
 		r.awaitRows(1, map[int]string{50: "!", 100: "?"})
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
 		_ = propose(r.leader("b", 1, 2), "b150 .")
 		r.awaitRows(2, map[int]string{50: "!", 100: "?", 150: "."})
 	})
@@ -189,7 +190,7 @@ func TestABadBlockAtTheStartOfAFileHidesNoEarlierRow(t *testing.T) {
 				r.check(propose(leader, "b200+ "+text))
 				time.Sleep(time.Second)
 				r.restart(c.inNewer, text)
-				r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+				r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
 				_ = propose(r.leader("b", 1, 2), c.command)
 				time.Sleep(2 * longestMendPause)
 				if c.inNewer == 1 {
@@ -249,7 +250,7 @@ func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
 // Each voter stalls at a later entry than the one before, and a row of its own bad block has been deleted in between.
 func TestThreeVotersThatStallInTurnAreMended(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150, 160}, 3: {250, 260}}, func(r *rig, leader *Replica) {
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints || m.kind == lendStill })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints || m.Kind == wire.OpenView })
 		for ; leader.host.Node != 3; leader = r.leader("b", 1, 2, 3) {
 			_ = leader.withGroup(func(g *group) { g.ready[base.NewReplicaID(base.FirstGeneration, 3)] = true; g.handOver(3) })
 			time.Sleep(tick)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -110,8 +111,8 @@ func (h *Host) stillIn(id base.RangeID, q *raftpb.Message) *still {
 }
 
 // tendStill renews a still, or drops it.
-func (h *Host) tendStill(id base.RangeID, k kind, q *raftpb.Message) {
-	if s := h.stillIn(id, q); s != nil && k == dropStill {
+func (h *Host) tendStill(id base.RangeID, k wire.Kind, q *raftpb.Message) {
+	if s := h.stillIn(id, q); s != nil && k == wire.DropView {
 		s.drop()
 	}
 }
@@ -211,7 +212,7 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 // hold keeps renewing a node's still, and drops it on release. A question that is lost needs no repeat.
 func (m *mosaic) hold(node base.NodeID) (release func()) {
 	ctx, release := context.WithCancel(m.host.ctx)
-	tell := func(k kind) {
+	tell := func(k wire.Kind) {
 		q := &raftpb.Message{From: uint64(m.owner), Index: m.index}
 		if node == m.host.Node {
 			m.host.tendStill(m.rangeID, k, q)
@@ -221,9 +222,9 @@ func (m *mosaic) hold(node base.NodeID) (release func()) {
 	}
 	m.host.running.Go(func() {
 		for wait.For(ctx, renewEvery) == nil {
-			tell(renewStill)
+			tell(wire.RenewView)
 		}
-		tell(dropStill)
+		tell(wire.DropView)
 	})
 	return release
 }
@@ -263,13 +264,13 @@ func (m *mosaic) tileFrom(node base.NodeID, q *raftpb.Message) (raftpb.Message, 
 	if node == m.host.Node {
 		return m.host.tile(m.rangeID, q)
 	}
-	answers, err := m.ask(node, tile, q)
+	answers, err := m.ask(node, wire.Page, q)
 	if err != nil || len(answers) != 1 {
 		return raftpb.Message{}, cmp.Or(err, errNoStill)
 	}
 	return answers[0].Message, nil
 }
 
-func (m *mosaic) ask(node base.NodeID, k kind, q *raftpb.Message) ([]message, error) {
-	return m.host.ask(node, appendMessage(m.host.newFrame(nil), m.rangeID, k, q), tileTime)
+func (m *mosaic) ask(node base.NodeID, k wire.Kind, q *raftpb.Message) ([]wire.Message, error) {
+	return m.host.ask(node, wire.Append(m.host.sender.NewFrame(nil), m.rangeID, k, q), tileTime)
 }

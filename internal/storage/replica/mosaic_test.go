@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // wideRows is enough for several tiles.
@@ -107,7 +108,7 @@ func TestARangeIsRebuiltFromTwoVotersThatEachHaveBadBlocks(t *testing.T) {
 
 func TestAStillThatNobodyDropsEndsInTimeForCleanup(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}, 3: {250}}, func(r *rig, leader *Replica) {
-		r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == dropStill })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.DropView })
 		r.check(leader.TryCopy(4))
 		time.Sleep(45 * time.Second)
 		for id := base.NodeID(1); id <= 3; id++ {

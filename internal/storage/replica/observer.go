@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // An observer is a replica that is no member of its range's Raft group. It begins as a snapshot from a voter, its seed,
@@ -44,14 +45,14 @@ func (r *Replica) follow(entries []raftpb.Entry) {
 }
 
 // ask sends a voter's node a frame of questions, and returns its answers.
-func (h *Host) ask(node base.NodeID, frame []byte, timeout time.Duration) ([]message, error) {
+func (h *Host) ask(node base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	answer, err := h.Network.Ask(ctx, node, frame)
 	if err != nil || len(answer) == 0 {
 		return nil, err
 	}
-	_, _, answers, err := decodeFrame(nil, answer)
+	_, _, answers, err := wire.Decode(nil, answer)
 	return answers, err
 }
 

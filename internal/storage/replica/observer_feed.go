@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
 const (
@@ -47,7 +49,7 @@ const (
 type Feed struct {
 	host      *Host
 	directory Directory
-	steps     *queue[func()] // run by that goroutine, which owns the next four fields
+	steps     *workqueue.Queue[func()] // run by that goroutine, which owns the next four fields
 
 	room      Room
 	observers map[*Replica]*tracked
@@ -83,7 +85,7 @@ type source struct {
 
 // StartFeed starts a feed, which runs until the host closes.
 func (h *Host) StartFeed(directory Directory) *Feed {
-	f := &Feed{host: h, directory: directory, steps: newQueue[func()](), sources: map[base.NodeID]*source{}}
+	f := &Feed{host: h, directory: directory, steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
 	f.seeder.init(f)
 	h.running.Go(f.run)
 	return f
@@ -101,7 +103,7 @@ func (f *Feed) CatchUp(ctx context.Context, key base.Key) bool {
 			return false
 		}
 		c := catchUp{f.host.now(), make(chan struct{})}
-		f.steps.push(func() {
+		f.steps.Push(func() {
 			if f.observers[r] == nil {
 				f.syncObservers()
 			}
@@ -134,8 +136,8 @@ func (f *Feed) run() {
 			f.room = f.directory.Room()
 			f.syncObservers()
 			f.seeder.look()
-		case <-f.steps.ready:
-			steps = f.steps.take(steps)
+		case <-f.steps.Ready():
+			steps = f.steps.Take(steps)
 			for _, step := range steps {
 				step()
 			}
@@ -219,7 +221,7 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	began := f.host.now()
 	f.host.running.Go(func() {
 		answers, err := f.fetch(node, observers)
-		f.steps.push(func() {
+		f.steps.Push(func() {
 			s.fetching, s.dueAt = false, began+feedEvery
 			if err == nil && len(answers) == 0 {
 				s.dueAt = began + idleFeedEvery
@@ -227,8 +229,8 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 			for _, o := range observers {
 				o.fetching = false
 				switch answer := answers[o.rangeID]; {
-				case err != nil || answer != nil && answer.kind != tail:
-					f.miss(o, answer != nil && answer.kind == tooOld)
+				case err != nil || answer != nil && answer.Kind != wire.Tail:
+					f.miss(o, answer != nil && answer.Kind == wire.TooOld)
 				case answer != nil && answer.Commit > o.Progress():
 					s.dueAt, o.tooOld = began, 0
 				default:
@@ -252,15 +254,15 @@ func (o *tracked) hasAll(at time.Duration, gaveEntries bool) {
 }
 
 // fetch asks one node for all of some observers' new entries, and applies them. The answers leave out ranges with no news.
-func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*message, error) {
-	frame := f.host.newFrame(nil)
+func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*wire.Message, error) {
+	frame := f.host.sender.NewFrame(nil)
 	for _, o := range observers {
-		frame = appendMessage(frame, o.rangeID, tail, new(o.question()))
+		frame = wire.Append(frame, o.rangeID, wire.Tail, new(o.question()))
 	}
 	list, err := f.host.ask(node, frame, fetchTime)
-	answers := make(map[base.RangeID]*message, len(list))
+	answers := make(map[base.RangeID]*wire.Message, len(list))
 	for i := range list {
-		answers[list[i].rangeID] = &list[i]
+		answers[list[i].Range] = &list[i]
 	}
 	var workers errgroup.Group
 	workers.SetLimit(2 * runtime.GOMAXPROCS(0)) // some may be waiting for the disk

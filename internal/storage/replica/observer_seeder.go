@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 const (
@@ -84,8 +85,8 @@ func (s *seeder) start(d base.Descriptor, from base.NodeID) {
 	h := s.feed.host
 	s.underWay[from] = d.Span
 	h.running.Go(func() {
-		_, err := h.ask(from, appendMessage(h.newFrame(nil), d.ID, seed, &raftpb.Message{}), seedTime)
-		s.feed.steps.push(func() {
+		_, err := h.ask(from, wire.Append(h.sender.NewFrame(nil), d.ID, wire.Seed, &raftpb.Message{}), seedTime)
+		s.feed.steps.Push(func() {
 			if delete(s.underWay, from); err == nil {
 				s.seeded.Add(1)
 			} else {

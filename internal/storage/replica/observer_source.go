@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -27,68 +28,68 @@ var errBusy = errors.New("the node is sending or receiving other snapshots")
 
 // Answer serves the frame that a peer passed to [Network.Ask]. It may block.
 func (h *Host) Answer(frame []byte) ([]byte, error) {
-	from, _, questions, err := decodeFrame(nil, frame)
+	from, _, questions, err := wire.Decode(nil, frame)
 	if err != nil {
 		return nil, err
 	}
-	answer := h.newFrame(nil)
+	answer := h.sender.NewFrame(nil)
 	for i := range questions {
-		switch q := &questions[i]; q.kind {
-		case seed:
-			return nil, h.sendSeed(q.rangeID, from)
-		case tail:
-			if kind, m := h.tail(q, len(answer) < batchBytes); kind != tail || m.Commit != q.Index {
-				answer = appendMessage(answer, q.rangeID, kind, &m)
+		switch q := &questions[i]; q.Kind {
+		case wire.Seed:
+			return nil, h.sendSeed(q.Range, from)
+		case wire.Tail:
+			if kind, m := h.tail(q, len(answer) < batchBytes); kind != wire.Tail || m.Commit != q.Index {
+				answer = wire.Append(answer, q.Range, kind, &m)
 			}
-		case tile:
-			m, err := h.tile(q.rangeID, &q.Message)
-			return appendMessage(answer, q.rangeID, tile, &m), err
-		case renewStill, dropStill:
-			h.tendStill(q.rangeID, q.kind, &q.Message)
-		case lendStill:
-			m, err := h.lendStill(q.rangeID, &q.Message)
-			return appendMessage(answer, q.rangeID, lendStill, &m), err
-		case changes:
-			m, err := h.changes(q.rangeID, &q.Message)
-			return appendMessage(answer, q.rangeID, changes, &m), err
-		case deputise:
-			return nil, h.deputise(q.rangeID, &q.Message)
-		case vacancy:
-			return appendMessage(answer, q.rangeID, vacancy, &raftpb.Message{Reject: !h.hasVacancy(&q.Message)}), nil
-		case clues:
-			m, err := h.clues(q.rangeID, &q.Message)
-			return appendMessage(answer, q.rangeID, clues, &m), err
-		case roster:
-			return appendMessage(answer, q.rangeID, roster, new(h.roster(from, &q.Message))), nil
+		case wire.Page:
+			m, err := h.tile(q.Range, &q.Message)
+			return wire.Append(answer, q.Range, wire.Page, &m), err
+		case wire.RenewView, wire.DropView:
+			h.tendStill(q.Range, q.Kind, &q.Message)
+		case wire.OpenView:
+			m, err := h.lendStill(q.Range, &q.Message)
+			return wire.Append(answer, q.Range, wire.OpenView, &m), err
+		case wire.Changes:
+			m, err := h.changes(q.Range, &q.Message)
+			return wire.Append(answer, q.Range, wire.Changes, &m), err
+		case wire.Delegate:
+			return nil, h.deputise(q.Range, &q.Message)
+		case wire.NeedsSnapshot:
+			return wire.Append(answer, q.Range, wire.NeedsSnapshot, &raftpb.Message{Reject: !h.hasVacancy(&q.Message)}), nil
+		case wire.Versions:
+			m, err := h.clues(q.Range, &q.Message)
+			return wire.Append(answer, q.Range, wire.Versions, &m), err
+		case wire.Memberships:
+			return wire.Append(answer, q.Range, wire.Memberships, new(h.roster(from, &q.Message))), nil
 		default:
-			return nil, fmt.Errorf("a question of kind %d", q.kind)
+			return nil, fmt.Errorf("a question of kind %d", q.Kind)
 		}
 	}
 	return answer, nil
 }
 
 // tail says how far the replica here has applied, with its generation, and, if there is room, gives the entries after the observer's last.
-func (h *Host) tail(q *message, room bool) (kind, raftpb.Message) {
-	r := h.Replica(q.rangeID)
+func (h *Host) tail(q *wire.Message, room bool) (wire.Kind, raftpb.Message) {
+	r := h.Replica(q.Range)
 	if r == nil || r.Observes() {
-		return noReplica, raftpb.Message{}
+		return wire.NoReplica, raftpb.Message{}
 	}
 	m := raftpb.Message{Commit: r.Progress(), Index: uint64(r.Descriptor().Generation)}
 	if m.Commit <= q.Index || !room {
-		return tail, m
+		return wire.Tail, m
 	}
-	log := h.Log.Group(q.rangeID) // the replica may not have started
+	log := h.Log.Group(q.Range) // the replica may not have started
 	term, err := log.Term(q.Index)
 	if err == nil {
 		m.Entries, err = r.entries(log, q.Index+1, m.Commit+1, rangeBatchBytes)
 	}
 	switch {
-	case h.Replica(q.rangeID) != r: // the log may now be another replica's, with entries that are not committed
-		return noReplica, raftpb.Message{}
+	case h.Replica(q.Range) != r: // the log may now be another replica's, with entries that are not committed
+		return wire.NoReplica, raftpb.Message{}
 	case err != nil || term != q.LogTerm:
-		return tooOld, raftpb.Message{}
+		return wire.TooOld, raftpb.Message{}
 	}
-	return tail, m
+	return wire.Tail, m
 }
 
 // sendSeed sends a range's state to its observer. A node sends one at a time, and only while it takes part in no repair.

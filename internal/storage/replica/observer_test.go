@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // The voters are on nodes 1 to 3, and their observers on this one.
@@ -97,7 +98,7 @@ func TestAnObserverNeitherVotesNorLeadsNorAppliesWhatIsNotCommitted(t *testing.T
 		must.Equal(t, "a command", propose(observer, "b 1"), ErrNotLeader)
 		must.Equal(t, "a read", confirm(observer), ErrNotLeader)
 
-		r.lose(func(from, to base.NodeID, _ *message) bool { return from != exportNode && (from == 1 || to == 1) })
+		r.lose(func(from, to base.NodeID, _ *wire.Message) bool { return from != exportNode && (from == 1 || to == 1) })
 		answer := submit(leader, "b lost")
 		time.Sleep(idleFeedEvery + feedEvery)
 		must.Equal(t, "with only the leader and the observer", <-answer, ErrUnknown)
@@ -111,7 +112,7 @@ func TestAnObserverAsksInBatchesAndWakesNoRange(t *testing.T) {
 	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed *Feed) {
 		var questions, others int
 		count := func(during func()) {
-			r.lose(func(from, to base.NodeID, _ *message) bool {
+			r.lose(func(from, to base.NodeID, _ *wire.Message) bool {
 				if from == exportNode || to == exportNode {
 					questions++
 				} else {
@@ -196,7 +197,7 @@ func TestTheLogDoesNotWaitForAnObserver(t *testing.T) {
 
 func TestAnObserverThatCannotReachTheLeaderFollowsAnotherVoter(t *testing.T) {
 	withObserver(t, func(_ *testing.T, r *rig, leader *Replica, _ *Feed) {
-		r.lose(func(from, to base.NodeID, _ *message) bool { return from == exportNode && to == 1 })
+		r.lose(func(from, to base.NodeID, _ *wire.Message) bool { return from == exportNode && to == 1 })
 		r.check(propose(leader, "b 1"))
 		r.awaitValue(exportNode, "b", "01")
 	})

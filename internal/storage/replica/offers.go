@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -99,9 +100,9 @@ func (s *salvage) foundings() (offers []offer) {
 }
 
 func (s *salvage) offersOf(peer base.NodeID, q *raftpb.Message) (offers []offer, catchingUp bool, _ error) {
-	answers, err := s.ask(peer, appendMessage(s.newFrame(nil), 0, roster, q), tileTime)
+	answers, err := s.ask(peer, wire.Append(s.sender.NewFrame(nil), 0, wire.Memberships, q), tileTime)
 	if err != nil || len(answers) != 1 {
-		return nil, false, cmp.Or(err, errShortFrame)
+		return nil, false, cmp.Or(err, wire.ErrShortFrame)
 	}
 	for _, e := range answers[0].Entries {
 		o := offer{peer: peer}

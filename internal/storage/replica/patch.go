@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -91,7 +92,7 @@ func (h *Host) lendStill(id base.RangeID, q *raftpb.Message) (answer raftpb.Mess
 func (p *patch) borrow(key base.Key) (s snapshot, _ error) {
 	h := p.host
 	q := &raftpb.Message{From: uint64(h.Node), Context: []byte(key)}
-	answers, err := h.ask(p.peer, appendMessage(h.newFrame(nil), p.rangeID, lendStill, q), tileTime)
+	answers, err := h.ask(p.peer, wire.Append(h.sender.NewFrame(nil), p.rangeID, wire.OpenView, q), tileTime)
 	if err != nil {
 		return s, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func send(propose func([]byte, Done), command string) <-chan error {
@@ -36,7 +37,7 @@ func TestOnlyALeaderPreviews(t *testing.T) {
 func TestALeaderThatHasNotAppliedTheStartOfItsTermLogsTheCommand(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		r.check(propose(r.leader("k", 1), "k a"))
-		r.lose(func(_, _ base.NodeID, m *message) bool { return len(m.Entries) > 0 })
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return len(m.Entries) > 0 })
 		r.crash(1)
 		leader := r.leader("k", 2, 3)
 		answer := send(leader.Preview, "k b")

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func TestAFollowerThatSyncsNothingIsNotFlooded(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAFollowerThatSyncsNothingIsNotFlooded(t *testing.T) {
 			withRig(t, 3, 3, func(t *testing.T, r *rig) {
 				// Node 3 answers heartbeats and no append, and the new leader does not know where its log ends.
 				var probes, largest int
-				r.lose(func(from, to base.NodeID, m *message) bool {
+				r.lose(func(from, to base.NodeID, m *wire.Message) bool {
 					if from == 2 && to == 3 && m.Type == raftpb.MsgApp {
 						bytes := 0
 						for _, e := range m.Entries {
@@ -52,7 +53,7 @@ func TestAFollowerThatSyncsNothingIsNotFlooded(t *testing.T) {
 func TestReadsDoNotMultiplyProbes(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		var probes int
-		r.lose(func(from, to base.NodeID, m *message) bool {
+		r.lose(func(from, to base.NodeID, m *wire.Message) bool {
 			if from == 2 && to == 3 && m.Type == raftpb.MsgApp {
 				probes++
 			}

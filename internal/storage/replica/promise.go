@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 const (
@@ -25,7 +26,7 @@ type promise struct {
 // transferContext marks the vote requests of a replica that its leader invited to take over.
 const transferContext = "CampaignTransfer"
 
-func (g *group) mayVote(m *message) bool {
+func (g *group) mayVote(m *wire.Message) bool {
 	switch candidate := base.ReplicaID(m.From).Node(); {
 	case string(m.Context) == transferContext:
 		return true

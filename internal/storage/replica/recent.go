@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -79,7 +80,7 @@ func (h *Host) changes(id base.RangeID, q *raftpb.Message) (answer raftpb.Messag
 
 // takeDeletions asks the peer what it has changed in an interval. It adds the deletions, and returns the keys that were set.
 func (p *patch) takeDeletions(m *mosaic, in statemachine.Interval) (set []string, _ error) {
-	answers, err := m.ask(p.peer, changes, &raftpb.Message{
+	answers, err := m.ask(p.peer, wire.Changes, &raftpb.Message{
 		From: uint64(m.owner), Index: m.index, RejectHint: uint64(p.rangeID), Commit: p.ownIndex,
 		Entries: []raftpb.Entry{{Data: []byte(in.Start)}, {Data: []byte(in.End)}},
 	})

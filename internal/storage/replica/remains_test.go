@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -19,7 +20,7 @@ func withSurvivor(t *testing.T, test func(*rig, *Replica)) {
 		r.write("b", "b 1", "gone 1")
 		r.awaitValue(3, "gone", "1")
 		heard := r.host(3).Holding("b").Progress()
-		r.lose(func(_, to base.NodeID, m *message) bool {
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
 			if to == 3 && (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat) {
 				m.Commit = min(m.Commit, heard)
 			}

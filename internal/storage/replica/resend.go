@@ -116,7 +116,7 @@ func (g *group) resendOversized(to base.ReplicaID, next uint64, room *semaphore.
 	ctx, cancel := context.WithTimeout(h.ctx, lineTime)
 	defer cancel()
 	if room.Acquire(ctx, bytes) != nil {
-		h.steps.push(func() { g.sendSlice(to, nil, false) })
+		h.steps.Push(func() { g.sendSlice(to, nil, false) })
 		return
 	}
 	defer room.Release(bytes)
@@ -177,7 +177,7 @@ func (g *group) readSlice(to base.ReplicaID, next uint64, urgent bool) {
 	// Applied entries never change, so the slice is right whatever happens to the leader meanwhile.
 	began, end := h.now(), g.Progress()+1
 	slice, _ := g.entries(g.longLog(), next, min(next+sliceEntries, end), sliceBytes) // if the log has been cut, Raft asks for a snapshot
-	h.steps.push(func() { g.sendSlice(to, slice, next+uint64(len(slice)) == end) })
+	h.steps.Push(func() { g.sendSlice(to, slice, next+uint64(len(slice)) == end) })
 	if !urgent {
 		_ = wait.For(h.ctx, min(restFactor*(h.now()-began), longestRest)) // fails only when the host stops
 	}

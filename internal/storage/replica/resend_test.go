@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // leaveBehind keeps node 3 from getting a few slices' worth of commands, and returns the value that they give b.
@@ -38,7 +39,7 @@ func TestOldEntriesGoInSlicesAndInTurn(t *testing.T) {
 		want := leaveBehind(r, leader)
 		var sent, largest int
 		leader.host.resendTurn <- struct{}{} // as if another range's read were stuck on the disk
-		r.lose(func(_, to base.NodeID, m *message) bool {
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
 			if to == 3 && m.Type == raftpb.MsgApp {
 				sent, largest = sent+len(m.Entries), max(largest, len(m.Entries))
 			}
@@ -118,7 +119,7 @@ func TestAFollowersBacklogWaitsForItsTurnUntilItLeads(t *testing.T) {
 		time.Sleep(time.Second)
 		must.Equal(t, "what node 3 has applied out of turn", value(follower, "b"), "")
 
-		r.lose(func(from, _ base.NodeID, m *message) bool { return from == 2 && m.Type == raftpb.MsgPreVote })
+		r.lose(func(from, _ base.NodeID, m *wire.Message) bool { return from == 2 && m.Type == raftpb.MsgPreVote })
 		r.crash(1)
 		r.reads(r.leader("b", 3), "b", want+".")
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -139,7 +140,7 @@ func (r registerRig) spoil(id base.NodeID, rows ...int) {
 }
 
 func (r registerRig) startAll() {
-	r.lose(func(_, _ base.NodeID, m *message) bool { return m.kind == hints })
+	r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
 	for _, id := range r.damaged {
 		r.start(id)
 	}
@@ -190,8 +191,8 @@ func TestTheMetaGroupGoesOnWhileEachRecordCanBeReadSomewhere(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withRegister(t, 3, func(r registerRig) {
 				r.spoil(1, c.behind...)
-				r.lose(func(_, _ base.NodeID, m *message) bool {
-					return m.kind == hints || m.kind == lendStill || m.kind == clues
+				r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
+					return m.Kind == wire.Hints || m.Kind == wire.OpenView || m.Kind == wire.Versions
 				})
 				r.start(1)
 				time.Sleep(longestMendPause)
@@ -286,7 +287,7 @@ func TestNoEarlierVersionOfAMetaRecordTakesThePlaceOfOneThatIsGone(t *testing.T)
 		r.apply("b020 !")
 		r.spoil(2, 20)
 		r.spoil(3, 20)
-		r.lose(func(_, to base.NodeID, m *message) bool { return to == 1 && m.kind == plain })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 1 && m.Kind == wire.Plain })
 		for _, id := range r.damaged {
 			r.start(id)
 		}

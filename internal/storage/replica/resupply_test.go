@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -30,7 +31,7 @@ func TestTwoNodesSupplyEachOthersLostStates(t *testing.T) {
 			r.crash(id)
 			flip(r.t, r.disks[id], stateText(key)[1000:1016])
 		}
-		r.lose(func(_, _ base.NodeID, _ *message) bool { return true })
+		r.lose(func(_, _ base.NodeID, _ *wire.Message) bool { return true })
 		for id := range lost {
 			starts.Go(func() { r.start(id) })
 		}
@@ -117,8 +118,8 @@ func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
 		r.loseState("b")
 		r.start(1)
 		tiles := 0
-		r.lose(func(_, _ base.NodeID, m *message) bool {
-			if m.kind == tile {
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
+			if m.Kind == wire.Page {
 				tiles++
 			}
 			return tiles > 1

@@ -24,6 +24,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/transport"
@@ -142,7 +143,7 @@ type rig struct {
 	hosts map[base.NodeID]*Host // those that are running
 	// starting has the sends of each host that is not yet in hosts. Its replicas begin to speak before [Start] returns.
 	starting map[base.NodeID][]func() bool
-	loses    func(from, to base.NodeID, m *message) bool
+	loses    func(from, to base.NodeID, m *wire.Message) bool
 	lane     transport.Lane // of the message that loses is looking at
 	// shipping, if set, is called while a snapshot is on its way.
 	shipping  func()
@@ -259,16 +260,16 @@ func (r *rig) host(id base.NodeID) *Host {
 }
 
 // lose has the network drop the messages that f picks. It may change the others. Calls of f take turns.
-func (r *rig) lose(f func(from, to base.NodeID, m *message) bool) {
+func (r *rig) lose(f func(from, to base.NodeID, m *wire.Message) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.loses = f
 }
 
-func (r *rig) heal() { r.lose(func(_, _ base.NodeID, _ *message) bool { return false }) }
+func (r *rig) heal() { r.lose(func(_, _ base.NodeID, _ *wire.Message) bool { return false }) }
 
 func (r *rig) isolate(id base.NodeID) {
-	r.lose(func(from, to base.NodeID, _ *message) bool { return from == id || to == id })
+	r.lose(func(from, to base.NodeID, _ *wire.Message) bool { return from == id || to == id })
 }
 
 func (r *rig) await(what string, done func() bool) {
@@ -371,7 +372,7 @@ func (p port) Send(to base.NodeID, lane transport.Lane, frame []byte) bool {
 
 // deliver passes on the messages that are not lost. The caller holds p.mu.
 func (p port) deliver(to base.NodeID, lane transport.Lane, frame []byte) bool {
-	_, _, messages, err := decodeFrame(nil, frame)
+	from, seq, messages, err := wire.Decode(nil, frame)
 	if err != nil {
 		panic(err)
 	}
@@ -379,14 +380,22 @@ func (p port) deliver(to base.NodeID, lane transport.Lane, frame []byte) bool {
 		return false
 	}
 	p.lane = lane
-	var kept []message
+	var kept []wire.Message
 	for _, m := range messages {
 		if !p.loses(p.from, to, &m) {
 			kept = append(kept, m)
 		}
 	}
-	p.hosts[to].Receive(frameOf(p.t, frame, kept))
+	p.hosts[to].Receive(frameOf(from, seq, kept...))
 	return true
+}
+
+func frameOf(from base.NodeID, seq uint64, messages ...wire.Message) []byte {
+	frame := wire.Sender{Node: from, Seq: func() uint64 { return seq }}.NewFrame(nil)
+	for _, m := range messages {
+		frame = wire.Append(frame, m.Range, m.Kind, &m.Message)
+	}
+	return frame
 }
 
 // Revoked tells the nodes apart.
@@ -397,7 +406,7 @@ func (p port) Question(to base.NodeID, question []byte, timeout time.Duration, d
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	loses := func(from, to base.NodeID, kind raftpb.MessageType) bool {
-		return p.loses(from, to, &message{rangeID: base.RangeID(binary.BigEndian.Uint64(question)), Message: raftpb.Message{Type: kind}})
+		return p.loses(from, to, &wire.Message{Range: base.RangeID(binary.BigEndian.Uint64(question)), Message: raftpb.Message{Type: kind}})
 	}
 	if h := p.hosts[to]; h == nil || p.hosts[p.from] == nil || loses(p.from, to, raftpb.MsgReadIndex) || loses(to, p.from, raftpb.MsgReadIndexResp) {
 		time.AfterFunc(timeout, func() { done(nil, transport.ErrTimeout) })
@@ -407,9 +416,9 @@ func (p port) Question(to base.NodeID, question []byte, timeout time.Duration, d
 }
 
 func (p port) Ask(ctx context.Context, to base.NodeID, frame []byte) ([]byte, error) {
-	_, _, questions, err := decodeFrame(nil, frame)
+	_, _, questions, err := wire.Decode(nil, frame)
 	p.mu.Lock()
-	h, lost := p.hosts[to], slices.ContainsFunc(questions, func(m message) bool { return p.loses(p.from, to, &m) })
+	h, lost := p.hosts[to], slices.ContainsFunc(questions, func(m wire.Message) bool { return p.loses(p.from, to, &m) })
 	p.mu.Unlock()
 	if lost {
 		<-ctx.Done()

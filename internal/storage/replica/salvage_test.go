@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -244,8 +245,8 @@ func TestASalvageThatIsCutShortIsTakenUpAgain(t *testing.T) {
 		r.loseState("b")
 
 		tiles := 0
-		r.lose(func(_, _ base.NodeID, m *message) bool {
-			if m.kind == tile {
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
+			if m.Kind == wire.Page {
 				tiles++
 			}
 			return tiles > 2

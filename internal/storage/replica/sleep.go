@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 const (
@@ -32,7 +33,7 @@ func (g *group) wake() {
 // does not answer, the follower's timer runs out in the ordinary way.
 func (g *group) wakeForRequest() {
 	if g.sleep.asleep && !g.leading {
-		g.stepper.out.add(g.rangeID, wakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: g.raft.BasicStatus().Lead}))
+		g.stepper.out.Add(g.rangeID, wire.WakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: g.raft.BasicStatus().Lead}))
 	}
 	g.wake()
 }
@@ -75,7 +76,7 @@ func (g *group) fallAsleep() bool {
 	}
 	for _, id := range level {
 		if id != status.ID {
-			g.stepper.out.add(g.rangeID, sleepNotice, &raftpb.Message{
+			g.stepper.out.Add(g.rangeID, wire.SleepNotice, &raftpb.Message{
 				Type: raftpb.MsgHeartbeat, From: status.ID, To: id, Term: status.Term, Commit: status.Commit,
 			})
 		}
@@ -84,7 +85,7 @@ func (g *group) fallAsleep() bool {
 	return true
 }
 
-func (g *group) followToSleep(m *message) {
+func (g *group) followToSleep(m *wire.Message) {
 	if status := g.raft.BasicStatus(); status.Lead == m.From && status.Term == m.Term && g.Confirmed() {
 		g.sleep.asleep = true
 	}

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -111,13 +112,13 @@ func (r *Replica) delegate(to base.ReplicaID, index uint64) bool {
 			continue
 		}
 	})
-	_, err := h.Network.Ask(ctx, deputy.Node(), appendMessage(h.newFrame(nil), r.rangeID, deputise, question))
+	_, err := h.Network.Ask(ctx, deputy.Node(), wire.Append(h.sender.NewFrame(nil), r.rangeID, wire.Delegate, question))
 	return err == nil
 }
 
 // isStillSending asks a follower whether it is at work, since a copy may take minutes, and the request or its answer may have been lost.
 func (r *Replica) isStillSending(deputy base.ReplicaID) bool {
-	_, err := r.host.ask(deputy.Node(), appendMessage(r.host.newFrame(nil), r.rangeID, deputise, &raftpb.Message{From: uint64(deputy)}), deputyCheck)
+	_, err := r.host.ask(deputy.Node(), wire.Append(r.host.sender.NewFrame(nil), r.rangeID, wire.Delegate, &raftpb.Message{From: uint64(deputy)}), deputyCheck)
 	return err == nil
 }
 

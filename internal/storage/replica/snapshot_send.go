@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -107,9 +108,9 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 			time.Sleep(snapshotRetry)
 		}
 		if uncopyable && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
-			h.steps.push(g.passToAnyVoter)
+			h.steps.Push(g.passToAnyVoter)
 		}
-		h.steps.push(func() {
+		h.steps.Push(func() {
 			*s = shipment{notBefore: h.raft.now + snapshotRetry}
 			g.shipped(to, index, err)
 		})
@@ -175,7 +176,7 @@ func (g *group) confirmNeed(to base.ReplicaID) (uint64, error) {
 // isVacant asks a missing member's node whether it needs a snapshot. One that is catching up may take minutes to come to the split that makes the member.
 func (r *Replica) isVacant(member base.ReplicaID) bool {
 	question := &raftpb.Message{To: uint64(member), Context: statemachine.Encode(nil, new(r.Descriptor()))}
-	answers, _ := r.host.ask(member.Node(), appendMessage(r.host.newFrame(nil), r.rangeID, vacancy, question), vacancyTime)
+	answers, _ := r.host.ask(member.Node(), wire.Append(r.host.sender.NewFrame(nil), r.rangeID, wire.NeedsSnapshot, question), vacancyTime)
 	return len(answers) == 1 && !answers[0].Reject
 }
 
@@ -227,7 +228,7 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 	leaveBehind := sync.OnceFunc(func() { close(held) })
 	watchdog := time.AfterFunc(snapshotStall, func() {
 		if cancel(); h.Damaged {
-			h.steps.push(r.passToAnyVoter)
+			h.steps.Push(r.passToAnyVoter)
 			leaveBehind()
 		}
 	})

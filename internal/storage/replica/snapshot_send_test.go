@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -222,8 +223,8 @@ func TestAWaitingSnapshotDoesNotReplaceAReplicaThatASplitHasMade(t *testing.T) {
 	withRig(t, 3, 3, func(_ *testing.T, r *rig) {
 		release := takeSlots(r.host(1))
 		lose := func(id base.RangeID) {
-			r.lose(func(_, to base.NodeID, m *message) bool {
-				return to == 3 && m.rangeID == id && m.Type == raftpb.MsgApp
+			r.lose(func(_, to base.NodeID, m *wire.Message) bool {
+				return to == 3 && m.Range == id && m.Type == raftpb.MsgApp
 			})
 		}
 		lose(firstRange)
@@ -251,7 +252,7 @@ func TestARangeThatMostMembersSkippedGetsALeader(t *testing.T) {
 		r.crash(3)
 		r.outrun(left, "b")
 		committed := left.Progress()
-		r.lose(func(_, to base.NodeID, m *message) bool { return to == 2 && m.Commit > committed })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 2 && m.Commit > committed })
 		r.check(propose(left, "split m"))
 		r.crash(2)
 		r.heal()
@@ -266,7 +267,7 @@ func TestARangeThatMostMembersSkippedGetsALeader(t *testing.T) {
 func TestAFollowerThatNeverCatchesUpDoesNotKeepTheLogLong(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader, h := r.leader("b", 1), r.host(1)
-		r.lose(func(_, to base.NodeID, m *message) bool { return to == 3 && m.Type == raftpb.MsgApp })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 3 && m.Type == raftpb.MsgApp })
 		var sizes []int64
 		for range 100 {
 			r.check(propose(leader, "b "+strings.Repeat(".", 4<<10)))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // absence is node 3's, of which it has missed far more than the others' logs hold: writes to b, a split, and writes to x.
@@ -32,7 +33,7 @@ func withAbsence(t *testing.T, test func(*testing.T, *absence)) {
 		r.outrun(r.leader("x", 1), "x")
 		r.outrun(left, "b")
 		time.Sleep(2 * spillLinger)
-		r.lose(func(_, to base.NodeID, m *message) bool {
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
 			if to == 3 && m.Type == raftpb.MsgApp {
 				a.resent += int(dataBytes(m.Entries))
 			}
@@ -140,7 +141,7 @@ func TestWhatTheSpillLosesCostsOnlySnapshots(t *testing.T) {
 
 func TestAFollowerIsNotSentFarMoreThanItCanApply(t *testing.T) {
 	withAbsence(t, func(t *testing.T, a *absence) {
-		a.lose(func(from, _ base.NodeID, m *message) bool {
+		a.lose(func(from, _ base.NodeID, m *wire.Message) bool {
 			if from == 3 && (m.Type == raftpb.MsgAppResp || m.Type == raftpb.MsgHeartbeatResp) {
 				m.Commit = 1
 			}

@@ -20,7 +20,7 @@ func (r *Replica) CaughtUp() []base.ReplicaID { return r.host.Standings([]*Repli
 // Standings returns the standing of each of some replicas' ranges.
 func (h *Host) Standings(replicas []*Replica) []Standing {
 	found := make(chan []Standing, 1)
-	h.steps.push(func() {
+	h.steps.Push(func() {
 		all := make([]Standing, len(replicas))
 		for i, r := range replicas {
 			if r.group != nil && r.group.leading {

@@ -6,11 +6,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/plug"
 )
 
@@ -25,7 +27,7 @@ type stepper struct {
 	steps   []func()
 	groups  map[base.RangeID]*group
 	touched []*group // may have work ready
-	out     outbox
+	out     wire.Outbox
 	appends []logJob
 	holders holders
 	now     time.Duration // when this round began
@@ -37,14 +39,14 @@ type stepper struct {
 
 	// early holds vote requests for ranges that do not exist here yet.
 	// The leader of a range that splits often gets there before its followers.
-	early map[base.RangeID]message
+	early map[base.RangeID]wire.Message
 }
 
 func (s *stepper) init(h *Host) {
-	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: newOutbox(h), early: map[base.RangeID]message{}}
+	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: wire.NewOutbox(h.sender, h.Network), early: map[base.RangeID]wire.Message{}}
 	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.Heritage.Vouched, meta: h.Heritage.Meta, spans: h.Heritage.Spans}
 	s.plug, s.baton = cmp.Or(h.Plug, new(plug.Plug)), make(chan struct{}, 1)
-	h.steps.call = s.plug.Add(s.runInPassing, h.steps.call).Ask
+	h.steps.Intercept(func(signal func()) func() { return s.plug.Add(s.runInPassing, signal).Ask })
 }
 
 func (s *stepper) run() {
@@ -56,7 +58,7 @@ func (s *stepper) run() {
 		due := false
 		select {
 		case <-s.host.ctx.Done():
-		case <-s.host.steps.ready:
+		case <-s.host.steps.Ready():
 		case <-timer.C:
 			due = true
 		}
@@ -73,14 +75,13 @@ func (s *stepper) run() {
 
 // passBaton also has somebody come for the steps of those who found the baton taken.
 func (s *stepper) passBaton() {
-	if s.baton <- struct{}{}; s.host.steps.woken.Load() {
-		s.host.steps.call()
-	}
+	s.baton <- struct{}{}
+	s.host.steps.WakeAgain()
 }
 
 // runInPassing runs a round on the caller's goroutine, unless one is running or none is needed.
 func (s *stepper) runInPassing() {
-	if !s.host.steps.woken.Load() {
+	if !s.host.steps.Woken() {
 		return
 	}
 	select {
@@ -107,7 +108,7 @@ func (s *stepper) runInPassing() {
 }
 
 func (s *stepper) round(withTick bool) {
-	s.steps = s.host.steps.take(s.steps)
+	s.steps = s.host.steps.Take(s.steps)
 	s.now = s.host.now()
 	for _, step := range s.steps {
 		step()
@@ -120,18 +121,18 @@ func (s *stepper) round(withTick bool) {
 	}
 	s.touched = s.touched[:0]
 	s.holders.endRound(s.now)
-	s.host.toApply.check()
+	s.host.toApply.Check()
 	if len(s.appends) > 0 {
-		s.host.writer.jobs.push(s.appends...)
+		s.host.writer.jobs.Push(s.appends...)
 		clear(s.appends)
 		s.appends = s.appends[:0]
 	}
-	s.out.flush()
+	s.out.Flush()
 }
 
 func (s *stepper) tick() {
 	if s.ticks++; s.ticks%electionTicks == 0 {
-		maps.DeleteFunc(s.early, func(id base.RangeID, _ message) bool { return !s.host.isArriving(id) })
+		maps.DeleteFunc(s.early, func(id base.RangeID, _ wire.Message) bool { return !s.host.isArriving(id) })
 	}
 	stalled := s.host.writer.stalled(s.now)
 	for _, g := range s.groups {
@@ -141,24 +142,46 @@ func (s *stepper) tick() {
 }
 
 // deliver gives a message to its group. The caller reuses m afterwards.
-func (s *stepper) deliver(m *message) {
+func (s *stepper) deliver(m *wire.Message) {
 	to := base.ReplicaID(m.To)
 	if to.Node() != s.host.Node {
 		return // meant for the store that had this address before
 	}
-	if m.kind == well {
+	if m.Kind == wire.NodeHeartbeat {
 		s.neighbour(base.ReplicaID(m.From).Node()).wellUntil = s.now + wellTime
 		return
 	}
-	if g := s.groups[m.rangeID]; g != nil && g.id == to {
+	if g := s.groups[m.Range]; g != nil && g.id == to {
 		g.receive(m)
 		return
 	}
 	switch m.Type {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		s.early[m.rangeID] = *m
+		s.early[m.Range] = *m
 		fallthrough
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		s.out.add(m.rangeID, noReplica, &raftpb.Message{From: m.To, To: m.From, Term: m.Term})
+		s.out.Add(m.Range, wire.NoReplica, &raftpb.Message{From: m.To, To: m.From, Term: m.Term})
 	}
+}
+
+// spareMessages has slices to decode into. A Raft message is large, and these were a ninth of all allocation.
+var spareMessages = sync.Pool{New: func() any { return new([]wire.Message) }}
+
+// Receive takes a frame from a peer. It does not block.
+func (h *Host) Receive(frame []byte) {
+	spare := spareMessages.Get().(*[]wire.Message)
+	from, seq, messages, err := wire.Decode(*spare, frame)
+	if err != nil {
+		h.Logger.Warn("dropped a malformed frame", "error", err)
+		return
+	}
+	h.Log.Witness(from, seq)
+	h.steps.Push(func() {
+		for i := range messages {
+			h.raft.deliver(&messages[i])
+		}
+		clear(messages)
+		*spare = messages[:0]
+		spareMessages.Put(spare)
+	})
 }

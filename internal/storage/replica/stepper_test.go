@@ -16,11 +16,11 @@ func TestRaftStopsAfterAPanicThatItsCallerSurvives(t *testing.T) {
 		synctest.Wait()
 		h := r.host(1)
 		h.raft.plug.Hold()
-		h.steps.push(func() { panic("half of a round") })
+		h.steps.Push(func() { panic("half of a round") })
 		err := contain.Call(func() error { h.raft.plug.Release(); return nil })
 		must.Equal(t, "whether the host failed", strings.Contains(fmt.Sprint(err), "panic in Raft: half of a round"), true)
 
-		h.steps.push(func() { t.Error("Raft went on") })
+		h.steps.Push(func() { t.Error("Raft went on") })
 		time.Sleep(time.Second)
 		h.raft.plug.Hold()
 		h.raft.plug.Release()

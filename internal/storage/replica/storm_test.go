@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 var (
@@ -97,7 +98,7 @@ func (s *storm) strike() {
 		s.isolate(id)
 	case draw == 8:
 		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
-		s.lose(func(_, _ base.NodeID, _ *message) bool { return random.IntN(3) == 0 })
+		s.lose(func(_, _ base.NodeID, _ *wire.Message) bool { return random.IntN(3) == 0 })
 	case draw <= 11:
 		s.heal()
 	case draw == 12:
@@ -112,7 +113,7 @@ func (s *storm) forgetWithoutWitness(id base.NodeID) {
 	others := s.peersOf(id)
 	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	cutOff := func(nodes []base.NodeID) {
-		s.lose(func(from, to base.NodeID, _ *message) bool {
+		s.lose(func(from, to base.NodeID, _ *wire.Message) bool {
 			return slices.Contains(nodes, from) != slices.Contains(nodes, to)
 		})
 		for range 8 {

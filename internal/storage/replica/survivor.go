@@ -35,7 +35,7 @@ func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
 	for _, e := range expelled {
 		byRange[e.Range] = append(byRange[e.Range], e.Replica)
 	}
-	h.steps.push(func() {
+	h.steps.Push(func() {
 		s := &h.raft
 		if !s.rulings.briefed {
 			s.trust.addTablesAfter(lastTable)
@@ -64,7 +64,7 @@ func (h *Host) TakeBack(node base.NodeID) {
 // Clear says that no storage node has seen this one's log go further than it does, or will still hear an earlier run. So no survivor here
 // has had a new partner and forgotten that, and each may count beside its expelled one, which confirms it.
 func (h *Host) Clear() {
-	h.steps.push(func() { h.raft.rulings.cleared = true })
+	h.steps.Push(func() { h.raft.rulings.cleared = true })
 }
 
 // Holds reports whether this node still has a replica that was expelled.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -54,11 +55,11 @@ func (g *group) follows(id base.ReplicaID) bool {
 
 // The kinds of a follower's answer to a heartbeat, by its store's pinch.
 var (
-	promptAnswers  = []kind{store.Easy: plain, store.Pinched: pinched, store.Choked: choked}
-	laggingAnswers = []kind{store.Easy: lagging, store.Pinched: pinchedLagging, store.Choked: chokedLagging}
+	promptAnswers  = []wire.Kind{store.Easy: wire.Plain, store.Pinched: wire.SoftLimit, store.Choked: wire.HardLimit}
+	laggingAnswers = []wire.Kind{store.Easy: wire.Lagging, store.Pinched: wire.SoftLimitLagging, store.Choked: wire.HardLimitLagging}
 )
 
-func answerKind(lags bool, pinch store.Pinch) kind {
+func answerKind(lags bool, pinch store.Pinch) wire.Kind {
 	if lags {
 		return laggingAnswers[pinch]
 	}
@@ -66,7 +67,7 @@ func answerKind(lags bool, pinch store.Pinch) kind {
 }
 
 // noteCondition takes the kind of a follower's answer to a heartbeat.
-func (g *group) noteCondition(id base.ReplicaID, k kind) {
+func (g *group) noteCondition(id base.ReplicaID, k wire.Kind) {
 	g.ready[id] = !slices.Contains(laggingAnswers, k)
 	if pinch := max(slices.Index(promptAnswers, k), slices.Index(laggingAnswers, k)); pinch <= int(store.Easy) {
 		delete(g.pinched, id)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -17,9 +18,9 @@ func TestLargeCommandsWaitWhileNoMajorityAppliesPromptly(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader, large := r.leader("b", 1), "b "+strings.Repeat(".", bulkBytes)
 		slow := func(nodes ...base.NodeID) {
-			r.lose(func(from, _ base.NodeID, m *message) bool {
+			r.lose(func(from, _ base.NodeID, m *wire.Message) bool {
 				if m.Type == raftpb.MsgHeartbeatResp && slices.Contains(nodes, from) {
-					m.kind = lagging
+					m.Kind = wire.Lagging
 				}
 				return false
 			})

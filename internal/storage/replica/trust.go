@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -101,7 +102,7 @@ func (g *group) announce() {
 	g.wake()
 	for _, member := range g.Descriptor().Replicas {
 		if member.ID != g.id {
-			g.stepper.out.add(g.rangeID, wakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: uint64(member.ID)}))
+			g.stepper.out.Add(g.rangeID, wire.WakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: uint64(member.ID)}))
 		}
 	}
 }
@@ -132,7 +133,7 @@ func (g *group) stamp(m *raftpb.Message) *raftpb.Message {
 }
 
 // hear notes what a member's message says of that member.
-func (g *group) hear(m *message) {
+func (g *group) hear(m *wire.Message) {
 	p := g.peer(base.ReplicaID(m.From))
 	if p == nil {
 		return
@@ -177,14 +178,14 @@ func (g *group) confirmMembers() (awaits bool) {
 		default:
 			p.asks = false
 			span := statemachine.Encode(nil, new(g.Descriptor().Span))
-			g.stepper.out.add(g.rangeID, confirmation, &raftpb.Message{From: uint64(g.id), To: uint64(p.id), Commit: p.run, Context: span})
+			g.stepper.out.Add(g.rangeID, wire.Confirmation, &raftpb.Message{From: uint64(g.id), To: uint64(p.id), Commit: p.run, Context: span})
 		}
 	}
 	return awaits
 }
 
 // takeConfirmation takes a leader's word, which has the keys that the range still had after the confirming entry.
-func (g *group) takeConfirmation(m *message) {
+func (g *group) takeConfirmation(m *wire.Message) {
 	d := base.Descriptor{ID: g.rangeID}
 	if _, err := d.Span.UnmarshalMsg(m.Context); err == nil && m.Commit == g.stepper.trust.run {
 		g.stepper.trust.add(d)

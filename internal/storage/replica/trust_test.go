@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -168,7 +169,7 @@ func TestAHeartbeatCommitsNoEntryThatAnImageBroughtBack(t *testing.T) {
 		r.heal()
 		r.awaitValue(1, "k", "1")
 		r.crash(1)
-		r.lose(func(_, to base.NodeID, m *message) bool { return to == 1 && m.Type == raftpb.MsgApp })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 1 && m.Type == raftpb.MsgApp })
 		r.putBack(1, image)
 		time.Sleep(time.Second)
 		r.heal()
@@ -207,7 +208,7 @@ func TestARestartIsConfirmedThoughItsFirstMessagesAreLost(t *testing.T) {
 func TestAReplicaIsNotConfirmedUntilItHasCaughtUp(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
-		r.lose(func(_, to base.NodeID, m *message) bool { return to == 2 && m.Type == raftpb.MsgApp })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 2 && m.Type == raftpb.MsgApp })
 		r.reboot(2)
 		time.Sleep(5 * time.Second)
 		r.check(propose(leader, "k 1"))
@@ -281,10 +282,12 @@ func TestARangeThatAnImageLacksBeginsUnconfirmed(t *testing.T) {
 		left, image := r.leader("b", 1), r.image(2)
 		r.check(propose(left, "split m"))
 		right := r.leader("x", 1)
-		r.lose(func(_, to base.NodeID, m *message) bool { return to == 3 && m.rangeID == secondRange })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool { return to == 3 && m.Range == secondRange })
 		r.check(propose(right, "x 1"))
 		r.crash(2)
-		r.lose(func(from, to base.NodeID, m *message) bool { return (from == 1 || to == 1) && m.rangeID == secondRange })
+		r.lose(func(from, to base.NodeID, m *wire.Message) bool {
+			return (from == 1 || to == 1) && m.Range == secondRange
+		})
 		r.putBack(2, image)
 		r.await("the first range", func() bool { return r.host(2).Replica(firstRange).Confirmed() && r.host(2).Replica(secondRange) != nil })
 		time.Sleep(5 * time.Second)
@@ -300,7 +303,7 @@ func TestARangeThatAnImageLacksBeginsUnconfirmed(t *testing.T) {
 func TestNoTermHasTheSameLeaderTwice(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		first, image := r.leader("k", 1), r.image(2)
-		r.lose(func(from, _ base.NodeID, m *message) bool {
+		r.lose(func(from, _ base.NodeID, m *wire.Message) bool {
 			return from == 2 && (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat) || from != 2 && m.Type == raftpb.MsgPreVote
 		})
 		r.check(first.HandOver(t.Context(), 2))
@@ -317,8 +320,8 @@ func TestVotesForAnEarlierRunElectNobody(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		first, image := r.leader("k", 1), r.image(2)
 		r.check(propose(first, "k 1"))
-		var late []message
-		r.lose(func(_, _ base.NodeID, m *message) bool {
+		var late []wire.Message
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
 			if m.Type == raftpb.MsgVoteResp && !m.Reject {
 				late = append(late, *m)
 			}
@@ -334,7 +337,7 @@ func TestVotesForAnEarlierRunElectNobody(t *testing.T) {
 			g.step(raftpb.Message{Type: raftpb.MsgTimeoutNow, From: uint64(first.id), Term: late[0].Term - 1})
 		}))
 		synctest.Wait()
-		r.host(2).Receive(frameOf(t, r.host(1).newFrame(nil), late))
+		r.host(2).Receive(frameOf(1, r.host(1).Log.Seq(), late...))
 		synctest.Wait()
 		must.Equal(t, "whether it leads", rep.Leads(), false)
 	})

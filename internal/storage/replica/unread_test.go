@@ -25,7 +25,7 @@ func TestAFollowerLeavesAHugeEntryInItsLogUntilItsTurn(t *testing.T) {
 		held := dataBytes(follower.committed)
 		follower.inboxMu.Unlock()
 		must.Equal(t, "it holds only a few bytes", 0 < held && held < 100, true)
-		follower.host.toApply.push(follower)
+		follower.host.toApply.Push(follower)
 		r.await("it has applied both", func() bool { return value(follower, "k") == long+"y" })
 	})
 }

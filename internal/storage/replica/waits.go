@@ -19,7 +19,7 @@ type Wait struct {
 // Waits returns the ranges here that are waiting for some node. It needs no leader. A range that has just lost its leader may be among them for a second.
 func (h *Host) Waits() []Wait {
 	found := make(chan []Wait, 1)
-	h.steps.push(func() {
+	h.steps.Push(func() {
 		var waits []Wait
 		for _, g := range h.raft.groups {
 			if w, waiting := g.wait(); waiting {

@@ -1,5 +1,5 @@
-package replica
-
+// Package wire has the messages that the replicas on different nodes send one another, and gathers them into frames.
+//
 // # Raft's frames
 //
 // Method 1 is a message with all that one node's groups have for another in one lane. Its integers are big-endian. It holds the
@@ -78,3 +78,4 @@ package replica
 // does not exist. Every change of voters is a joint change, though logs up to format 3 also have simple ones. It is two entries of
 // Raft's type ConfChangeV2. Their context ends with the proposal's id (8). Between them the descriptor marks members as joining or
 // leaving. A leaver that is also marked as demoted stays as a learner.
+package wire

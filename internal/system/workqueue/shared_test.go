@@ -1,4 +1,4 @@
-package replica
+package workqueue
 
 import (
 	"context"
@@ -10,30 +10,30 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// sleepers returns a line of sleeps that eight consumers take, and a count of those that are over.
-func sleepers(ctx context.Context) (*line[time.Duration], *atomic.Int32) {
-	l, over := newLine[time.Duration](), new(atomic.Int32)
+// sleepers returns a queue of sleeps that eight consumers take, and a count of those that are over.
+func sleepers(ctx context.Context) (*Shared[time.Duration], *atomic.Int32) {
+	q, over := NewShared[time.Duration](), new(atomic.Int32)
 	for range 8 {
 		go func() {
-			for d, ok := l.next(ctx); ok; d, ok = l.next(ctx) {
+			for d, ok := q.Next(ctx); ok; d, ok = q.Next(ctx) {
 				time.Sleep(d)
 				over.Add(1)
 			}
 		}()
 	}
 	synctest.Wait()
-	return l, over
+	return q, over
 }
 
-func TestAStuckConsumerHoldsItsLineUpOnlyUntilTheNextCheck(t *testing.T) {
+func TestAStuckConsumerHoldsItsQueueUpOnlyUntilTheNextCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, over := sleepers(t.Context())
-		l.push(time.Second)
+		q, over := sleepers(t.Context())
+		q.Push(time.Second)
 		synctest.Wait()
-		l.push(0)
+		q.Push(0)
 		time.Sleep(2 * shortWait)
 		must.Equal(t, "the items for which a second consumer was woken at once", over.Load(), 0)
-		l.check()
+		q.Check()
 		synctest.Wait()
 		must.Equal(t, "the items that are over after a check", over.Load(), 1)
 		time.Sleep(time.Second)
@@ -42,13 +42,13 @@ func TestAStuckConsumerHoldsItsLineUpOnlyUntilTheNextCheck(t *testing.T) {
 
 func TestSlowItemsAreTakenSideBySide(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, over := sleepers(t.Context())
+		q, over := sleepers(t.Context())
 		for range 8 {
-			l.push(time.Millisecond)
+			q.Push(time.Millisecond)
 			time.Sleep(2 * time.Millisecond)
 		}
 		for range 8 {
-			l.push(time.Millisecond)
+			q.Push(time.Millisecond)
 		}
 		time.Sleep(time.Millisecond)
 		synctest.Wait()
