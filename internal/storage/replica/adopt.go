@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
@@ -12,9 +13,9 @@ import (
 //
 // Unlike [Host.Bootstrap], it keeps no founding record, since a salvage takes that for a range without rows.
 func (h *Host) Adopt(d base.Descriptor, state []byte, fill func(*store.Import) error) error {
-	rec := record{observerID(h.Node), origin, state}
+	rec := record.Record{ID: observerID(h.Node), Applied: record.Origin, State: state}
 	if member, ok := d.On(h.Node); ok {
-		rec.id = member.ID
+		rec.ID = member.ID
 	} else if d.Observer != h.Node {
 		return errors.New("the range is for other nodes")
 	}
@@ -27,7 +28,7 @@ func (h *Host) Adopt(d base.Descriptor, state []byte, fill func(*store.Import) e
 	return nil
 }
 
-func (h *Host) adopt(d base.Descriptor, rec record, fill func(*store.Import) error) error {
+func (h *Host) adopt(d base.Descriptor, rec record.Record, fill func(*store.Import) error) error {
 	admit := func() error {
 		if h.Replica(d.ID) != nil {
 			return errHasIt
@@ -42,7 +43,7 @@ func (h *Host) adopt(d base.Descriptor, rec record, fill func(*store.Import) err
 	if err := fill(files); err != nil {
 		return err
 	}
-	if err := finishWith(files, d.ID, rec); err != nil {
+	if err := record.FinishImport(files, d.ID, rec); err != nil {
 		return err
 	}
 	h.lifecycle.Lock()
@@ -53,16 +54,6 @@ func (h *Host) adopt(d base.Descriptor, rec record, fill func(*store.Import) err
 	files.Commit()
 	h.add(d.ID, rec).start(d.Replicas[0].ID.Node())
 	return nil
-}
-
-// finishWith ends an import with a replica's own record.
-func finishWith(files *store.Import, id base.RangeID, rec record) error {
-	for key, value := range rec.values(id) {
-		if err := files.Set([]byte(key), value); err != nil {
-			return err
-		}
-	}
-	return files.Finish()
 }
 
 // isArriving reports whether [Host.Adopt] is at work on a range, so that a snapshot would only bring the same rows again.

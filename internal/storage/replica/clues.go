@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -72,7 +73,7 @@ func (h *Host) clues(id base.RangeID, q *raftpb.Message) (answer raftpb.Message,
 	var found []recordsum.Clue
 	if r := h.Replica(id); r != nil {
 		r.Inspect(func(statemachine.Machine) { // so that nothing is saved meanwhile
-			for _, saved := range h.records(id, id+1) {
+			for _, saved := range h.disk().Records(id, id+1) {
 				_, found = r.guessReplay(saved, math.MaxUint64, h.Store.NewBuffer())
 			}
 		})
@@ -98,12 +99,12 @@ func (h *Host) clues(id base.RangeID, q *raftpb.Message) (answer raftpb.Message,
 // replayFromFounding returns the replica's records, if its log goes back to when it had none.
 func (r *Replica) replayFromFounding() []recordsum.Clue {
 	scratch := r.host.Store.NewBuffer()
-	founding, _ := scratch.TryGet(foundingKey(r.rangeID)) // it may be in a bad block too
+	founding, _ := scratch.TryGet(record.FoundingKey(r.rangeID)) // it may be in a bad block too
 	if founding == nil {
 		return nil
 	}
 	scratch.DeleteRange("", "\xff")
-	_, written := r.guessReplay(decodeRecord(founding), r.Progress(), scratch)
+	_, written := r.guessReplay(record.Decode(founding), r.Progress(), scratch)
 	for i, c := range written {
 		written[i] = recordsum.Clue{Key: c.Key, Value: scratch.Get(c.Key)}
 	}
@@ -112,10 +113,10 @@ func (r *Replica) replayFromFounding() []recordsum.Clue {
 
 // guessReplay returns all that the entries after a record write, up to the last, if whatever cannot be read is taken to be absent.
 // It also returns the machine that they lead to, or nil if that failed on the way.
-func (r *Replica) guessReplay(rec record, last uint64, scratch *store.Buffer) (reached statemachine.Machine, written []recordsum.Clue) {
+func (r *Replica) guessReplay(rec record.Record, last uint64, scratch *store.Buffer) (reached statemachine.Machine, written []recordsum.Clue) {
 	s := &guessingStore{Buffer: scratch}
 	_ = contain.Call(func() error { // a machine that misses a record may panic, and what it has written until then is still of use
-		machine, err := r.host.Open(r.rangeID, rec.state, s)
+		machine, err := r.host.Open(r.rangeID, rec.State, s)
 		for e := range r.entriesAfter(rec) {
 			if err != nil || e.Index > last {
 				break

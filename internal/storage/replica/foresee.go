@@ -10,7 +10,7 @@ func (r *Replica) Foresee(f func(statemachine.Machine)) {
 			if r.saved < r.applied.Index {
 				r.saveIfRoom()
 			}
-			for _, saved := range r.host.records(r.rangeID, r.rangeID+1) {
+			for _, saved := range r.host.disk().Records(r.rangeID, r.rangeID+1) {
 				if ahead, _ := r.guessReplay(saved, last, r.host.Store.NewBuffer()); ahead != nil {
 					m = ahead
 				}

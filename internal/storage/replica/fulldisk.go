@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // Deleting a table takes room before it gives any: its entries are logged, and the store is flushed. So a host keeps
@@ -63,28 +60,11 @@ func (w *logWriter) yieldRoom() {
 		h.spill.Clear()
 		return
 	}
-	before, durable := h.Log.Size(), h.durable()
-	if w.cut(func() error { return h.Log.Trim(0, durable.of) }) {
+	before, durable := h.Log.Size(), h.disk().Durable()
+	if w.cut(func() error { return h.Log.Trim(0, durable.Of) }) {
 		w.yieldedFrom.Store(max(before, w.yieldedFrom.Load()))
 		h.Logger.Warn("the disk is full: the log has given up its old entries", "bytes", before-h.Log.Size())
 	}
-}
-
-// durable returns the indexes from which the replicas would resume after a crash.
-func (h *Host) durable() indexes {
-	durable := indexes{}
-	view := h.Store.DurableView()
-	defer view.Close()
-	view.Scan(rangeKey(statemachine.StateSpace, 0), rangeKey(statemachine.StateSpace, math.MaxUint64), func(key, value []byte) bool {
-		id := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
-		if string(key) == partKey(id, 0) {
-			if rec := decodeRecord(value); rec.id == h.Log.Group(id).Replica() {
-				durable[id] = rec.applied.Index
-			}
-		}
-		return true
-	})
-	return durable
 }
 
 // OwedBytes returns how much more of the disk the host needs even if it takes no more writes: for what

@@ -30,6 +30,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -122,16 +124,16 @@ type Host struct {
 	spill           spiller
 	toApply         *workqueue.Shared[*Replica]
 	proposals       atomic.Uint64                      // the last proposal id
-	sendSlots       *slots                             // for snapshots of tables' ranges
-	urgentSlots     *slots                             // for those that a range's writes are waiting for
-	metaSlots       *slots                             // for those of the meta group, which the whole cluster may be waiting for
+	sendSlots       *snapshot.Slots                    // for snapshots of tables' ranges
+	urgentSlots     *snapshot.Slots                    // for those that a range's writes are waiting for
+	metaSlots       *snapshot.Slots                    // for those of the meta group, which the whole cluster may be waiting for
 	resendTurn      chan struct{}                      // held while reading old entries for a follower
 	resendRooms     map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
 	backlogTurns    chan struct{}                      // one is held while applying a follower's backlog
 	hugeTurns       chan struct{}                      // likewise, while applying a huge command
 	mendTurn        chan struct{}                      // held while a patch is in memory
 	repairsUnderWay atomic.Int32                       // snapshots for those, at either end
-	shipments       shipments
+	sent            sentSnapshots
 	stateBytes      atomic.Uint64                    // saved since the start
 	seeding         sync.Mutex                       // held while sending an observer its snapshot
 	leaving         atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
@@ -157,9 +159,9 @@ func Start(cfg Config) (*Host, error) {
 		started:      cfg.Clock(),
 		steps:        workqueue.New[func()](),
 		toApply:      workqueue.NewShared[*Replica](),
-		sendSlots:    newSlots(),
-		urgentSlots:  newSlots(),
-		metaSlots:    newSlots(),
+		sendSlots:    snapshot.NewSlots(),
+		urgentSlots:  snapshot.NewSlots(),
+		metaSlots:    snapshot.NewSlots(),
 		resendTurn:   make(chan struct{}, 1),
 		resendRooms:  map[resendLine]*semaphore.Weighted{},
 		mendTurn:     make(chan struct{}, 1),
@@ -196,6 +198,8 @@ func (h *Host) Close() {
 	h.running.Wait()
 	h.spill.Close()
 }
+
+func (h *Host) disk() record.Disk { return record.Disk{Log: h.Log, Store: h.Store} }
 
 // now is the time since the host started.
 func (h *Host) now() time.Duration { return h.Clock() - h.started }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -42,7 +43,7 @@ func TestACrashKeepsEveryAcknowledgedCommand(t *testing.T) {
 			r.start(absent)
 			r.awaitValue(absent, "k", want)
 		}
-		if first, _ := r.host(1).Log.Group(firstRange).FirstIndex(); first == origin.Index+1 {
+		if first, _ := r.host(1).Log.Group(firstRange).FirstIndex(); first == record.Origin.Index+1 {
 			t.Fatal("the log was never trimmed")
 		}
 	})

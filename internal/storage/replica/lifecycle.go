@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"math"
 
 	"go.etcd.io/raft/v3"
@@ -12,14 +10,11 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
-
-// origin is where the log of a new range begins. It is not zero,
-// so that a replica with no state can never catch up from the log alone.
-var origin = raftlog.Position{Index: 1, Term: 1}
 
 // load starts the replicas that the store holds.
 func (h *Host) load() error {
@@ -30,8 +25,8 @@ func (h *Host) load() error {
 	h.disowned.Store(h.Damaged || salvaged)
 	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
-	for id, rec := range h.records(0, math.MaxUint64) {
-		if !h.logReaches(id, rec) {
+	for id, rec := range h.disk().Records(0, math.MaxUint64) {
+		if !h.disk().LogReaches(id, rec) {
 			return fmt.Errorf("%w: the store of range %d is older than the start of its log", raftlog.ErrCorrupt, id)
 		}
 		h.add(id, rec)
@@ -39,7 +34,7 @@ func (h *Host) load() error {
 	}
 	for _, id := range h.Log.Groups() {
 		// A crash in the middle of Remove leaves a log that nothing would ever cut.
-		if !stored[id] && h.wasRemoved(id, h.Log.Group(id).Replica()) {
+		if !stored[id] && h.disk().WasRemoved(id, h.Log.Group(id).Replica()) {
 			h.dropLog(id, h.Log.Group(id).Replica())
 		}
 	}
@@ -62,92 +57,39 @@ func (h *Host) load() error {
 	return nil
 }
 
-// records yields the stored replicas of some ranges one at a time. Each has its table's definition, so together they may not fit in memory.
-func (h *Host) records(from, before base.RangeID) iter.Seq2[base.RangeID, record] {
-	return func(yield func(base.RangeID, record) bool) { h.scanRecords(from, before, yield) }
-}
-
-func (h *Host) scanRecords(from, before base.RangeID, yield func(base.RangeID, record) bool) {
-	view := h.Store.View()
-	defer view.Close()
-	var id base.RangeID
-	var rec *record
-	view.Scan(rangeKey(statemachine.StateSpace, from), rangeKey(statemachine.StateSpace, before), func(key, value []byte) bool {
-		next := base.RangeID(binary.BigEndian.Uint64(key[len(statemachine.StateSpace):]))
-		switch string(key) {
-		case releasedKey(next): // open reads it
-		case partKey(next, 0):
-			if rec != nil && !yield(id, *rec) {
-				rec = nil
-				return false
-			}
-			id, rec = next, new(decodeRecord(bytes.Clone(value)))
-		default: // a later part, or the settled layer
-			rec.state = append(rec.state, value...)
-		}
-		return true
-	})
-	if rec != nil {
-		yield(id, *rec)
-	}
-}
-
-// wasRemoved reports whether this node has removed a replica, or a later one of its range.
-// If that is in a bad block, only a replica that still has its log, and so its vote, counts as not removed.
-func (h *Host) wasRemoved(id base.RangeID, replica base.ReplicaID) bool {
-	last, err := h.lastRemoved(id)
-	return last >= replica || err != nil && h.Log.Group(id).Replica() != replica
-}
-
-// lastRemoved returns the last replica of a range that this node has removed, or zero.
-func (h *Host) lastRemoved(id base.RangeID) (base.ReplicaID, error) {
-	tombstone, err := h.Store.NewBuffer().TryGet(rangeKey(statemachine.TombstoneSpace, id))
-	if tombstone == nil {
-		return 0, err
-	}
-	return base.ReplicaID(binary.BigEndian.Uint64(tombstone)), nil
-}
-
-// logReaches reports whether the log has not been cut beyond where a record would resume.
-func (h *Host) logReaches(id base.RangeID, rec record) bool {
-	log := h.Log.Group(id)
-	first, _ := log.FirstIndex()
-	return log.Replica() != rec.id || first <= rec.applied.Index+1
-}
-
 // open makes a replica of a record that is in the store.
-func (h *Host) open(id base.RangeID, rec record) *Replica {
+func (h *Host) open(id base.RangeID, rec record.Record) *Replica {
 	r := &Replica{
-		host: h, rangeID: id, id: rec.id, buffer: h.Store.NewBuffer(),
-		pending: map[uint64]proposal{}, applied: rec.applied, saved: rec.applied.Index, stateBytes: len(rec.state),
+		host: h, rangeID: id, id: rec.ID, buffer: h.Store.NewBuffer(),
+		pending: map[uint64]proposal{}, applied: rec.Applied, saved: rec.Applied.Index, stateBytes: len(rec.State),
 	}
 	r.store.Buffer = r.buffer
 	if id != base.MetaRange {
 		r.store.turn.turns = h.hugeTurns
 	}
-	if at := r.buffer.Get(releasedKey(id)); at != nil {
+	if at := r.buffer.Get(record.ReleasedKey(id)); at != nil {
 		r.releasedAt = binary.BigEndian.Uint64(at)
 	}
 	// A machine that has missed a record as it opened can still say what its range is, so the replica votes and logs.
-	r.store.onBadBlock = func(error) { r.stopAt = rec.applied.Index + 1 }
+	r.store.onBadBlock = func(error) { r.stopAt = rec.Applied.Index + 1 }
 	if r.Observes() {
 		r.store.onBadBlock = h.Fail
 	}
 	var err error
-	if r.machine, err = h.Open(id, rec.state, &r.store); err != nil {
+	if r.machine, err = h.Open(id, rec.State, &r.store); err != nil {
 		h.Fail(err)
 	}
 	if !r.Observes() {
 		r.store.onBadBlock = unwind
 	}
 	r.leadership.Store(&Leadership{})
-	r.progress.Store(rec.applied.Index)
+	r.progress.Store(rec.Applied.Index)
 	r.markSaved()
 	r.publish()
 	return r
 }
 
-func (h *Host) add(id base.RangeID, rec record) *Replica {
+func (h *Host) add(id base.RangeID, rec record.Record) *Replica {
 	r := h.open(id, rec)
 	h.Store.NoteOwned(r.machine.Intervals())
 	return h.enter(r)
@@ -246,13 +188,13 @@ func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
 	member, ok := d.On(h.Node)
-	rec := record{member.ID, origin, state}
+	rec := record.Record{ID: member.ID, Applied: record.Origin, State: state}
 	if !ok || h.Replica(d.ID) != nil || h.admit(d, rec) != nil {
 		return
 	}
 	buffer := h.Store.NewBuffer()
-	setRecord(buffer, d.ID, rec)
-	buffer.Set(foundingKey(d.ID), rec.encode())
+	record.Set(buffer, d.ID, rec)
+	buffer.Set(record.FoundingKey(d.ID), rec.Encode())
 	buffer.Commit()
 	h.Store.Flush() // the log is of no use without the state that it starts from
 	h.add(d.ID, rec).start(d.Replicas[0].ID.Node())
@@ -262,7 +204,7 @@ func (h *Host) Bootstrap(d base.Descriptor, state []byte) {
 // The caller holds r.mu.
 func (r *Replica) split(c *statemachine.Child) {
 	h := r.host
-	rec := record{r.id, origin, c.State}
+	rec := record.Record{ID: r.id, Applied: record.Origin, State: c.State}
 	if !r.Observes() && h.hasOutgrown(c.Descriptor.ID, rec) {
 		h.disowned.Store(true)
 		r.publish()
@@ -274,7 +216,7 @@ func (r *Replica) split(c *statemachine.Child) {
 		r.save()
 		return
 	}
-	setRecord(r.buffer, c.Descriptor.ID, rec)
+	record.Set(r.buffer, c.Descriptor.ID, rec)
 	r.save()
 	child := h.open(c.Descriptor.ID, rec)
 	child.inherit(r)
@@ -287,9 +229,9 @@ func (r *Replica) split(c *statemachine.Child) {
 
 // hasOutgrown reports whether a new range has been here already, and could not begin again without losing entries or a vote.
 // Only a [salvage] goes back to before such a split.
-func (h *Host) hasOutgrown(id base.RangeID, rec record) bool {
-	removed, _ := h.lastRemoved(id) // a bad block there must not cost every new range its replica
-	return removed >= rec.id || h.Log.Group(id).Replica() > rec.id || !h.logReaches(id, rec)
+func (h *Host) hasOutgrown(id base.RangeID, rec record.Record) bool {
+	removed, _ := h.disk().LastRemoved(id) // a bad block there must not cost every new range its replica
+	return removed >= rec.ID || h.Log.Group(id).Replica() > rec.ID || !h.disk().LogReaches(id, rec)
 }
 
 // Remove deletes a replica for good. The caller must know that the range no longer needs it.
@@ -304,8 +246,8 @@ func (h *Host) Remove(r *Replica) {
 		r.erase()
 		return
 	}
-	r.buffer.Set(rangeKey(statemachine.TombstoneSpace, r.rangeID), binary.BigEndian.AppendUint64(nil, uint64(r.id)))
-	r.buffer.Delete(foundingKey(r.rangeID))
+	record.SetTombstone(r.buffer, r.rangeID, r.id)
+	r.buffer.Delete(record.FoundingKey(r.rangeID))
 	r.erase()
 	h.dropLog(r.rangeID, r.id)
 }
@@ -356,6 +298,6 @@ func (r *Replica) withdraw() {
 
 func (r *Replica) deleteRecord(buffer *store.Buffer) {
 	r.deleteParts(buffer, 0)
-	buffer.Delete(settledKey(r.rangeID))
-	buffer.Delete(releasedKey(r.rangeID))
+	buffer.Delete(record.SettledKey(r.rangeID))
+	buffer.Delete(record.ReleasedKey(r.rangeID))
 }

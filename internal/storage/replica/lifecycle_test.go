@@ -6,6 +6,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 )
 
 func TestARestartDropsTheLogOfARemovedReplica(t *testing.T) {
@@ -15,8 +16,8 @@ func TestARestartDropsTheLogOfARemovedReplica(t *testing.T) {
 		h.Remove(removed)
 		r.check(h.writer.exclusively(func() {
 			h.writer.append([]raftlog.Write{
-				{Range: firstRange, Replica: removed.id, Reset: &origin},  // as if the crash had come before the log was dropped
-				{Range: secondRange, Replica: removed.id, Reset: &origin}, // as if it had come while a snapshot was installed
+				{Range: firstRange, Replica: removed.id, Reset: &record.Origin},  // as if the crash had come before the log was dropped
+				{Range: secondRange, Replica: removed.id, Reset: &record.Origin}, // as if it had come while a snapshot was installed
 			})
 		}))
 		r.crash(1)

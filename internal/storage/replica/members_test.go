@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -139,7 +140,7 @@ func TestADamagedLeaderThatCannotSendItsCopyLetsAnotherDamagedVoterTry(t *testin
 			}
 		}
 		r.mu.Unlock()
-		ctx, cancel := context.WithTimeout(t.Context(), 2*snapshotStall)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*snapshot.StallTime)
 		defer cancel()
 		// The move may fail on the bad block just before the handover ends. The planner then asks again.
 		answer := leader.AddVoter(ctx, 4, 3)

@@ -54,7 +54,7 @@ func (r *Replica) rewind(committed, stopAt uint64) {
 	r.recordCommit(max(committed, r.applied.Index)) // so that it needs no leader to come back here
 	r.withdraw()
 	r.buffer.Discard()
-	for id, rec := range h.records(r.rangeID, r.rangeID+1) {
+	for id, rec := range h.disk().Records(r.rangeID, r.rangeID+1) {
 		next := h.open(id, rec)
 		if next.inherit(r); next.stopAt == 0 {
 			next.stopAt = stopAt

@@ -16,16 +16,11 @@ import (
 // missingPause is how long a replica may be missing before that is reported as an error, and again.
 const missingPause = 30 * time.Second
 
-// logsWithout returns the ranges that have a log here, and should have a replica, but for those that do.
-func (h *Host) logsWithout(hasReplica func(base.RangeID) bool) []base.RangeID {
-	return slices.DeleteFunc(h.Log.Groups(), func(id base.RangeID) bool { return hasReplica(id) || h.wasRemoved(id, h.Log.Group(id).Replica()) })
-}
-
 // mindMissing reports the replicas that are missing at the start, for as long as they are.
 // It fails if one is the meta group's, which comes from no split, and there is no peer to send it.
 func (h *Host) mindMissing() error {
 	present := func(id base.RangeID) bool { return h.Replica(id) != nil }
-	missing := h.logsWithout(present)
+	missing := h.disk().LogsWithout(present)
 	if len(missing) == 0 {
 		return nil
 	}
@@ -35,7 +30,7 @@ func (h *Host) mindMissing() error {
 	h.Logger.Warn("the store lacks some replicas that have a log, so they wait for a split or a snapshot", "ranges", missing)
 	h.running.Go(func() {
 		for wait.For(h.ctx, missingPause) == nil {
-			now := h.logsWithout(present)
+			now := h.disk().LogsWithout(present)
 			if missing = slices.DeleteFunc(missing, func(id base.RangeID) bool { return !slices.Contains(now, id) }); len(missing) == 0 {
 				return
 			}

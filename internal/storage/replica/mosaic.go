@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -26,10 +27,10 @@ const (
 	tileBytes = 1 << 20
 	// stillWait is how long a member that is asked for a tile waits to apply the command that makes its still.
 	stillWait = 2 * time.Second
-	tileTime  = snapshotStall / 2
+	tileTime  = snapshot.StallTime / 2
 	// A still keeps the store from deleting any of its files, so it ends after stillLife unless its reader renews it.
 	// That reader may have gone, its word may be lost, and a replica that replays its log makes stills that nobody wants.
-	stillLife, renewEvery = 2 * snapshotStall, 3 * time.Second
+	stillLife, renewEvery = 2 * snapshot.StallTime, 3 * time.Second
 )
 
 var (
@@ -39,7 +40,7 @@ var (
 
 // still is a replica's state at an empty command, or at the moment when a stalled member asked for it.
 type still struct {
-	snapshot
+	snapshot.Snapshot
 	drop   context.CancelFunc
 	expiry *time.Timer
 	// These are only for one that is lent by a damaged node. The last milestone is that of the still itself.
@@ -71,7 +72,7 @@ func (r *Replica) keepStill(owner base.NodeID) *still {
 		return nil
 	}
 	life, drop := context.WithCancel(r.host.ctx)
-	s := &still{snapshot: state, drop: drop, expiry: time.AfterFunc(stillLife, drop)}
+	s := &still{Snapshot: state, drop: drop, expiry: time.AfterFunc(stillLife, drop)}
 	if _, restores := r.machine.(recordsum.Machine); owner != 0 && r.host.Damaged && !restores { // which would empty what is frozen
 		s.frozen, s.milestones = r.host.Store.Freeze(), r.milestones
 	}
@@ -102,7 +103,7 @@ func (r *Replica) stillFor(owner base.NodeID) *still {
 // stillIn returns the still that a question names, by its owner and its index, and renews it.
 func (h *Host) stillIn(id base.RangeID, q *raftpb.Message) *still {
 	if r := h.Replica(id); r != nil {
-		if s := r.stillFor(base.NodeID(q.From)); s != nil && s.record.applied.Index == q.Index {
+		if s := r.stillFor(base.NodeID(q.From)); s != nil && s.Record.Applied.Index == q.Index {
 			s.expiry.Reset(stillLife)
 			return s
 		}
@@ -137,7 +138,7 @@ func (h *Host) tile(id base.RangeID, q *raftpb.Message) (answer raftpb.Message, 
 		return s.lookUp(string(q.Entries[0].Data))
 	}
 	start, end, size := q.Entries[0].Data, q.Entries[1].Data, 0
-	err := s.scan(string(start), string(end), func(key, value []byte) bool {
+	err := s.Scan(string(start), string(end), func(key, value []byte) bool {
 		answer.Entries = append(answer.Entries, raftpb.Entry{Data: bytes.Clone(key)}, raftpb.Entry{Data: bytes.Clone(value)})
 		size += len(key) + len(value) + 2*entryOverhead
 		return size < tileBytes
@@ -172,7 +173,7 @@ type mosaic struct {
 }
 
 // readMosaic gives use a snapshot that is read from all members that have a copy, but one. The replica must lead.
-func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(snapshot) error) error {
+func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(snapshot.Snapshot) error) error {
 	if !r.assembling.TryLock() {
 		return errBusy
 	}
@@ -192,8 +193,8 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 		return errNoStill
 	}
 
-	h, m := r.host, &mosaic{host: r.host, rangeID: r.rangeID, index: own.record.applied.Index}
-	for _, member := range own.descriptor.Replicas {
+	h, m := r.host, &mosaic{host: r.host, rangeID: r.rangeID, index: own.Record.Applied.Index}
+	for _, member := range own.Descriptor.Replicas {
 		node := member.ID.Node()
 		defer m.hold(node)()
 		switch {
@@ -204,8 +205,8 @@ func (r *Replica) readMosaic(ctx context.Context, without base.NodeID, use func(
 			m.sources = append(m.sources, node)
 		}
 	}
-	s := own.snapshot
-	s.scan = m.scan
+	s := own.Snapshot
+	s.Scan = m.scan
 	return use(s)
 }
 

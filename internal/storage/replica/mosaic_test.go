@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -83,7 +84,7 @@ func TestARangeIsRebuiltFromTwoVotersThatEachHaveBadBlocks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withBadBlocks(t, rows, func(r *rig, leader *Replica) {
 				r.check(leader.TryCopy(3))
-				ctx, cancel := context.WithTimeout(r.t.Context(), snapshotStall/2)
+				ctx, cancel := context.WithTimeout(r.t.Context(), snapshot.StallTime/2)
 				defer cancel()
 				added, writes := make(chan error, 1), ""
 				go func() { added <- leader.AddVoter(ctx, 4, 3) }()
@@ -119,11 +120,11 @@ func TestAStillThatNobodyDropsEndsInTimeForCleanup(t *testing.T) {
 
 func TestStillsLastThroughASlowCopy(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}, 3: {250}}, func(r *rig, leader *Replica) {
-		r.check(leader.readMosaic(r.t.Context(), 0, func(s snapshot) error {
+		r.check(leader.readMosaic(r.t.Context(), 0, func(s snapshot.Snapshot) error {
 			time.Sleep(3 * stillLife)
 			rows := 0
-			for _, in := range s.intervals {
-				r.check(s.scan(in.Start, in.End, func(_, _ []byte) bool { rows++; return true }))
+			for _, in := range s.Intervals {
+				r.check(s.Scan(in.Start, in.End, func(_, _ []byte) bool { rows++; return true }))
 			}
 			must.Equal(r.t, "the rows", rows, wideRows)
 			return nil
@@ -138,7 +139,7 @@ func TestARowThatOnlyOneVoterCanReadNeedsThatVoter(t *testing.T) {
 
 		r.crash(3)
 		leader = r.leader("b", 1, 2)
-		ctx, cancel := context.WithTimeout(r.t.Context(), 3*snapshotStall)
+		ctx, cancel := context.WithTimeout(r.t.Context(), 3*snapshot.StallTime)
 		defer cancel()
 		if err := leader.AddVoter(ctx, 4, 3); err == nil || r.host(4).Holding("b") != nil {
 			t.Fatalf("a copy with a hole was made, and the leader said %v", err)

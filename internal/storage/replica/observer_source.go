@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -104,7 +105,7 @@ func (h *Host) sendSeed(id base.RangeID, to base.NodeID) error {
 	defer h.seeding.Unlock()
 	_, err := r.ship(observerID(to), func(ctx context.Context, bytes int) error {
 		for began := h.now(); h.repairing(); {
-			if wait.For(ctx, yieldEvery) != nil || h.now()-began > snapshotStall {
+			if wait.For(ctx, yieldEvery) != nil || h.now()-began > snapshot.StallTime {
 				return errBusy
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -18,7 +19,7 @@ import (
 type offer struct {
 	base.Descriptor
 	peer     base.NodeID
-	founding *record
+	founding *record.Record
 }
 
 // sortOffers puts the newest first.
@@ -91,9 +92,9 @@ func (s *salvage) askPeers() (offers []offer, silent int, catchingUp bool) {
 // foundings returns the offers that need no peer.
 func (s *salvage) foundings() (offers []offer) {
 	for _, id := range s.Log.Groups() {
-		if encoded, _ := s.Store.NewBuffer().TryGet(foundingKey(id)); encoded != nil { // it may be in a bad block too
-			rec := decodeRecord(encoded)
-			offers = append(offers, offer{Descriptor: s.describe(id, rec).descriptor, founding: &rec})
+		if encoded, _ := s.Store.NewBuffer().TryGet(record.FoundingKey(id)); encoded != nil { // it may be in a bad block too
+			rec := record.Decode(encoded)
+			offers = append(offers, offer{Descriptor: s.describe(id, rec).Descriptor, founding: &rec})
 		}
 	}
 	return offers
@@ -122,17 +123,17 @@ func (s *salvage) wants(d base.Descriptor) (displaced []base.RangeID, wanted boo
 	member, _ := d.On(s.Node)
 	logged := s.Log.Group(d.ID).Replica()
 	own, has := s.placed[d.ID]
-	if has && (own.descriptor.Voters() > 1 || own.descriptor.Span == d.Span) || logged > member.ID || s.wasRemoved(d.ID, member.ID) {
+	if has && (own.Descriptor.Voters() > 1 || own.Descriptor.Span == d.Span) || logged > member.ID || s.disk().WasRemoved(d.ID, member.ID) {
 		return nil, false
 	}
 	var held []statemachine.Interval
 	for id, other := range s.placed {
-		span := other.descriptor.Span
+		span := other.Descriptor.Span
 		if !span.Overlaps(d.Span) {
 			continue
 		}
-		follows := logged == member.ID && other.record.id == member.ID && other.descriptor.Generation > d.Generation
-		if !follows || id != d.ID && !s.logReaches(id, record{id: member.ID, applied: origin}) {
+		follows := logged == member.ID && other.Record.ID == member.ID && other.Descriptor.Generation > d.Generation
+		if !follows || id != d.ID && !s.disk().LogReaches(id, record.Record{ID: member.ID, Applied: record.Origin}) {
 			return nil, false
 		}
 		displaced, held = append(displaced, id), append(held, statemachine.Interval{Start: string(span.Start), End: string(span.End)})

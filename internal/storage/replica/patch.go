@@ -10,6 +10,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -48,18 +50,18 @@ func (r *Replica) patchFrom(peer base.NodeID) error {
 	}
 	defer p.own.Close()
 
-	var parts []snapshot
-	for key := span.Start; parts == nil || key < span.End; key = parts[len(parts)-1].descriptor.Span.End {
+	var parts []snapshot.Snapshot
+	for key := span.Start; parts == nil || key < span.End; key = parts[len(parts)-1].Descriptor.Span.End {
 		part, err := p.takePart(key, parts == nil)
 		if err != nil {
 			return err
 		}
-		parts, old = append(parts, part), statemachine.Without(old, part.intervals)
+		parts, old = append(parts, part), statemachine.Without(old, part.Intervals)
 	}
 	for _, in := range old {
 		p.changes.DeleteRange(in.Start, in.End)
 	}
-	return p.commit(slices.DeleteFunc(parts, func(part snapshot) bool { return !r.isIn(part.descriptor) }))
+	return p.commit(slices.DeleteFunc(parts, func(part snapshot.Snapshot) bool { return !r.isIn(part.Descriptor) }))
 }
 
 func (r *Replica) isIn(d base.Descriptor) bool {
@@ -81,15 +83,15 @@ func (h *Host) lendStill(id base.RangeID, q *raftpb.Message) (answer raftpb.Mess
 	if s == nil {
 		return answer, errNoStill
 	}
-	answer.Entries = []raftpb.Entry{{Data: statemachine.Encode(nil, &s.descriptor)}, {Data: s.record.encode()}}
-	for _, in := range s.intervals {
+	answer.Entries = []raftpb.Entry{{Data: statemachine.Encode(nil, &s.Descriptor)}, {Data: s.Record.Encode()}}
+	for _, in := range s.Intervals {
 		answer.Entries = append(answer.Entries, raftpb.Entry{Data: []byte(in.Start)}, raftpb.Entry{Data: []byte(in.End)})
 	}
 	return answer, nil
 }
 
 // borrow has the peer keep a still of the range that holds a key, or of this range if that is empty, and returns its description.
-func (p *patch) borrow(key base.Key) (s snapshot, _ error) {
+func (p *patch) borrow(key base.Key) (s snapshot.Snapshot, _ error) {
 	h := p.host
 	q := &raftpb.Message{From: uint64(h.Node), Context: []byte(key)}
 	answers, err := h.ask(p.peer, wire.Append(h.sender.NewFrame(nil), p.rangeID, wire.OpenView, q), tileTime)
@@ -101,25 +103,25 @@ func (p *patch) borrow(key base.Key) (s snapshot, _ error) {
 	}
 	fields := answers[0].Entries
 	for ends := range slices.Chunk(fields[2:], 2) {
-		s.intervals = append(s.intervals, statemachine.Interval{Start: string(ends[0].Data), End: string(ends[1].Data)})
+		s.Intervals = append(s.Intervals, statemachine.Interval{Start: string(ends[0].Data), End: string(ends[1].Data)})
 	}
-	s.record = decodeRecord(fields[1].Data)
-	s.record.id = p.id
-	_, err = s.descriptor.UnmarshalMsg(fields[0].Data)
+	s.Record = record.Decode(fields[1].Data)
+	s.Record.ID = p.id
+	_, err = s.Descriptor.UnmarshalMsg(fields[0].Data)
 	return s, err
 }
 
-func (p *patch) mosaicOf(borrowed snapshot) *mosaic {
-	return &mosaic{host: p.host, rangeID: borrowed.descriptor.ID, owner: p.host.Node, index: borrowed.record.applied.Index, sources: []base.NodeID{p.peer}}
+func (p *patch) mosaicOf(borrowed snapshot.Snapshot) *mosaic {
+	return &mosaic{host: p.host, rangeID: borrowed.Descriptor.ID, owner: p.host.Node, index: borrowed.Record.Applied.Index, sources: []base.NodeID{p.peer}}
 }
 
 // takePart adds the records of the peer's range that starts at a key. It adds none, and returns no intervals, if that has left this node.
-func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
+func (p *patch) takePart(key base.Key, first bool) (snapshot.Snapshot, error) {
 	part, err := p.borrow(key)
 	if err != nil {
 		return part, err
 	}
-	d, at := part.descriptor, part.record.applied
+	d, at := part.Descriptor, part.Record.Applied
 	m := p.mosaicOf(part)
 	defer m.hold(p.peer)()
 	switch {
@@ -128,9 +130,9 @@ func (p *patch) takePart(key base.Key, first bool) (snapshot, error) {
 	case !p.isIn(d) && first:
 		return part, errChanged
 	case !p.isIn(d):
-		return snapshot{descriptor: d}, nil
+		return snapshot.Snapshot{Descriptor: d}, nil
 	}
-	for _, in := range part.intervals {
+	for _, in := range part.Intervals {
 		for in.Start < in.End {
 			if in.Start, err = p.copy(m, in); errors.Is(err, errUnreadable) {
 				in.Start, err = p.keep(m, in, at)
@@ -290,7 +292,7 @@ func (r *Replica) mayChangeUntil(last raftlog.Position, in statemachine.Interval
 }
 
 // commit puts the parts in the replica's place.
-func (p *patch) commit(parts []snapshot) error {
+func (p *patch) commit(parts []snapshot.Snapshot) error {
 	h := p.host
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
@@ -303,13 +305,13 @@ func (p *patch) commit(parts []snapshot) error {
 	p.withdraw()
 	p.deleteRecord(p.changes)
 	for _, part := range parts {
-		setRecord(p.changes, part.descriptor.ID, part.record)
+		record.Set(p.changes, part.Descriptor.ID, part.Record)
 	}
 	p.changes.Commit()
 	h.Store.Flush() // before a log is made to go on from there
 	var replicas []*Replica
 	for _, part := range parts { // all before any runs, and may split
-		replicas = append(replicas, h.add(part.descriptor.ID, part.record))
+		replicas = append(replicas, h.add(part.Descriptor.ID, part.Record))
 	}
 	for _, r := range replicas {
 		r.start(0)

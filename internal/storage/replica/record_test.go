@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -20,8 +21,8 @@ func kept(h *Host) (text string) {
 func storedParts(t *testing.T, h *Host) (count int) {
 	view := h.Store.View()
 	defer view.Close()
-	view.Scan(partKey(firstRange, 0), partKey(secondRange, 0), func(key, value []byte) bool {
-		if count++; len(value) > recordHeaderLen+partBytes {
+	view.Scan(record.PartKey(firstRange, 0), record.PartKey(secondRange, 0), func(key, value []byte) bool {
+		if count++; len(value) > record.HeaderLen+record.PartBytes {
 			t.Errorf("%q has %d bytes", key, len(value))
 		}
 		return true
@@ -39,7 +40,7 @@ func TestALargeStateIsStoredInParts(t *testing.T) {
 		}
 		// Node 2 saves each state itself. Node 3 is down meanwhile, and so gets it as a snapshot, over the one before.
 		for i, parts := range []int{4, 2, 1, 3} {
-			text := strings.Repeat(string(rune('a'+i))+"123456", (parts*partBytes-partBytes/2)/7)
+			text := strings.Repeat(string(rune('a'+i))+"123456", (parts*record.PartBytes-record.PartBytes/2)/7)
 			r.crash(3)
 			leader := r.leader("b", 1, 2)
 			r.check(propose(leader, "keep "+text))

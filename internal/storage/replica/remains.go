@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -49,8 +50,8 @@ func (r *Replica) Remains() *Remains {
 func (r *Replica) replaySaved() (m *Remains) {
 	r.mu.Lock() // so that nothing is saved meanwhile
 	defer r.mu.Unlock()
-	for _, rec := range r.host.records(r.rangeID, r.rangeID+1) {
-		if rec.id != r.id {
+	for _, rec := range r.host.disk().Records(r.rangeID, r.rangeID+1) {
+		if rec.ID != r.id {
 			return nil
 		}
 		var blocked uint64
@@ -63,9 +64,9 @@ func (r *Replica) replaySaved() (m *Remains) {
 }
 
 // replay applies the log to a record, up to the entry before stopAt. If a bad block is in the way, it returns only the index of that entry.
-func (r *Replica) replay(rec record, stopAt uint64) (m *Remains, blocked uint64) {
+func (r *Replica) replay(rec record.Record, stopAt uint64) (m *Remains, blocked uint64) {
 	h := r.host
-	m = &Remains{Reached: rec.applied, unsaved: h.Store.NewBuffer()}
+	m = &Remains{Reached: rec.Applied, unsaved: h.Store.NewBuffer()}
 	defer m.unsaved.Discard()
 	scratch := &hintedStore{Buffer: m.unsaved}
 	open := func(id base.RangeID, state []byte) statemachine.Machine {
@@ -76,8 +77,8 @@ func (r *Replica) replay(rec record, stopAt uint64) (m *Remains, blocked uint64)
 		return machine
 	}
 	scratch.onBadBlock = func(error) { m.Stuck = true }
-	machine := open(r.rangeID, rec.state)
-	if m.Descriptor, m.States = machine.Descriptor(), [][]byte{rec.state}; m.Stuck {
+	machine := open(r.rangeID, rec.State)
+	if m.Descriptor, m.States = machine.Descriptor(), [][]byte{rec.State}; m.Stuck {
 		return m, 0
 	}
 
@@ -107,17 +108,17 @@ func (r *Replica) replay(rec record, stopAt uint64) (m *Remains, blocked uint64)
 }
 
 // entriesAfter yields the entries of the log that follow a record, if the log goes on from there.
-func (r *Replica) entriesAfter(rec record) iter.Seq[raftpb.Entry] {
+func (r *Replica) entriesAfter(rec record.Record) iter.Seq[raftpb.Entry] {
 	return func(yield func(raftpb.Entry) bool) {
 		if r.Observes() {
 			return
 		}
 		log := r.host.Log.Group(r.rangeID)
-		if term, err := log.Term(rec.applied.Index); err != nil || term != rec.applied.Term || log.Replica() != rec.id {
+		if term, err := log.Term(rec.Applied.Index); err != nil || term != rec.Applied.Term || log.Replica() != rec.ID {
 			return
 		}
 		last, _ := log.LastIndex()
-		for next := rec.applied.Index + 1; next <= last; {
+		for next := rec.Applied.Index + 1; next <= last; {
 			entries, _ := r.entries(log, next, min(next+sliceEntries, last+1), sliceBytes) // there are none if a new leader has just cut the log
 			if len(entries) == 0 || slices.ContainsFunc(entries, func(e raftpb.Entry) bool { return !yield(e) }) {
 				return

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -128,7 +129,7 @@ func (r registerRig) apply(commands ...string) {
 func (r registerRig) spoil(id base.NodeID, rows ...int) {
 	time.Sleep(time.Second)
 	founding := r.host(id).Store.NewBuffer()
-	founding.Delete(foundingKey(base.MetaRange))
+	founding.Delete(record.FoundingKey(base.MetaRange))
 	founding.Commit()
 	r.host(id).Checkpoint()
 	r.crash(id)

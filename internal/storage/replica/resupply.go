@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -81,7 +83,7 @@ func (s *salvage) takeLate(o offer) error {
 		return err
 	}
 	s.Store.Flush() // before a log is made to go on from there
-	for id, rec := range s.records(o.ID, o.ID+1) {
+	for id, rec := range s.disk().Records(o.ID, o.ID+1) {
 		s.add(id, rec).start(0)
 		s.Logger.Info("took a lost state from a peer", "range", id, "node", o.peer)
 	}
@@ -92,8 +94,8 @@ func (s *salvage) takeLate(o offer) error {
 func (s *salvage) placeRunning() {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	s.placed = map[base.RangeID]snapshot{}
+	s.placed = map[base.RangeID]snapshot.Snapshot{}
 	for id, r := range s.byID {
-		s.placed[id] = snapshot{descriptor: r.Descriptor(), record: record{id: r.id}}
+		s.placed[id] = snapshot.Snapshot{Descriptor: r.Descriptor(), Record: record.Record{ID: r.id}}
 	}
 }

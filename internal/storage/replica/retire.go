@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -30,7 +30,7 @@ func (h *Host) Overlapping(span base.Span) []*Replica {
 // HasHad reports whether this node has, or has had, its replica of a range.
 func (h *Host) HasHad(d base.Descriptor) bool {
 	member, _ := d.On(h.Node)
-	removed, _ := h.lastRemoved(d.ID) // if that is in a bad block, the range has still to be made, or its leader says so
+	removed, _ := h.disk().LastRemoved(d.ID) // if that is in a bad block, the range has still to be made, or its leader says so
 	return h.Replica(d.ID) != nil || removed >= member.ID
 }
 
@@ -39,11 +39,11 @@ func (h *Host) HasHad(d base.Descriptor) bool {
 func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(key string, value []byte) error) (state []byte, _ error)) error {
 	var cleared []statemachine.Interval
 	for _, r := range retired {
-		for id, rec := range h.records(r.rangeID, r.rangeID+1) {
+		for id, rec := range h.disk().Records(r.rangeID, r.rangeID+1) {
 			cleared = append(cleared, h.open(id, rec).machine.Intervals()...)
 		}
-		founding := foundingKey(r.rangeID)
-		cleared = append(cleared, recordInterval(r.rangeID), statemachine.Interval{Start: founding, End: founding + "\x00"})
+		founding := record.FoundingKey(r.rangeID)
+		cleared = append(cleared, record.Interval(r.rangeID), statemachine.Interval{Start: founding, End: founding + "\x00"})
 	}
 	files := h.Store.NewReplacement(cleared)
 	defer files.Discard()
@@ -52,8 +52,8 @@ func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(k
 	if err != nil {
 		return err
 	}
-	rec := record{d.Replicas[0].ID, origin, state}
-	for key, value := range rec.values(d.ID) {
+	rec := record.Record{ID: d.Replicas[0].ID, Applied: record.Origin, State: state}
+	for key, value := range rec.Values(d.ID) {
 		err = errors.Join(err, set(key, value))
 	}
 	if err := errors.Join(err, files.Finish()); err != nil {
@@ -66,7 +66,7 @@ func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(k
 		return errChanged
 	}
 	for _, r := range retired {
-		h.bury(r.rangeID, r.id)
+		h.disk().WriteTombstone(r.rangeID, r.id)
 		r.withdraw()
 		r.buffer.Discard()
 	}
@@ -78,13 +78,6 @@ func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(k
 	h.add(d.ID, rec).start(h.Node)
 	h.Logger.Info("founded a recovered range", "range", d.ID)
 	return nil
-}
-
-// bury writes a replica's tombstone. It is durable after the next flush.
-func (h *Host) bury(id base.RangeID, replica base.ReplicaID) {
-	buffer := h.Store.NewBuffer()
-	buffer.Set(rangeKey(statemachine.TombstoneSpace, id), binary.BigEndian.AppendUint64(nil, uint64(replica)))
-	buffer.Commit()
 }
 
 // Abandon drops the log of a range that has been recovered, if its replica here is missing. Nothing would ever cut that log.

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -21,7 +23,7 @@ import (
 // It commits as it goes. A replica's record is in the store only while all of its other records are, so it can begin again at any point.
 type salvage struct {
 	*Host
-	placed map[base.RangeID]snapshot // the replicas that have a record, without their states
+	placed map[base.RangeID]snapshot.Snapshot // the replicas that have a record, without their states
 	// patient says to fail, and so be run again, if a peer that answers may soon supply more. That saves copying the rows that are here.
 	patient bool
 	resumed bool // no state has been lost since the last start
@@ -52,7 +54,7 @@ func (h *Host) salvageIfNeeded() (salvaged bool, _ error) {
 		return false, nil
 	}
 	for try := 0; ; try++ {
-		err := (&salvage{Host: h, placed: map[base.RangeID]snapshot{}, patient: try < patientTries, resumed: bad == nil}).run()
+		err := (&salvage{Host: h, placed: map[base.RangeID]snapshot.Snapshot{}, patient: try < patientTries, resumed: bad == nil}).run()
 		if err == nil || errors.Is(err, errNoMetaState) {
 			return true, err
 		}
@@ -102,12 +104,12 @@ func (s *salvage) run() error {
 }
 
 func (s *salvage) missing() []base.RangeID {
-	return s.logsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
+	return s.disk().LogsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
 }
 
 // dropKeepsake deletes the files that a salvage has kept, once no replica is missing.
 func (h *Host) dropKeepsake() {
-	for len(h.logsWithout(func(id base.RangeID) bool { return h.Replica(id) != nil })) > 0 {
+	for len(h.disk().LogsWithout(func(id base.RangeID) bool { return h.Replica(id) != nil })) > 0 {
 		if wait.For(h.ctx, longestMendPause) != nil {
 			return
 		}
@@ -122,7 +124,7 @@ func (h *Host) dropKeepsake() {
 func (s *salvage) hasAll(silent int) bool {
 	loneVoters := len(s.placed) == 0
 	for _, part := range s.placed {
-		loneVoters = loneVoters || part.descriptor.Voters() == 1
+		loneVoters = loneVoters || part.Descriptor.Voters() == 1
 	}
 	return len(s.missing()) == 0 && (silent == 0 || silent <= len(s.Peers)/2 && !loneVoters)
 }
@@ -144,7 +146,7 @@ func (s *salvage) keepReadable() error {
 		return err
 	}
 	files.ReplaceSpace(statemachine.StateSpace[0])
-	for id, rec := range s.records(0, math.MaxUint64) {
+	for id, rec := range s.disk().Records(0, math.MaxUint64) {
 		s.place(s.describe(id, rec))
 	}
 	return nil
@@ -163,25 +165,25 @@ func (s *salvage) lookUpRecord(id base.RangeID) map[string][]byte {
 		}
 		return value != nil
 	}
-	for part := 0; has(partKey(id, part)); part++ {
+	for part := 0; has(record.PartKey(id, part)); part++ {
 		continue
 	}
-	has(settledKey(id))
-	has(releasedKey(id))
+	has(record.SettledKey(id))
+	has(record.ReleasedKey(id))
 	if !readable {
 		return nil
 	}
 	return found
 }
 
-func (s *salvage) describe(id base.RangeID, rec record) snapshot {
+func (s *salvage) describe(id base.RangeID, rec record.Record) snapshot.Snapshot {
 	m := s.open(id, rec).machine
-	return snapshot{descriptor: m.Descriptor(), record: rec, intervals: m.Intervals()}
+	return snapshot.Snapshot{Descriptor: m.Descriptor(), Record: rec, Intervals: m.Intervals()}
 }
 
-func (s *salvage) place(part snapshot) {
-	part.record.state, part.scan = nil, nil
-	s.placed[part.descriptor.ID] = part
+func (s *salvage) place(part snapshot.Snapshot) {
+	part.Record.State, part.Scan = nil, nil
+	s.placed[part.Descriptor.ID] = part
 }
 
 // take puts an offer in the store, if it is of use.
@@ -202,19 +204,19 @@ func (s *salvage) take(o offer) error {
 	}
 	m := p.mosaicOf(part)
 	defer m.hold(o.peer)()
-	part.scan = m.scan
+	part.Scan = m.scan
 	return s.replace(p, part, func(in statemachine.Interval) error { return p.overwrite(m, in) })
 }
 
 // replace makes way for a replica, and has fill bring the records of each of its intervals.
-func (s *salvage) replace(p *patch, part snapshot, fill func(statemachine.Interval) error) error {
-	displaced, wanted := s.wants(part.descriptor)
-	if !wanted || !p.isIn(part.descriptor) || !s.logReaches(p.rangeID, part.record) {
+func (s *salvage) replace(p *patch, part snapshot.Snapshot, fill func(statemachine.Interval) error) error {
+	displaced, wanted := s.wants(part.Descriptor)
+	if !wanted || !p.isIn(part.Descriptor) || !s.disk().LogReaches(p.rangeID, part.Record) {
 		return nil
 	}
-	if len(displaced) > 0 && part.scan != nil { // they must not go for a copy that has a hole
-		for _, in := range part.intervals {
-			if err := part.scan(in.Start, in.End, func(_, _ []byte) bool { return true }); err != nil {
+	if len(displaced) > 0 && part.Scan != nil { // they must not go for a copy that has a hole
+		for _, in := range part.Intervals {
+			if err := part.Scan(in.Start, in.End, func(_, _ []byte) bool { return true }); err != nil {
 				return err
 			}
 		}
@@ -223,20 +225,20 @@ func (s *salvage) replace(p *patch, part snapshot, fill func(statemachine.Interv
 		return errInTheWay
 	}
 	for _, id := range displaced {
-		in := recordInterval(id)
+		in := record.Interval(id)
 		p.changes.DeleteRange(in.Start, in.End)
 		delete(s.placed, id)
 	}
 	p.changes.Commit()
-	for _, in := range part.intervals {
+	for _, in := range part.Intervals {
 		if err := fill(in); err != nil {
 			if s.late { // a snapshot may come before the next try
-				s.deleteRecords(part.intervals)
+				s.deleteRecords(part.Intervals)
 			}
 			return err
 		}
 	}
-	setRecord(p.changes, p.rangeID, part.record)
+	record.Set(p.changes, p.rangeID, part.Record)
 	p.changes.Commit()
 	s.place(part)
 	return nil
@@ -269,7 +271,7 @@ func (s *salvage) deleteRest() {
 		all = append(all, wholeSpace(space))
 	}
 	for _, part := range s.placed {
-		owned = append(owned, part.intervals...)
+		owned = append(owned, part.Intervals...)
 	}
 	s.deleteRecords(statemachine.Without(all, owned))
 	s.Store.Flush()

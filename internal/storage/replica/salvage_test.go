@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -252,10 +253,10 @@ func TestASalvageThatIsCutShortIsTakenUpAgain(t *testing.T) {
 			return tiles > 2
 		})
 		db, log := r.open(1, r.disks[1])
-		h := &Host{ctx: r.t.Context(), Config: Config{
+		h := &Host{ctx: r.t.Context(), sender: wire.Sender{Node: 1, Seq: log.Seq}, Config: Config{
 			Node: 1, Log: log, Store: db, Network: port{r, 1}, Peers: r.peersOf(1), Open: openNotebook, Logger: r.host(2).Logger,
 		}}
-		if err := (&salvage{Host: h, placed: map[base.RangeID]snapshot{}, patient: true}).run(); err == nil {
+		if err := (&salvage{Host: h, placed: map[base.RangeID]snapshot.Snapshot{}, patient: true}).run(); err == nil {
 			r.t.Fatal("it ended without the last rows")
 		}
 		must.Equal(r.t, "whether two tiles are in the store", db.Written() > tileBytes*3/2, true)

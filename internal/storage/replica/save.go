@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/contain"
@@ -20,14 +20,14 @@ const (
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {
 	state, settled := statemachine.Layers(r.machine)
-	r.deleteParts(r.buffer, partsOf(len(state)))
-	setRecord(r.buffer, r.rangeID, record{r.id, r.applied, state})
+	r.deleteParts(r.buffer, record.PartsOf(len(state)))
+	record.Set(r.buffer, r.rangeID, record.Record{ID: r.id, Applied: r.applied, State: state})
 	r.stateBytes = len(state)
 	if settled != nil {
-		r.buffer.Set(settledKey(r.rangeID), settled)
+		r.buffer.Set(record.SettledKey(r.rangeID), settled)
 	}
 	if r.releasedAt != 0 && r.whole() {
-		r.buffer.Delete(releasedKey(r.rangeID))
+		r.buffer.Delete(record.ReleasedKey(r.rangeID))
 		r.releasedAt = 0
 	}
 	r.buffer.Commit()
@@ -42,7 +42,7 @@ func (r *Replica) saveIfRoom() {
 	at := max(r.releasedAt, r.applied.Index)
 	if r.buffer.Admit() {
 		r.save()
-	} else if r.buffer.CommitReleases(releasedKey(r.rangeID), binary.BigEndian.AppendUint64(nil, at)) {
+	} else if r.buffer.CommitReleases(record.ReleasedKey(r.rangeID), binary.BigEndian.AppendUint64(nil, at)) {
 		r.releasedAt = at
 		r.saveIfRoom() // for what is left
 	}
@@ -52,16 +52,10 @@ func (r *Replica) saveIfRoom() {
 // the history of an instant that had ended, until the replica has applied that end again. The caller holds r.mu.
 func (r *Replica) whole() bool { return r.applied.Index >= r.releasedAt }
 
-func setRecord(buffer *store.Buffer, id base.RangeID, rec record) {
-	for key, value := range rec.values(id) {
-		buffer.Set(key, value)
-	}
-}
-
 // deleteParts deletes the parts of the saved record, from one on.
 func (r *Replica) deleteParts(buffer *store.Buffer, from int) {
-	for part := from; part < partsOf(r.stateBytes); part++ {
-		buffer.Delete(partKey(r.rangeID, part))
+	for part := from; part < record.PartsOf(r.stateBytes); part++ {
+		buffer.Delete(record.PartKey(r.rangeID, part))
 	}
 }
 
@@ -107,8 +101,8 @@ func (r *Replica) saveIfOlder(age time.Duration, save func(*Replica)) uint64 {
 }
 
 // saveAll calls save for the replicas that have waited for longer than age, and returns how far each is saved.
-func (h *Host) saveAll(age time.Duration, save func(*Replica)) indexes {
-	saved := indexes{}
+func (h *Host) saveAll(age time.Duration, save func(*Replica)) record.Indexes {
+	saved := record.Indexes{}
 	for _, r := range h.Replicas() {
 		saved[r.rangeID] = r.saveIfOlder(age, save)
 	}
@@ -118,7 +112,7 @@ func (h *Host) saveAll(age time.Duration, save func(*Replica)) indexes {
 // Checkpoint makes all that is applied durable in the store, but for replicas whose history has no room there.
 func (h *Host) Checkpoint() { h.checkpoint((*Replica).saveIfRoom) }
 
-func (h *Host) checkpoint(save func(*Replica)) (durable indexes) {
+func (h *Host) checkpoint(save func(*Replica)) (durable record.Indexes) {
 	durable = h.saveAll(0, save)
 	h.Store.Flush()
 	return durable

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -36,7 +37,7 @@ func (r *rig) peekAtDisk(id base.NodeID) (saved, releasedAt uint64) {
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
 	h := &Host{Config: Config{Store: db, Open: openNotebook}}
-	rep := h.open(firstRange, decodeRecord(db.NewBuffer().Get(partKey(firstRange, 0))))
+	rep := h.open(firstRange, record.Decode(db.NewBuffer().Get(record.PartKey(firstRange, 0))))
 	r.check(db.Close())
 	return rep.saved, rep.releasedAt
 }
@@ -72,7 +73,7 @@ func TestHistoryWithNoRoomWaitsInMemoryWhileWritesAndReleasesGoOn(t *testing.T) 
 		r.awaitValue(3, "k", "123")
 		r.host(3).Checkpoint()
 		must.Equal(t, "once it has replayed the log", scanHistory(r.host(3)), "b")
-		must.Equal(t, "the mark is gone", rep.buffer.Get(releasedKey(firstRange)) == nil, true)
+		must.Equal(t, "the mark is gone", rep.buffer.Get(record.ReleasedKey(firstRange)) == nil, true)
 
 		r.host(1).Store.SetHistoryLimit(1 << 20)
 		r.host(1).Checkpoint()

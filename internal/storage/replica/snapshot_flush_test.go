@@ -7,6 +7,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -32,7 +34,7 @@ func TestANewReplicaCostsNoFlushAndOutlastsACrash(t *testing.T) {
 func TestASplitThatDroppedAHalfIsNotReplayedOverItsSnapshot(t *testing.T) {
 	withLogOf(t, 64<<20, 1, 1, func(t *testing.T, r *rig) {
 		h := r.host(1)
-		h.bury(secondRange, h.Replica(firstRange).ID())
+		h.disk().WriteTombstone(secondRange, h.Replica(firstRange).ID())
 		h.Checkpoint()
 		r.write("b", "x old", "split m")
 
@@ -40,15 +42,15 @@ func TestASplitThatDroppedAHalfIsNotReplayedOverItsSnapshot(t *testing.T) {
 		id := base.NewReplicaID(generation, 1)
 		d := base.Descriptor{ID: secondRange, Span: base.Span{Start: "m", End: "z"}, Generation: generation, Replicas: []base.Replica{{ID: id}}}
 		var body bytes.Buffer
-		rec := record{id, raftlog.Position{Index: 9, Term: 9}, statemachine.Encode(nil, &d)}
-		r.check(snapshot{descriptor: d, record: rec}.writeTo(&body))
+		rec := record.Record{ID: id, Applied: raftlog.Position{Index: 9, Term: 9}, State: statemachine.Encode(nil, &d)}
+		r.check(snapshot.Snapshot{Descriptor: d, Record: rec}.Encode(&body))
 		r.check(h.receiveSnapshot(&body))
 
 		durable := h.Store.DurableView()
 		defer durable.Close()
 		var index uint64
-		durable.Scan(partKey(firstRange, 0), partKey(firstRange, 0)+"\x00", func(_, value []byte) bool {
-			index = decodeRecord(value).applied.Index
+		durable.Scan(record.PartKey(firstRange, 0), record.PartKey(firstRange, 0)+"\x00", func(_, value []byte) bool {
+			index = record.Decode(value).Applied.Index
 			return false
 		})
 		must.Equal(t, "the entry after which a replay would begin", index, h.Replica(firstRange).Progress())

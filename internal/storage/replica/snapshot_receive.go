@@ -1,33 +1,28 @@
 package replica
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/store"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
-
-// maxSnapshotField allows for a state with many large prepared transactions.
-const maxSnapshotField = 1 << 30
 
 // ServeSnapshot takes a snapshot from a peer.
 func (h *Host) ServeSnapshot(w http.ResponseWriter, req *http.Request) {
 	control := http.NewResponseController(w)
 	err := h.receiveSnapshot(base.ReaderFunc(func(p []byte) (int, error) {
-		if err := control.SetReadDeadline(time.Now().Add(snapshotStall)); err != nil {
+		if err := control.SetReadDeadline(time.Now().Add(snapshot.StallTime)); err != nil {
 			return 0, err
 		}
 		return req.Body.Read(p)
@@ -51,19 +46,14 @@ func (h *Host) receiveSnapshot(body io.Reader) error {
 
 func (h *Host) importSnapshot(body io.Reader) error {
 	pace := func(context.Context, int) error { return nil } // until the header has said what the snapshot is for
-	in := fieldReader{Reader: bufio.NewReaderSize(base.ReaderFunc(func(p []byte) (int, error) {
+	in, err := snapshot.Open(base.ReaderFunc(func(p []byte) (int, error) {
 		n, err := body.Read(p)
 		return n, cmp.Or(err, pace(h.ctx, n))
-	}), snapshotSlice)}
-	descriptor, encoded := in.next(nil), in.next(nil)
-	if in.err != nil || len(encoded) < recordHeaderLen {
-		return errors.Join(errors.New("the snapshot has no header"), in.err)
-	}
-	var d base.Descriptor
-	if _, err := d.UnmarshalMsg(descriptor); err != nil {
+	}))
+	if err != nil {
 		return err
 	}
-	rec := decodeRecord(encoded)
+	d, rec := in.Descriptor, in.Record
 	if err := h.admit(d, rec); err != nil {
 		return err
 	}
@@ -71,23 +61,14 @@ func (h *Host) importSnapshot(body io.Reader) error {
 		return errors.New("the disk is full")
 	}
 
-	pace, end := h.paceOf(d, rec.id, false)
+	pace, end := h.paceOf(d, rec.ID, false)
 	defer end()
 	files := h.Store.NewImport()
 	defer files.Discard()
-	var key, value []byte
-	var stint wait.Stint
-	for key = in.next(key); len(key) > 0; key = in.next(key) {
-		stint.GiveWayIfOver()
-		value = in.next(value)
-		if err := errors.Join(in.err, files.Set(key, value)); err != nil {
-			return err
-		}
+	if err := in.CopyTo(files.Set); err != nil {
+		return err
 	}
-	if in.err != nil {
-		return in.err
-	}
-	if err := finishWith(files, d.ID, rec); err != nil {
+	if err := record.FinishImport(files, d.ID, rec); err != nil {
 		return err
 	}
 	if !files.Admit() { // the history of the replica that it replaces may be what is in the way
@@ -112,21 +93,21 @@ func (h *Host) hasVacancy(q *raftpb.Message) bool {
 }
 
 // admit says whether this node can take on a replica's state.
-func (h *Host) admit(d base.Descriptor, rec record) error {
-	if rec.id.Node() != h.Node {
-		return fmt.Errorf("this is node %d, not %d", h.Node, rec.id.Node())
+func (h *Host) admit(d base.Descriptor, rec record.Record) error {
+	if rec.ID.Node() != h.Node {
+		return fmt.Errorf("this is node %d, not %d", h.Node, rec.ID.Node())
 	}
 	if h.overlapsOther(d) {
 		return errors.New("it overlaps a replica that has yet to split or be removed")
 	}
-	if h.wasRemoved(d.ID, rec.id) {
+	if h.disk().WasRemoved(d.ID, rec.ID) {
 		return errors.New("that replica has been removed")
 	}
 	old := h.Replica(d.ID)
 	switch {
-	case old != nil && old.id == rec.id && old.reaches(rec.applied):
+	case old != nil && old.id == rec.ID && old.reaches(rec.Applied):
 		return errHasIt
-	case old != nil && old.id > rec.id || !h.logReaches(d.ID, rec):
+	case old != nil && old.id > rec.ID || !h.disk().LogReaches(d.ID, rec):
 		return errors.New("the replica here is further on")
 	}
 	return nil
@@ -145,7 +126,7 @@ func (r *Replica) reaches(p raftlog.Position) bool {
 
 // install replaces whatever this node has of a range. If the node crashes halfway, the replica
 // is missing, but its log and its vote are not, and the leader sends another snapshot.
-func (h *Host) install(d base.Descriptor, rec record, files *store.Import) error {
+func (h *Host) install(d base.Descriptor, rec record.Record, files *store.Import) error {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
 	if err := h.makeWay(d, rec); err != nil {
@@ -158,7 +139,7 @@ func (h *Host) install(d base.Descriptor, rec record, files *store.Import) error
 }
 
 // makeWay erases whatever this node has of a range, if a snapshot may replace that. The caller holds h.lifecycle.
-func (h *Host) makeWay(d base.Descriptor, rec record) error {
+func (h *Host) makeWay(d base.Descriptor, rec record.Record) error {
 	if err := h.admit(d, rec); err != nil {
 		return err
 	}
@@ -174,28 +155,4 @@ func (h *Host) makeWay(d base.Descriptor, rec record) error {
 	}
 	old.erase()
 	return h.admit(d, rec) // it went on applying until it halted, so it may have split or overtaken the snapshot
-}
-
-// fieldReader reads the fields of a snapshot. After an error, they are all empty.
-type fieldReader struct {
-	*bufio.Reader
-	err error
-}
-
-func (r *fieldReader) next(reuse []byte) []byte {
-	var size uint64
-	if r.err == nil {
-		size, r.err = binary.ReadUvarint(r)
-	}
-	if r.err == nil && size > maxSnapshotField {
-		r.err = fmt.Errorf("a field of %d bytes", size)
-	}
-	if r.err != nil {
-		return nil
-	}
-	field := slices.Grow(reuse[:0], int(size))[:size]
-	if _, r.err = io.ReadFull(r, field); r.err != nil {
-		return nil
-	}
-	return field
 }

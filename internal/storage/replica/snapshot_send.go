@@ -1,14 +1,10 @@
 package replica
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,20 +14,15 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// A snapshot is a replica's whole state, for one that the log cannot bring up to date.
-// It is a stream of fields, each preceded by its length as a uvarint:
-//
-//	the descriptor, the addressee's record, (key, value)*, an empty field
 const (
-	snapshotSlice = 64 << 10
-	// snapshotStall is how long either end waits for the other to make any progress.
-	snapshotStall = 15 * time.Second
 	// splitGrace is how long a missing member gets to create itself by applying a split.
 	splitGrace = time.Second
 	// noticeTime is how long a member counts as missing after its node has said so. It outlasts the pause between a candidate's tries.
@@ -107,7 +98,7 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
 		}
-		if uncopyable && wait.For(h.ctx, snapshotStall) == nil { // no sooner, since the next leader may hand it back
+		if uncopyable && wait.For(h.ctx, snapshot.StallTime) == nil { // no sooner, since the next leader may hand it back
 			h.steps.Push(g.passToAnyVoter)
 		}
 		h.steps.Push(func() {
@@ -143,7 +134,7 @@ func (g *group) shipInTurn(patience context.Context, to base.ReplicaID) (index u
 		if index, err = g.confirmNeed(to); err != nil || g.delegate(to, index) {
 			return index, err
 		}
-		defer g.host.undertake()()
+		defer g.host.sent.repairs.Begin(g.host.now())()
 	}
 	release, err := g.takeSlot(patience, to.Node())
 	if err != nil {
@@ -182,18 +173,18 @@ func (r *Replica) isVacant(member base.ReplicaID) bool {
 
 // ship sends the replica's present state, and returns the index that the addressee has then reached.
 func (r *Replica) ship(to base.ReplicaID, pace func(ctx context.Context, bytes int) error) (uint64, error) {
-	return r.read(0, pace, func(ctx context.Context, s snapshot, paced func(io.Writer) io.Writer) error {
-		if member, _ := s.descriptor.On(to.Node()); member.ID != to && !isObserver(to) {
+	return r.read(0, pace, func(ctx context.Context, s snapshot.Snapshot, paced func(io.Writer) io.Writer) error {
+		if member, _ := s.Descriptor.On(to.Node()); member.ID != to && !isObserver(to) {
 			return errChanged
 		}
-		s.record.id = to
+		s.Record.ID = to
 		body, sink := io.Pipe()
 		posted := make(chan error, 1)
 		go func() {
 			posted <- r.host.Network.Post(ctx, to.Node(), body)
 			body.Close()
 		}()
-		written := s.writeTo(paced(sink))
+		written := s.Encode(paced(sink))
 		sink.CloseWithError(written)
 		if err := <-posted; err != nil { // an addressee that has the state already does not read to the end
 			return errors.Join(err, written)
@@ -207,8 +198,8 @@ func (r *Replica) TryCopy(without base.NodeID) error {
 	if !r.Leads() {
 		return ErrNotLeader
 	}
-	_, err := r.read(without, r.host.Network.Pace, func(_ context.Context, s snapshot, paced func(io.Writer) io.Writer) error {
-		return s.writeTo(paced(io.Discard))
+	_, err := r.read(without, r.host.Network.Pace, func(_ context.Context, s snapshot.Snapshot, paced func(io.Writer) io.Writer) error {
+		return s.Encode(paced(io.Discard))
 	})
 	return err
 }
@@ -217,7 +208,7 @@ func (r *Replica) TryCopy(without base.NodeID) error {
 //
 // A damaged node holds a goroutine that meets a bad block where it cannot do without it. So another one does the work,
 // and is left behind if it stalls. It may keep a view of the store, so the replica starts no further snapshot unless that one ends.
-func (r *Replica) read(without base.NodeID, pace func(context.Context, int) error, use func(context.Context, snapshot, func(io.Writer) io.Writer) error) (uint64, error) {
+func (r *Replica) read(without base.NodeID, pace func(context.Context, int) error, use func(context.Context, snapshot.Snapshot, func(io.Writer) io.Writer) error) (uint64, error) {
 	if r.heldSnapshots.Load() > 0 {
 		return 0, errHeld
 	}
@@ -226,7 +217,7 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 	defer cancel()
 	held := make(chan struct{})
 	leaveBehind := sync.OnceFunc(func() { close(held) })
-	watchdog := time.AfterFunc(snapshotStall, func() {
+	watchdog := time.AfterFunc(snapshot.StallTime, func() {
 		if cancel(); h.Damaged {
 			h.steps.Push(r.passToAnyVoter)
 			leaveBehind()
@@ -237,7 +228,7 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 		return base.WriterFunc(func(p []byte) (int, error) {
 			watchdog.Stop()
 			err := pace(ctx, len(p))
-			if watchdog.Reset(snapshotStall); err != nil {
+			if watchdog.Reset(snapshot.StallTime); err != nil {
 				return 0, err
 			}
 			return w.Write(p)
@@ -246,8 +237,8 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 
 	var index uint64
 	var err error
-	try := func(s snapshot) error {
-		index = s.record.applied.Index
+	try := func(s snapshot.Snapshot) error {
+		index = s.Record.Applied.Index
 		return use(ctx, s, paced)
 	}
 	ended := make(chan struct{})
@@ -271,8 +262,8 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 	}
 }
 
-func (r *Replica) readOwn(use func(snapshot) error) error {
-	var s snapshot
+func (r *Replica) readOwn(use func(snapshot.Snapshot) error) error {
+	var s snapshot.Snapshot
 	var view *store.View
 	r.Inspect(func(statemachine.Machine) {
 		r.host.Store.Lighten()
@@ -286,39 +277,36 @@ func (r *Replica) readOwn(use func(snapshot) error) error {
 }
 
 // capture returns the replica's state, and the view that it reads from. There is none unless the replica is whole. The caller holds r.mu.
-func (r *Replica) capture() (snapshot, *store.View) {
+func (r *Replica) capture() (snapshot.Snapshot, *store.View) {
 	if !r.whole() {
-		return snapshot{}, nil
+		return snapshot.Snapshot{}, nil
 	}
 	r.save()
 	m, view := r.machine, r.host.Store.View()
-	return snapshot{m.Descriptor(), record{r.id, r.applied, m.AppendState(nil)}, m.Intervals(), view.ScanAsFarAsItCan}, view
+	return snapshot.Snapshot{Descriptor: m.Descriptor(), Record: record.Record{ID: r.id, Applied: r.applied, State: m.AppendState(nil)}, Intervals: m.Intervals(), Scan: view.ScanAsFarAsItCan}, view
 }
 
-type snapshot struct {
-	descriptor base.Descriptor
-	record     record
-	intervals  []statemachine.Interval
-	scan       func(start, end string, yield func(key, value []byte) bool) error
+// takeSlot waits for a snapshot's turn. Once patience has ended, it waits only for other snapshots that writes wait for.
+func (g *group) takeSlot(patience context.Context, to base.NodeID) (release func(), err error) {
+	h := g.host
+	if g.rangeID == base.MetaRange {
+		return h.metaSlots.Take(h.ctx, to)
+	}
+	if release, err = h.sendSlots.Take(patience, to); err != nil {
+		return h.urgentSlots.Take(h.ctx, to)
+	}
+	return release, nil
 }
 
-func (s snapshot) writeTo(sink io.Writer) error {
-	w := bufio.NewWriterSize(sink, snapshotSlice)
-	var stint wait.Stint
-	field := func(b []byte) error { // the writer's errors are sticky, so the last tells all
-		stint.GiveWayIfOver()
-		_, _ = w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(b))))
-		_, err := w.Write(b)
-		return err
-	}
-	if err := errors.Join(field(statemachine.Encode(nil, &s.descriptor)), field(s.record.encode()), w.Flush()); err != nil {
-		return err
-	}
-	slices.SortFunc(s.intervals, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
-	for _, in := range s.intervals {
-		if err := s.scan(in.Start, in.End, func(key, value []byte) bool { return field(key) == nil && field(value) == nil }); err != nil {
-			return err
+// hurrySnapshots ends the patience of the snapshots that the range's writes have come to wait for.
+func (g *group) hurrySnapshots() {
+	for to, s := range g.snapshots {
+		if s.hurry == nil {
+			continue
+		}
+		if member, _ := g.Descriptor().On(to.Node()); member.ID == to && (g.survives() || !member.Learner && g.lacksMajorityWithout(to)) {
+			s.hurry()
+			s.hurry = nil
 		}
 	}
-	return errors.Join(field(nil), w.Flush())
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -37,16 +38,15 @@ func (r *rig) awaitWhole(leader *Replica, snapshots int) {
 	must.Equal(r.t, "snapshots installed", r.installed, snapshots)
 }
 
-func (s *slots) inUse() int { return len(s.all) }
-
 // takeSlots keeps a host's snapshots waiting until the result is called.
 func takeSlots(h *Host) (release func()) {
-	for range snapshotSlots {
-		h.sendSlots.all <- struct{}{}
+	var releases []func()
+	for i := range base.NodeID(snapshot.MaxSlots) {
+		releases = append(releases, must.Get(h.sendSlots.Take(context.Background(), 100+i)))
 	}
 	return func() {
-		for range snapshotSlots {
-			<-h.sendSlots.all
+		for _, release := range releases {
+			release()
 		}
 	}
 }
@@ -72,30 +72,13 @@ func TestSnapshotsForASlowNodeLeaveASlotForAnother(t *testing.T) {
 		leader, h := r.leader("b", 1), r.host(1)
 		r.crash(3)
 		r.outrun(leader, "b")
-		for range 3 * snapshotSlots {
-			go func() { _, _ = h.sendSlots.take(t.Context(), slow) }() // none of these ever ends
+		for range 3 * snapshot.MaxSlots {
+			go func() { _, _ = h.sendSlots.Take(t.Context(), slow) }() // none of these ever ends
 		}
 		synctest.Wait()
 		r.start(3)
 		r.awaitWhole(leader, 1)
-		must.Equal(t, "the slots in use", h.sendSlots.inUse(), slotsPerNode)
-	})
-}
-
-func TestASnapshotThatLeavesItsLineKeepsNoPlaceThere(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := &Host{sendSlots: newSlots()}
-		release := takeSlots(h)
-		for range 2 * slotsPerNode {
-			patience, cancel := context.WithTimeout(t.Context(), time.Second)
-			_, err := h.sendSlots.take(patience, 2)
-			cancel()
-			must.Equal(t, "the end of the wait", err, context.DeadlineExceeded)
-		}
-		release()
-		for range slotsPerNode {
-			must.Get(h.sendSlots.take(t.Context(), 2))
-		}
+		must.Equal(t, "the slots in use", h.sendSlots.InUse(), snapshot.MaxSlotsPerNode)
 	})
 }
 
@@ -132,9 +115,9 @@ func TestASnapshotThatMeetsABadBlockGivesUpItsSlotAndIsNotRepeated(t *testing.T)
 				continue
 			}
 		}()
-		time.Sleep(5 * snapshotStall)
+		time.Sleep(5 * snapshot.StallTime)
 		synctest.Wait()
-		must.Equal(t, "the slots in use", h.sendSlots.inUse()+h.urgentSlots.inUse(), 0)
+		must.Equal(t, "the slots in use", h.sendSlots.InUse()+h.urgentSlots.InUse(), 0)
 		must.Equal(t, "the snapshots begun", tries.Load(), 1)
 		release() // as if only the network had stalled
 		r.awaitValue(2, "k", "1")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 )
 
 // While a range has a member that is down or demoted, every other member spills the entries that its log drops, since any of them may come to lead.
@@ -71,7 +72,7 @@ func (h *Host) reviewSpill() {
 }
 
 // spillBefore comes before the log is cut by some bytes.
-func (h *Host) spillBefore(cutBytes int64, durable indexes) {
+func (h *Host) spillBefore(cutBytes int64, durable record.Indexes) {
 	h.reviewSpill()
 	through := maps.Clone(durable)
 	maps.DeleteFunc(through, func(id base.RangeID, _ uint64) bool { return !h.spills(id) })

@@ -33,7 +33,7 @@ func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statem
 
 // savedIntervals yields the parts of the store that the saved states own, whether or not their replicas run.
 func (h *Host) savedIntervals(yield func(statemachine.Interval) bool) {
-	for id, rec := range h.records(0, math.MaxUint64) {
+	for id, rec := range h.disk().Records(0, math.MaxUint64) {
 		for _, in := range h.open(id, rec).machine.Intervals() {
 			if !yield(in) {
 				return

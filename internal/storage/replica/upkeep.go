@@ -12,19 +12,15 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 )
-
-// indexes has a place in the log for each range.
-type indexes map[base.RangeID]uint64
-
-func (x indexes) of(id base.RangeID) uint64 { return x[id] }
 
 // upkeep saves replicas, and keeps the log short. It sheds one segment at a time, behind the flushes that the
 // store makes anyway. Only if the log outgrows that does it force a flush and cut much, which live traffic notices.
 func (h *Host) upkeep() {
 	ticker := time.NewTicker(saveEvery / 10)
 	defer ticker.Stop()
-	var flushing, durable indexes // the latter is nil while it is of no use
+	var flushing, durable record.Indexes // the latter is nil while it is of no use
 	flushed := func() bool { return true }
 	for grown := h.writer.grown; ; {
 		select {
@@ -48,10 +44,10 @@ func (h *Host) upkeep() {
 
 func (h *Host) logIsLong() bool { return h.Log.Size() > 2*h.LogBytes }
 
-func (h *Host) shedLog(durable indexes) bool {
+func (h *Host) shedLog(durable record.Indexes) bool {
 	h.spillBefore(1, durable)
-	spent := durable.without(h.holds(durable))
-	return h.cutLog(func() error { return h.Log.Shed(spent.of) })
+	spent := shortOf(durable, h.holds(durable))
+	return h.cutLog(func() error { return h.Log.Shed(spent.Of) })
 }
 
 // trimLog keeps what members still need. If that is so much that the log cannot be cut, it gives up those furthest behind.
@@ -60,8 +56,8 @@ func (h *Host) trimLog() bool {
 	excess := h.Log.Size() - h.LogBytes
 	h.spillBefore(excess, durable)
 	for holds := h.holds(durable); ; holds = holds[:len(holds)/2] {
-		spent := durable.without(holds)
-		if shorter := h.cutLog(func() error { return h.Log.Trim(h.Log.Size()-excess, spent.of) }); shorter || len(holds) == 0 {
+		spent := shortOf(durable, holds)
+		if shorter := h.cutLog(func() error { return h.Log.Trim(h.Log.Size()-excess, spent.Of) }); shorter || len(holds) == 0 {
 			return shorter
 		}
 	}
@@ -76,7 +72,7 @@ type logHold struct {
 }
 
 // holds returns those that begin before what is durable, the smallest first.
-func (h *Host) holds(durable indexes) []logHold {
+func (h *Host) holds(durable record.Indexes) []logHold {
 	var holds []logHold
 	err := h.inRaft(func() {
 		for id, g := range h.raft.groups {
@@ -95,8 +91,8 @@ func (h *Host) holds(durable indexes) []logHold {
 	return holds
 }
 
-// without returns indexes that stop short of some holds.
-func (x indexes) without(holds []logHold) indexes {
+// shortOf returns indexes that stop short of some holds.
+func shortOf(x record.Indexes, holds []logHold) record.Indexes {
 	short := maps.Clone(x)
 	for _, hold := range holds {
 		short[hold.rangeID] = hold.after

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -22,8 +23,6 @@ const (
 	deputyWait = 500 * time.Millisecond
 	// deputyCheck is how often the leader asks whether the follower is still at work.
 	deputyCheck = 2 * time.Second
-	// After latelyTime without a snapshot for a repair, a node forgets how many it has sent.
-	latelyTime = time.Minute
 )
 
 var errNoDeputy = errors.New("the leader is better placed to send it")
@@ -56,41 +55,22 @@ type Copy struct {
 	Sending bool
 }
 
-// rank orders the nodes that could send a snapshot: by those that they are sending or about to, and then by those that they have sent lately.
-func (h *Host) rank() uint64 {
-	s := &h.shipments
-	if h.now()-time.Duration(s.lastAt.Load()) > latelyTime {
-		s.lately.Store(0)
-	}
-	return uint64(s.open.Load())<<32 | uint64(s.lately.Load())
-}
-
-// shipments counts the snapshots that a node sends.
-type shipments struct {
-	open, lately atomic.Int32 // of those for repairs
-	lastAt       atomic.Int64 // on the host's clock
-	deputised    sync.Map     // the ranges whose snapshots it is sending for their leaders
-	bytes        atomic.Uint64
+// sentSnapshots counts the snapshots that a node sends to members.
+type sentSnapshots struct {
+	repairs   snapshot.Load
+	delegated sync.Map // the ranges whose snapshots it is sending for their leaders
+	bytes     atomic.Uint64
 }
 
 // SnapshotBytes returns how much the host has sent in snapshots for members.
-func (h *Host) SnapshotBytes() uint64 { return h.shipments.bytes.Load() }
-
-// undertake counts a snapshot for a repair, until the result is called.
-func (h *Host) undertake() (end func()) {
-	s := &h.shipments
-	s.open.Add(1)
-	s.lately.Add(1)
-	s.lastAt.Store(int64(h.now()))
-	return func() { s.open.Add(-1) }
-}
+func (h *Host) SnapshotBytes() uint64 { return h.sent.bytes.Load() }
 
 // shipToMember is [Replica.ship] at the pace that the snapshot's purpose allows.
 func (r *Replica) shipToMember(to base.ReplicaID) (uint64, error) {
 	pace, end := r.host.paceOf(r.Descriptor(), to, true)
 	defer end()
 	return r.ship(to, func(ctx context.Context, bytes int) error {
-		r.host.shipments.bytes.Add(uint64(bytes))
+		r.host.sent.bytes.Add(uint64(bytes))
 		return pace(ctx, bytes)
 	})
 }
@@ -103,7 +83,7 @@ func (r *Replica) delegate(to base.ReplicaID, index uint64) bool {
 		return false
 	}
 	deputy := deputies[rand.IntN(len(deputies))]
-	question := &raftpb.Message{From: uint64(deputy), To: uint64(to), Index: index, Commit: h.rank()}
+	question := &raftpb.Message{From: uint64(deputy), To: uint64(to), Index: index, Commit: h.sent.repairs.Rank(h.now())}
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	h.running.Go(func() {
@@ -125,15 +105,15 @@ func (r *Replica) isStillSending(deputy base.ReplicaID) bool {
 // deputise sends a snapshot in the leader's place. Given no addressee, it only fails unless it is doing so.
 func (h *Host) deputise(id base.RangeID, q *raftpb.Message) error {
 	r, to := h.Replica(id), base.ReplicaID(q.To)
-	if _, sending := h.shipments.deputised.Load(id); sending && to == 0 {
+	if _, sending := h.sent.delegated.Load(id); sending && to == 0 {
 		return nil
 	}
-	if r == nil || to == 0 || r.id != base.ReplicaID(q.From) || h.leaving.Load() || h.rank() >= q.Commit {
+	if r == nil || to == 0 || r.id != base.ReplicaID(q.From) || h.leaving.Load() || h.sent.repairs.Rank(h.now()) >= q.Commit {
 		return errNoDeputy
 	}
-	defer h.undertake()()
-	h.shipments.deputised.Store(id, nil)
-	defer h.shipments.deputised.Delete(id)
+	defer h.sent.repairs.Begin(h.now())()
+	h.sent.delegated.Store(id, nil)
+	defer h.sent.delegated.Delete(id)
 	ctx, cancel := context.WithTimeout(h.ctx, deputyWait)
 	defer cancel()
 	for r.Progress() < q.Index {
@@ -141,7 +121,7 @@ func (h *Host) deputise(id base.RangeID, q *raftpb.Message) error {
 			return errNoDeputy
 		}
 	}
-	release, err := h.sendSlots.take(ctx, to.Node())
+	release, err := h.sendSlots.Take(ctx, to.Node())
 	if err != nil {
 		return errNoDeputy
 	}
