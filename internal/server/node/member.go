@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
+	"github.com/quarrytide/tidemark/internal/server/node/raftnet"
 	"github.com/quarrytide/tidemark/internal/server/node/rows"
 	"github.com/quarrytide/tidemark/internal/server/node/split"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
@@ -51,7 +52,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		return nil, err
 	}
 	m := &member{syncs: monitoring.NewSyncs(n.metrics)}
-	nudged := make(chan struct{}, 1)
+	network, nudged := raftnet.New(n.book, n.governor), make(chan struct{}, 1)
 	var peers []base.NodeID
 	for _, other := range meta.StorageNode.Among(id.Members) {
 		if other.ID != id.Node && !other.Lost {
@@ -59,10 +60,10 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		}
 	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network{n}, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: n.paceCopy,
+		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    n.commandGate(),
 		Restart: func() { n.restartIf(true, true) },
@@ -96,8 +97,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	n.member.Store(m)
 	n.passWordOn()
-	n.transport.BulkMux().HandleFunc("POST "+snapshotPath, m.host.ServeSnapshot)
-	n.transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(m.host.Receive))
+	network.ServeBulk(m.host)
 	n.registerMetrics(m)
 
 	go n.meta.Lead(n.life, control.Config{
@@ -114,7 +114,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	go n.watchFootprint()
 	go n.callAbsent()
-	go n.keepTunnels(m)
+	go network.KeepTunnels(n.life, m.host)
 	go n.watch()
 	go n.inquire(m)
 	m.keeper.Start(n.life)

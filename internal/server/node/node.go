@@ -107,7 +107,6 @@ type Node struct {
 	mapSeen   atomic.Uint64 // a [meta.MapVersion]
 	clock     *clustertime.Clock
 	leases    *clustertime.Leases
-	bigFrames bigFrames
 	governor  *governor.Governor
 	footprint atomic.Pointer[governor.Footprint]
 

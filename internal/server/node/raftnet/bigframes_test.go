@@ -1,4 +1,4 @@
-package node
+package raftnet
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnOldEntryThatIsTooLargeForALiveConnectionStillArrives(t *testing.T) {
-	var nodes []*Node
+	var nodes []*Network
 	var members []meta.Node
 	for id := range base.NodeID(2) {
 		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
@@ -22,14 +22,14 @@ func TestAnOldEntryThatIsTooLargeForALiveConnectionStillArrives(t *testing.T) {
 		defer links.Close()
 		links.Identify(transport.Identity{Cluster: "c", Node: id + 1}, nil)
 		links.Listen(l)
-		nodes, members = append(nodes, &Node{transport: links, book: route.NewBook(links)}), append(members, meta.Node{ID: id + 1, Addr: l.Addr().String()})
+		nodes, members = append(nodes, New(route.NewBook(links), nil)), append(members, meta.Node{ID: id + 1, Addr: l.Addr().String()})
 	}
 	nodes[0].book.Learn(members)
 	arrived := make(chan []byte, 1)
-	nodes[1].transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(func(frame []byte) { arrived <- frame }))
+	nodes[1].book.Transport.BulkMux().Handle("POST "+bigFramePath, serveBigFrames(func(frame []byte) { arrived <- frame }))
 
 	frame := bytes.Repeat([]byte("x"), transport.MaxBody+1)
-	must.Equal(t, "it is sent", network{nodes[0]}.Send(2, transport.Heavy, frame), true)
+	must.Equal(t, "it is sent", nodes[0].Send(2, transport.Heavy, frame), true)
 	select {
 	case got := <-arrived:
 		must.Equal(t, "it arrives whole", bytes.Equal(got, frame), true)
