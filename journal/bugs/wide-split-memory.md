@@ -10,7 +10,7 @@ There were two more causes behind that one. A starting node read the states of a
 **Fix.** A node keeps one compiled table for each definition, under its hash, with a weak pointer, so a deleted table's goes with its last range. The cache first lived in `ranges`, where the test of layers refused it for importing `runtime`, so the node passes it in.
 Replicas are opened one at a time as the store is scanned. A split by request is refused with 413, before anything is proposed, if it would give the storage nodes more than 100,000 replicas each, or 12,500 at the least memory limit.
 
-**Test.** `node.TestATablesRangesShareItsDefinition` and `split.TestASplitIsRefusedIfTheNodesCouldNotHoldItsRanges`. With a limit of 512 MiB, 2,500 splits peaked at 281 MiB, and at 306 MiB after a restart.
+**Test.** `machines.TestATablesRangesShareItsDefinition` and `split.TestASplitIsRefusedIfTheNodesCouldNotHoldItsRanges`. With a limit of 512 MiB, 2,500 splits peaked at 281 MiB, and at 306 MiB after a restart.
 With names of 255 bytes, 3,000 splits peaked at 399 MiB, and at 372 MiB after a restart.
 
 **Cost.** The format is unchanged, so each range's saved state still has the definition. With the longest names that is 450 KB for every save, and the 3,000 splits took a minute on a crowded machine.

@@ -13,15 +13,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
+	"github.com/quarrytide/tidemark/internal/server/node/machines"
 	"github.com/quarrytide/tidemark/internal/server/node/raftnet"
 	"github.com/quarrytide/tidemark/internal/server/node/rows"
 	"github.com/quarrytide/tidemark/internal/server/node/split"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -63,9 +62,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: openMachine, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
+		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
-		Gate:    n.commandGate(),
+		Gate:    machines.Gate(n.Release, n.transport.Version),
 		Restart: func() { n.restartIf(true, true) },
 		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
 	})
@@ -119,13 +118,6 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.inquire(m)
 	m.keeper.Start(n.life)
 	return m, nil
-}
-
-func openMachine(id base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
-	if id == base.MetaRange {
-		return meta.Open(state, s)
-	}
-	return ranges.OpenSharing(state, s, shareTable)
 }
 
 // memberID returns the node's id, or zero until its replicas have started.

@@ -2,12 +2,9 @@ package node
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // Version returns the version at which this node runs. It may use whatever is new in that version, and nothing later.
@@ -30,29 +27,5 @@ func (n *Node) saveVersion(to base.Version) error {
 func (n *Node) followVersion(view *meta.View) {
 	if err := n.transport.Raise(view.ClusterVersion); err != nil {
 		n.Logger.Error("this node cannot take the cluster's version", "error", err) // the next heartbeat tries again
-	}
-}
-
-// commandGate returns a check that refuses any command which has something later than this node's version.
-// It catches a proposer that forgot to ask, and costs nothing once an upgrade is finished.
-func (n *Node) commandGate() func(base.RangeID, []byte) error {
-	type checks struct{ meta, ranges func([]byte) error }
-	at := map[base.Version]checks{}
-	for v := base.OldestVersion; v < n.Release; v++ {
-		at[v] = checks{statemachine.DecoderAt[*meta.Command](v).Check, statemachine.DecoderAt[*ranges.Command](v).Check}
-	}
-	return func(id base.RangeID, command []byte) error {
-		version := n.Version()
-		if version == n.Release || len(command) == 0 {
-			return nil
-		}
-		check := at[version].ranges
-		if id == base.MetaRange {
-			check = at[version].meta
-		}
-		if err := check(command); err != nil {
-			return fmt.Errorf("the cluster is at version %d until 'tidemark upgrade finish' is run, and there %w", version, err)
-		}
-		return nil
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package machines
 
 import (
 	"crypto/sha256"

@@ -1,4 +1,4 @@
-package node
+package machines
 
 import (
 	"fmt"
@@ -27,7 +27,7 @@ func TestATablesRangesShareItsDefinition(t *testing.T) {
 	}
 	open := func() (statemachine.Machine, []byte) {
 		state := ranges.EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, wide, 1<<20)
-		return must.Get(openMachine(2, state, nil)), state
+		return must.Get(Open(2, state, nil)), state
 	}
 	machines, before := make([]statemachine.Machine, count), liveBytes()
 	for i := range machines {
