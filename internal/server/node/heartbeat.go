@@ -79,7 +79,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: !n.directory.IsCurrentAt(sent),
 	}
-	hb.Footprint, hb.Outages, hb.Unconfirmed = n.reportedFootprint(), m.router.Outages.Hash(), m.host.Unconfirmed()
+	hb.Footprint, hb.Outages, hb.Unconfirmed = m.footprint.Report(), m.router.Outages.Hash(), m.host.Unconfirmed()
 	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.leases.Report(sent)
 	old := n.directory.Last()
 	if old != nil {

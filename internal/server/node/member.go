@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
+	"github.com/quarrytide/tidemark/internal/server/node/footprint"
 	"github.com/quarrytide/tidemark/internal/server/node/machines"
 	"github.com/quarrytide/tidemark/internal/server/node/raftnet"
 	"github.com/quarrytide/tidemark/internal/server/node/rows"
@@ -36,6 +37,7 @@ type member struct {
 	ingest      *ingest.Service
 	scrubber    *scrub.Scrubber
 	syncs       *monitoring.Syncs
+	footprint   *footprint.Watcher
 	rows        *rows.Service
 	splitter    *split.Splitter
 	link        *txnlink.Link
@@ -90,6 +92,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Link: m.link, Coordinator: m.coordinator, Writes: m.writes, Governor: n.governor, Feed: m.feed,
 	})
 	m.splitter = split.New(split.Config{Cluster: m.link, Ranges: &n.ranges, Meta: n.meta, Directory: n.directory, Memory: n.Memory.Scale})
+	m.footprint = footprint.New(footprint.Config{Role: n.folder.Role(), Dir: n.Dir, Machine: n.Cores, Governor: n.governor})
 	m.ingest = n.startIngest(m)
 	if err := n.bootstrapMeta(m); err != nil {
 		return nil, err
@@ -111,7 +114,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	if n.damaged.Load() {
 		go n.cure(m)
 	}
-	go n.watchFootprint()
+	go m.footprint.Run(n.life)
 	go n.callAbsent()
 	go network.KeepTunnels(n.life, m.host)
 	go n.watch()

@@ -108,7 +108,6 @@ type Node struct {
 	clock     *clustertime.Clock
 	leases    *clustertime.Leases
 	governor  *governor.Governor
-	footprint atomic.Pointer[governor.Footprint]
 
 	callers  callers
 	word     word
