@@ -8,6 +8,6 @@
 
 **Fix.** A process answers whether the number is its own. If it is not, the caller drops the connection, and so looks the name up again.
 
-**Test.** `node.TestACallBackReachesANodeOnceItsNameLeadsToIt`.
+**Test.** `peers.TestACallBackReachesANodeOnceItsNameLeadsToIt`.
 
 **Cost.** While a twin waits, its peers make up to ten connections a second to its original.

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -19,8 +21,9 @@ import (
 const firstRetireTime = 3 * time.Second
 
 var (
-	errGivenUp  = fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged)
-	errOutgrown = fmt.Errorf("%w: it is from when this node voted alone, and the cluster has gone on since", folder.ErrDamaged)
+	errGivenUp   = fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged)
+	errOutgrown  = fmt.Errorf("%w: it is from when this node voted alone, and the cluster has gone on since", folder.ErrDamaged)
+	errUnreached = errors.New("its peers do not reach it at its --advertise, which may be another node's")
 )
 
 func untrustworthy(err error) bool {
@@ -140,7 +143,7 @@ func (n *Node) retire(ctx context.Context, cause error) (meta.Result, error) {
 			return result, err
 		}
 		n.logKeeping(cause, err)
-		if err := wait.For(ctx, refusalPause); err != nil {
+		if err := wait.For(ctx, peers.RefusalPause); err != nil {
 			return result, err
 		}
 	}
@@ -151,18 +154,36 @@ func (n *Node) logKeeping(fault, refusal error) {
 }
 
 func (n *Node) askToRetire(ctx context.Context) (meta.Result, error) {
-	via, err := n.findSponsor(ctx)
+	via, err := n.peers.FindSponsor(ctx)
 	if err != nil {
 		return meta.Result{}, err
 	}
 	return n.retireVia(ctx, via)
 }
 
-func (n *Node) retireVia(ctx context.Context, via sponsor) (meta.Result, error) {
-	if !n.awaitEcho(ctx, askTime) && !n.wasGivenUp(ctx, via) { // it may be a clone, which may only hear what has become of its node
+func (n *Node) retireVia(ctx context.Context, via peers.Sponsor) (meta.Result, error) {
+	if !n.peers.AwaitEcho(ctx, peers.AskTime) && !n.peers.WasGivenUp(ctx, via) { // it may be a clone, which may only hear what has become of its node
 		return meta.Result{}, errUnreached
 	}
 	id := n.folder.Identity()
-	resp, err := n.askVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil, Readable: n.folder.HasBadBlock()}})
+	resp, err := n.peers.AskVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: n.Addr, Running: n.log.Load() != nil, Readable: n.folder.HasBadBlock()}})
 	return resp.Result, err
+}
+
+// askAboutDismissal returns an error if the cluster has given this store up, or now does. A decision only says whom to ask:
+// nothing less than the word of a meta leader that had the store's token may end it.
+func (n *Node) askAboutDismissal(ctx context.Context, v identity.Decision, answers identity.Answers) error {
+	if v.Successor != "" {
+		via := peers.SponsorAt(answers, v.Successor)
+		if _, err := n.retireVia(ctx, via); err != nil {
+			n.Logger.Warn("the cluster that has outgrown this folder does not give it up yet", "error", err)
+			return nil
+		}
+		// The new store joins by that cluster's members.
+		return errors.Join(errOutgrown, n.folder.Update(func(id *folder.Identity) { id.SetRoster(via.Roster) }), n.folder.MarkOutgrown())
+	}
+	if v.Dismisser != "" && n.peers.WasGivenUp(ctx, peers.SponsorAt(answers, v.Dismisser)) {
+		return errGivenUp
+	}
+	return nil
 }

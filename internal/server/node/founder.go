@@ -13,8 +13,8 @@ import (
 // survey asks the nodes that this one's --join names, those that theirs name, and so on. All of them must answer, and have no cluster.
 func (n *Node) survey(ctx context.Context) (identity.Answers, error) {
 	all := identity.Answers{}
-	for addrs := n.addresses(nil); len(addrs) > 0; {
-		answers, next := n.askPeers(ctx, addrs), map[string]bool{}
+	for addrs := n.peers.Addresses(nil); len(addrs) > 0; {
+		answers, next := n.peers.Ask(ctx, addrs), map[string]bool{}
 		maps.Copy(all, answers)
 		for _, t := range answers {
 			if t.Cluster != "" || len(t.Roster.Members) > 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
-	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 )
 
 const (
@@ -55,7 +55,7 @@ func (n *Node) heartbeatLoop(m *member) {
 				break
 			}
 			if got != partial {
-				time.Sleep(retryPause / 4)
+				time.Sleep(peers.RetryPause / 4)
 			}
 			if got != unheard {
 				activity = n.exports.TakeActivity()
@@ -135,8 +135,7 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 	if b.Catalog != nil {
 		m.host.Brief(b.Catalog.LastTable, b.Catalog.Expelled)
 		n.book.Learn(b.Catalog.Nodes)
-		n.members.Store(new(n.roster().With(b.Catalog.Nodes)))
-		wait.Signal(n.unsaved)
+		n.peers.SetRoster(n.peers.Roster().With(b.Catalog.Nodes))
 		coordinators := len(meta.StorageNode.Among(b.Catalog.Nodes))
 		n.meta.ShareOracle(coordinators)
 		m.writes.ShareLeaders(coordinators)
@@ -225,7 +224,7 @@ func (n *Node) remember(view *meta.View) error {
 	id, boot := n.folder.Identity(), n.clock.Boot()
 	if me := view.Node(id.Node); me != nil && (me.Addr != n.Addr || me.URL != n.URL || me.PublicURL != n.PublicURL.String() || me.Zone != n.Zone) {
 		self := n.self()
-		self.Moves = max(me.Moves, n.moves())
+		self.Moves = max(me.Moves, n.peers.Moves())
 		if _, err := n.catalog.Ask(n.life, &control.Request{Command: &meta.Command{Join: &self}}); err != nil {
 			return err
 		}

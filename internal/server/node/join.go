@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -21,9 +22,6 @@ import (
 
 const (
 	initTime = 20 * time.Second
-	// joinSample is how many addresses a new node asks at a time. Hundreds of nodes
-	// that each asked all the others would leave no time for the init command.
-	joinSample = 5
 	// maxSegmentBytes is the size of the largest piece of an export. A resumed
 	// download waits for one piece to be rendered before its first byte.
 	maxSegmentBytes = 4 << 20
@@ -56,12 +54,12 @@ func (n *Node) startAfresh(log *raftlog.Log) error {
 func (n *Node) join(ctx context.Context) error {
 	n.Logger.Info("waiting to join a cluster, or for the init command")
 	for {
-		pause := retryPause
-		if via, err := n.findSponsor(ctx); err == nil {
-			resp, err := n.askVia(ctx, via, &control.Request{Command: &meta.Command{Join: new(n.self())}})
+		pause := peers.RetryPause
+		if via, err := n.peers.FindSponsor(ctx); err == nil {
+			resp, err := n.peers.AskVia(ctx, via, &control.Request{Command: &meta.Command{Join: new(n.self())}})
 			if base.CodeOf(err) == base.InUse {
 				n.Logger.Error("waiting to be let into the cluster", "error", err)
-				pause = refusalPause
+				pause = peers.RefusalPause
 			}
 			if err == nil {
 				return n.folder.Update(func(id *folder.Identity) {
@@ -69,7 +67,7 @@ func (n *Node) join(ctx context.Context) error {
 					id.MoveTo(n.Addr, via.Lineage, via.Roster)
 				})
 			}
-		} else if !errors.Is(err, errNoSponsor) {
+		} else if !errors.Is(err, peers.ErrNoSponsor) {
 			n.Logger.Error("cannot tell which cluster to join", "error", err)
 		}
 		select {
@@ -82,23 +80,6 @@ func (n *Node) join(ctx context.Context) error {
 		case <-time.After(pause):
 		}
 	}
-}
-
-// occupant returns the token of the store that answers at an address, or "".
-func (n *Node) occupant(ctx context.Context, addr string) string {
-	redialling, cancel := context.WithTimeout(ctx, 3*retryPause)
-	defer cancel()
-	for { // calls fail at once from a failed dial until the next, and that store may have started in between
-		if r, answered := n.askPeers(ctx, []string{addr})[addr]; answered || wait.For(redialling, retryPause/4) != nil {
-			return r.Token
-		}
-	}
-}
-
-// sample shuffles some addresses, and returns up to joinSample of them.
-func sample(addrs []string) []string {
-	mathrand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(joinSample, len(addrs))]
 }
 
 // found makes this store the first member of a new cluster. The meta group's first state goes into
@@ -157,7 +138,7 @@ func (n *Node) Init(ctx context.Context, admin meta.Key) error {
 		return errExists
 	}
 	// The key exists now, so it must be handed out even if the cluster is slow to form.
-	for wait.For(ctx, retryPause/4) == nil {
+	for wait.For(ctx, peers.RetryPause/4) == nil {
 		if u, err := n.catalog.Usage(ctx); err == nil && countStorage(u.Nodes) >= len(tokens) && u.UnderReplicated == 0 {
 			break
 		}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -44,28 +44,6 @@ func (n *Node) keepFolder(m *member, wasAlone bool) {
 		swept := n.folder.Sweep(func(node base.NodeID) bool { return n.isSpent(m, view, node) })
 		if err := errors.Join(swept, n.noteNeeds(m)); err != nil {
 			n.Logger.Warn("could not keep the node's folder up to date", "error", err)
-		}
-	}
-}
-
-// keepRoster saves the members and their runs as soon as they change, so that the next start finds the members, and hears no run that is over.
-func (n *Node) keepRoster() {
-	for wait.For(n.life, retryPause) == nil {
-		select {
-		case <-n.unsaved:
-		case <-n.life.Done():
-			return
-		}
-		id, roster := n.folder.Identity(), n.roster()
-		roster.Members = n.book.Latest(roster.Members)
-		runs := n.runsOf(roster.Members)
-		if slices.Equal(id.Members, roster.Members) && maps.Equal(id.Runs, runs) {
-			continue
-		}
-		if err := n.folder.Update(func(id *folder.Identity) { id.SetRoster(roster); id.Runs = runs }); err != nil {
-			n.Logger.Warn("could not save the list of members", "error", err)
-			_ = wait.For(n.life, refusalPause)
-			wait.Signal(n.unsaved)
 		}
 	}
 }
@@ -138,19 +116,19 @@ func (n *Node) makeRoomToJoin(ctx context.Context) error {
 		if err != nil || !kept {
 			return err
 		}
-		if err := wait.For(ctx, refusalPause); err != nil {
+		if err := wait.For(ctx, peers.RefusalPause); err != nil {
 			return err
 		}
 	}
 }
 
 func (n *Node) canSpareAsGuest(ctx context.Context, node base.NodeID) bool {
-	via, err := n.findSponsor(ctx)
+	via, err := n.peers.FindSponsor(ctx)
 	if err != nil {
 		n.Logger.Warn(setAsideStays, "error", err)
 		return false
 	}
 	return n.canSpare(ctx, node, func(ctx context.Context, req *control.Request) (control.Response, error) {
-		return n.askVia(ctx, via, req)
+		return n.peers.AskVia(ctx, via, req)
 	})
 }

@@ -54,14 +54,14 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	}
 	m := &member{syncs: monitoring.NewSyncs(n.metrics)}
 	network, nudged := raftnet.New(n.book, n.governor), make(chan struct{}, 1)
-	var peers []base.NodeID
+	var others []base.NodeID
 	for _, other := range meta.StorageNode.Among(id.Members) {
 		if other.ID != id.Node && !other.Lost {
-			peers = append(peers, other.ID)
+			others = append(others, other.ID)
 		}
 	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: peers,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
@@ -104,12 +104,12 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 
 	go n.meta.Lead(n.life, control.Config{
 		Host: m.host, Router: m.router, Cluster: m.link, Book: n.book, Logger: n.Logger,
-		Occupant: n.occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
+		Occupant: n.peers.Occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
 	})
 	n.leases.Start(n.life, m.host)
 	go n.heartbeatLoop(m)
 	go n.keepFolder(m, id.LoneVoter)
-	go n.keepRoster()
+	go n.peers.KeepRoster()
 	go m.scrubber.Run(n.life)
 	if n.damaged.Load() {
 		go n.cure(m)
@@ -140,4 +140,12 @@ func (n *Node) startIngest(m *member) *ingest.Service {
 			return resp.Result, err
 		},
 	})
+}
+
+// host returns the node's replicas, or nil until they have started.
+func (n *Node) host() *replica.Host {
+	if m := n.member.Load(); m != nil {
+		return m.host
+	}
+	return nil
 }

@@ -27,7 +27,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
-	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/export"
@@ -39,6 +38,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -102,6 +102,7 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
+	peers     *peers.Service
 	catalog   *catalog.Client
 	directory *directory.Directory
 	mapSeen   atomic.Uint64 // a [meta.MapVersion]
@@ -109,17 +110,11 @@ type Node struct {
 	leases    *clustertime.Leases
 	governor  *governor.Governor
 
-	callers  callers
 	word     word
-	movers   movers
-	reached  atomic.Bool                     // a peer has called it at its address
-	misled   atomic.Uint64                   // the last process whose address led to another when this node called it back
-	run      uint64                          // the number of this process's run
-	heritage replica.Heritage                // from the process that this one has replaced
-	inquiry  inquiry                         // into whether its disk has gone back
-	emptied  bool                            // it is a member, and has deleted its store on purpose
-	members  atomic.Pointer[identity.Roster] // once it acts as one
-	unsaved  chan struct{}                   // has a token if the roster or the runs have changed
+	run      uint64           // the number of this process's run
+	heritage replica.Heritage // from the process that this one has replaced
+	inquiry  inquiry          // into whether its disk has gone back
+	emptied  bool             // it is a member, and has deleted its store on purpose
 
 	log       atomic.Pointer[raftlog.Log]
 	member    atomic.Pointer[member] // once it has joined
@@ -227,11 +222,11 @@ func within(limit time.Duration, f func(context.Context)) {
 
 // assemble makes the parts that work before the node is a member.
 func (n *Node) assemble() (err error) {
-	n.callers.called, n.unsaved = make(chan struct{}, 1), make(chan struct{}, 1)
 	if n.transport, err = transport.New(transport.Config{
 		Addr: n.Addr, Dial: n.Dial, Secret: n.Secret, OtherSecret: n.OtherSecret, Logger: n.Logger, Memory: n.Memory.Scale,
 		Latest: n.Release, Raising: n.saveVersion,
-		Refused: n.noteCaller, Learning: n.noteRun, Learned: func() { wait.Signal(n.unsaved) },
+		Refused:  func(caller transport.Identity, addr string) { n.peers.NoteCaller(caller, addr) },
+		Learning: n.noteRun, Learned: func() { n.peers.SaveSoon() },
 	}); err != nil {
 		return err
 	}
@@ -245,6 +240,10 @@ func (n *Node) assemble() (err error) {
 	n.clock, n.leases = clustertime.NewClock(n.Clock), clustertime.NewLeases(n.Clock, n.folder, n.Logger)
 	n.directory = directory.New(directory.Config{Clock: n.Clock, Book: n.book, Meta: n.meta, Member: n.memberID})
 	n.catalog = catalog.New(catalog.Config{Meta: n.meta, Directory: n.directory, Folder: n.folder, Clock: n.Clock, Release: n.Release})
+	n.peers = peers.New(n.life, peers.Config{
+		Addr: n.Addr, Join: n.Join, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Catalog: n.catalog,
+		Logger: n.Logger, Log: n.log.Load, Host: n.host, Orders: n.orders,
+	})
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {

@@ -25,24 +25,9 @@ const (
 	recordEvery = 500 * time.Millisecond
 )
 
-// knownMembers returns the members as far as this node knows them.
-func (n *Node) knownMembers() ([]meta.Node, error) {
-	members := n.roster().Members
-	if len(members) == 0 {
-		return nil, directory.ErrStarting
-	}
-	members = n.book.Latest(members)
-	for i, m := range members {
-		if addr := n.movers.addressOf(m.ID); addr != "" && n.transport.Occupant(m.Addr) != m.ID {
-			members[i].Addr = addr
-		}
-	}
-	return members, nil
-}
-
 // callMembers gives an order to each member that is not lost, and returns those members and the answers.
 func (n *Node) callMembers(ctx context.Context, orderFor func(base.NodeID) control.Order) ([]meta.Node, map[base.NodeID]*control.Report, error) {
-	members, err := n.knownMembers()
+	members, err := n.peers.Members()
 	members = slices.DeleteFunc(members, func(m meta.Node) bool { return m.Lost })
 	return members, control.CallMembers(ctx, n.transport, members, orderFor), err
 }
@@ -96,7 +81,7 @@ func (n *Node) GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, _
 	if _, err := n.askMetaBriefly(ctx, &control.Request{Command: &meta.Command{GiveUp: id}}); !isUnanswered(err) {
 		return err == nil, err
 	}
-	members, err := n.knownMembers()
+	members, err := n.peers.Members()
 	if err != nil {
 		return false, err
 	}
@@ -125,7 +110,7 @@ func (n *Node) anyRuns(ctx context.Context, members []meta.Node) bool {
 // repeatGiveUp passes a word on to the members that this node is connected to, unless the node that was given up is running.
 // The meta group may be waiting for it, and may have been out of reach when it was given.
 func (n *Node) repeatGiveUp(id base.NodeID) {
-	members, _ := n.knownMembers() // without any, there is nobody to tell
+	members, _ := n.peers.Members() // without any, there is nobody to tell
 	if !n.anyRuns(n.life, slices.DeleteFunc(slices.Clone(members), func(m meta.Node) bool { return m.ID != id })) {
 		connected := slices.DeleteFunc(members, func(m meta.Node) bool { return m.ID == id || n.transport.Occupant(m.Addr) != m.ID })
 		control.CallMembers(n.life, n.transport, connected, func(base.NodeID) control.Order { return control.Order{GiveUp: id} })

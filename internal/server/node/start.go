@@ -13,7 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
-	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -51,17 +51,17 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, served bool, _ err
 	var leads []string
 	var moves uint32
 	for {
-		self := n.facts()
+		self := n.peers.Facts()
 		members := self.Roster.Members
 		if !self.Moving && !self.Alone { // an ordinary restart needs no export node
 			members = meta.StorageNode.Among(members)
 		}
-		answers := n.askPeers(ctx, n.addresses(members, slices.Concat(leads, n.callers.take())...))
+		answers := n.peers.Ask(ctx, n.peers.Addresses(members, slices.Concat(leads, n.peers.TakeCallers())...))
 		if len(answers) > 1 { // its own is one
-			self.Reached = n.awaitEcho(ctx, retryPause)
+			self.Reached = n.peers.AwaitEcho(ctx, peers.RetryPause)
 		}
 		if self.Alone {
-			n.knock(ctx, answers)
+			n.peers.DialSelf(ctx, answers)
 		}
 		self.Listened = time.Since(began) >= listenTime
 		v := identity.Start(self, answers)
@@ -97,7 +97,7 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, served bool, _ err
 			}
 			n.directory.Refuse(v.Why)
 		}
-		if err := wait.For(ctx, retryPause); err != nil {
+		if err := wait.For(ctx, peers.RetryPause); err != nil {
 			return 0, false, err
 		}
 	}
@@ -126,7 +126,7 @@ func (n *Node) settleIn(moves uint32) error {
 // beginRun moves the log's Seq above every run of the node that it has heard of, and up to the time of day, and records the gap.
 // That Seq is the run's number. Any run that the log has forgotten lies in the gap. A full disk must not keep the node from starting.
 func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
-	id, log, alone := n.folder.Identity(), n.log.Load(), n.votesAlone() || !n.folder.IsMigrated()
+	id, log, alone := n.folder.Identity(), n.log.Load(), n.peers.VotesAlone() || !n.folder.IsMigrated()
 	if err := n.folder.Migrate(); err != nil {
 		return 0, err
 	}
@@ -148,23 +148,23 @@ func (n *Node) beginRun(floor uint64) (number uint64, _ error) {
 func (n *Node) identify() {
 	id := n.folder.Identity()
 	n.directory.LiftRefusal()
-	n.members.Store(new(id.Roster()))
+	n.peers.Resume(id.Roster())
 	n.book.Learn(append(slices.Clone(id.Members), n.self()))
 	runs := map[base.NodeID]base.Run{}
 	for _, m := range id.Members {
 		if m.ID != id.Node {
-			runs[m.ID] = savedRun(id, n.log.Load(), m.ID)
+			runs[m.ID] = peers.SavedRun(id, n.log.Load(), m.ID)
 		}
 	}
 	n.transport.Learn(runs)
 	skipped := id.Skipped(n.log.Load().Gaps())
 	skipped.InQuorum = skipped.InQuorum.Latest()
-	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Moves: n.moves(), Run: n.run, Skipped: skipped}, n.admit)
+	n.transport.Identify(transport.Identity{Cluster: id.Cluster, Lineage: id.LineageName, Node: id.Node, Token: id.Token, Moves: n.peers.Moves(), Run: n.run, Skipped: skipped}, n.admit)
 }
 
 // admit is asked before any frame of a peer's can raise the mark that would show it to have gone back.
 func (n *Node) admit(peer transport.Identity, addr string) error {
-	roster := n.roster()
+	roster := n.peers.Roster()
 	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
 		n.directory.RequestHeartbeat() // it may just have joined
 	}
@@ -174,22 +174,3 @@ func (n *Node) admit(peer transport.Identity, addr string) error {
 
 // noteRun puts a peer's run in the log. A run is confirmed only by an entry that a majority has logged since, so that majority never forgets it.
 func (n *Node) noteRun(node base.NodeID, run base.Run) { n.log.Load().NoteRun(node, run.Number) }
-
-// savedRun returns a peer's latest run that the folder knows of. The identity may lag, and the log has only the number.
-func savedRun(id folder.Identity, log *raftlog.Log, node base.NodeID) base.Run {
-	if noted := log.NotedRun(node); noted > id.Runs[node].Number {
-		return base.Run{Number: noted}
-	}
-	return id.Runs[node]
-}
-
-// runsOf returns the latest runs of the other members.
-func (n *Node) runsOf(members []meta.Node) map[base.NodeID]base.Run {
-	runs, self := map[base.NodeID]base.Run{}, n.folder.Identity().Node
-	for _, m := range members {
-		if run := n.transport.Run(m.ID); m.ID != self && run != (base.Run{}) {
-			runs[m.ID] = run
-		}
-	}
-	return runs
-}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -20,7 +21,7 @@ const (
 // callAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
 func (n *Node) callAbsent() {
 	for wait.For(n.life, watchEvery) == nil {
-		for _, m := range meta.StorageNode.Among(n.roster().Members) {
+		for _, m := range meta.StorageNode.Among(n.peers.Roster().Members) {
 			if addr := n.book.Addr(m.ID); addr != "" && !n.book.Alive(m.ID) {
 				n.transport.Probe(addr)
 			}
@@ -35,24 +36,24 @@ func (n *Node) watch() {
 	var last complaint
 	for wait.For(n.life, watchEvery/10) == nil {
 		select {
-		case <-n.callers.called:
+		case <-n.peers.Called():
 		case <-time.After(watchEvery):
 		}
 		if time.Since(refused) > refusalTime {
 			n.directory.LiftRefusal()
 		}
-		self, addrs := n.facts(), slices.Concat(leads, n.callers.take())
+		self, addrs := n.peers.Facts(), slices.Concat(leads, n.peers.TakeCallers())
 		storage := meta.StorageNode.Among(self.Roster.Members)
 		switch {
 		case self.Role == meta.ExportNode && len(addrs) > 0: // it counts those that have gone back
-			addrs = n.addresses(storage, addrs...)
+			addrs = n.peers.Addresses(storage, addrs...)
 		case !self.Serving || !self.Reached && len(storage) > 1:
-			addrs = append(sample(addrs), sample(n.addresses(storage))...)
+			addrs = append(peers.Sample(addrs), peers.Sample(n.peers.Addresses(storage))...)
 		case !self.Alone:
 			continue
 		}
-		answers := n.askPeers(n.life, addrs)
-		self.Report = n.report()
+		answers := n.peers.Ask(n.life, addrs)
+		self.Report = n.peers.Report()
 		v := identity.Watch(self, n.transport.Run(self.Node), answers)
 		if leads = nil; v.Action == identity.Wait {
 			leads, refused = slices.Collect(maps.Keys(answers)), time.Now()
@@ -89,8 +90,7 @@ func (n *Node) obey(v identity.Decision, answers identity.Answers, last *complai
 	}
 	if v.Roster != nil && !n.directory.IsCurrent() {
 		n.book.Learn(v.Roster.Members)
-		n.members.Store(v.Roster)
-		wait.Signal(n.unsaved)
+		n.peers.SetRoster(*v.Roster)
 	}
 	for _, p := range v.Pardoned {
 		n.log.Load().Witness(p.Node, p.Seq)

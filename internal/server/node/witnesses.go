@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -43,7 +44,7 @@ func (q *inquiry) hasHeard(node base.NodeID) bool {
 
 // hearWitnesses takes in a round of answers. It saves what they show, since the witnesses may be down at the next start.
 func (n *Node) hearWitnesses(answers identity.Answers) {
-	self, q := n.facts(), &n.inquiry
+	self, q := n.peers.Facts(), &n.inquiry
 	t := identity.Testify(self, answers)
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -82,8 +83,8 @@ func (n *Node) inquire(m *member) {
 	}
 	n.hearWitnesses(nil)
 	go n.clearSurvivors(m)
-	for pause := retryPause; n.folder.Role() == meta.StorageNode; {
-		silent := slices.DeleteFunc(meta.StorageNode.Among(n.roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
+	for pause := peers.RetryPause; n.folder.Role() == meta.StorageNode; {
+		silent := slices.DeleteFunc(meta.StorageNode.Among(n.peers.Roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
 		if !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(n.book.Down(), o.ID) }) {
 			q.tables.Store(true)
 			pause = heartbeatEvery
@@ -99,7 +100,7 @@ func (n *Node) inquire(m *member) {
 			return
 		}
 		if len(silent) > 0 {
-			n.askWitnesses(n.addresses(silent))
+			n.askWitnesses(n.peers.Addresses(silent))
 		}
 	}
 }
@@ -114,8 +115,8 @@ func (n *Node) clearSurvivors(m *member) {
 			continue
 		}
 		rest := slices.DeleteFunc(meta.StorageNode.Among(view.Nodes), func(o meta.Node) bool { return o.Lost || clean[o.ID] })
-		answers := n.askPeersBy(n.life, route.MethodWitness, n.addresses(rest))
-		t := identity.Testify(n.facts(), answers)
+		answers := n.peers.AskBy(n.life, route.MethodWitness, n.peers.Addresses(rest))
+		t := identity.Testify(n.peers.Facts(), answers)
 		if n.hearWitnesses(answers); max(t.Forgot, n.folder.Identity().Forgot) > madeUp {
 			return
 		}
@@ -133,7 +134,7 @@ func (n *Node) clearSurvivors(m *member) {
 func (n *Node) askWitnesses(addrs []string) {
 	var asking sync.WaitGroup
 	for _, method := range [...]transport.Method{route.MethodReport, route.MethodWitness} {
-		asking.Go(func() { n.hearWitnesses(n.askPeersBy(n.life, method, addrs)) })
+		asking.Go(func() { n.hearWitnesses(n.peers.AskBy(n.life, method, addrs)) })
 	}
 	asking.Wait()
 }

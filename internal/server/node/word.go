@@ -42,3 +42,9 @@ func (w *word) given() (vouched bool, givenUp []base.NodeID) {
 	defer w.mu.Unlock()
 	return w.vouched, slices.Clone(w.givenUp)
 }
+
+// orders is [peers.Config.Orders].
+func (n *Node) orders() (vouched bool, givenUp []base.NodeID) {
+	vouched, givenUp = n.word.given()
+	return vouched || n.TrustDisks, givenUp
+}

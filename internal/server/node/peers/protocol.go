@@ -1,6 +1,8 @@
-package node
+package peers
 
-import "github.com/quarrytide/tidemark/internal/base"
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+)
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 

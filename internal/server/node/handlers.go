@@ -16,10 +16,10 @@ import (
 // handlePeers sets the handlers of all that other nodes may send.
 func (n *Node) handlePeers() {
 	t := n.transport
-	t.Handle(route.MethodReport, n.serveReport)
-	t.Handle(route.MethodWitness, n.serveReport)
+	t.Handle(route.MethodReport, n.peers.ServeReport)
+	t.Handle(route.MethodWitness, n.peers.ServeReport)
 	t.Handle(route.MethodInit, n.serveInit)
-	t.Handle(route.MethodGuest, n.serveGuest)
+	t.Handle(route.MethodGuest, n.peers.ServeGuest)
 	t.Handle(route.MethodOrder, n.serveOrder)
 	t.Handle(route.MethodRecovery, n.serveRecovery)
 	t.Handle(route.MethodLeases, n.leases.Serve)
@@ -86,7 +86,7 @@ func (n *Node) metaGuess() string {
 
 // metaCandidates returns the meta group's members, and one other node in case those have all changed.
 func (n *Node) metaCandidates() []string {
-	all := n.addresses(meta.StorageNode.Among(n.roster().Members))
+	all := n.peers.Addresses(meta.StorageNode.Among(n.peers.Roster().Members))
 	addrs := []string{all[rand.IntN(len(all))]}
 	known, _ := n.ranges.Find("")
 	for _, r := range known.Descriptor.Replicas {

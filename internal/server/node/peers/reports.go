@@ -1,0 +1,88 @@
+package peers
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/transport"
+)
+
+// Report returns what this process says of itself to anybody.
+func (s *Service) Report() identity.Report {
+	id := s.cfg.Folder.Identity()
+	_, stale := s.cfg.Directory.View()
+	r := identity.Report{
+		Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: s.cfg.Folder.Role(), Roster: s.Roster(), Empty: id.Empty,
+		Process: s.cfg.Transport.Process(), Addr: s.cfg.Addr, Join: s.cfg.Join, Moves: s.Moves(), Moving: id.Node != 0 && id.Home() != s.cfg.Addr,
+		Reached: s.reached.Load(), Running: s.members.Load() != nil, Serving: stale == nil, Waiting: s.movers.addresses(),
+	}
+	if log := s.cfg.Log(); log != nil {
+		r.Seq = log.Seq()
+		r.Skipped = id.Skipped(log.Gaps()) // after the Seq, which passes a gap only once that is listed
+		r.Behind = r.Seq < id.Reached
+	}
+	return r
+}
+
+// Facts returns all that this process knows of itself. Its log must be open.
+func (s *Service) Facts() identity.Self {
+	self := identity.Self{
+		Report: s.Report(), Alone: s.VotesAlone(), Unmigrated: !s.cfg.Folder.IsMigrated(),
+		Marks: map[base.NodeID]uint64{}, Fresh: 1 + rand.Uint32N(math.MaxUint32),
+	}
+	self.Vouched, self.GivenUp = s.cfg.Orders()
+	if host := s.cfg.Host(); host != nil {
+		group := host.Replica(base.MetaRange)
+		self.Rules = group != nil && group.Descriptor().HasQuorum(func(node base.NodeID) bool { return node == self.Node })
+	}
+	for _, m := range self.Roster.Members {
+		self.Marks[m.ID] = s.cfg.Log().Witnessed(m.ID)
+	}
+	return self
+}
+
+// VotesAlone reports whether the node is some range's only voter, or was when it last ran.
+func (s *Service) VotesAlone() bool {
+	id := s.cfg.Folder.Identity()
+	host := s.cfg.Host()
+	if host == nil {
+		return id.LoneVoter || id.Roster().VotesAlone(id.Node)
+	}
+	return host.VotesAlone()
+}
+
+// ServeReport tells a node what this one knows of itself, and of the asker.
+func (s *Service) ServeReport(body []byte, reply func([]byte, error)) {
+	var asker question
+	log := s.cfg.Log()
+	_, err := asker.UnmarshalMsg(body)
+	if err == nil && asker.Echo != 0 {
+		reply(s.hearEcho(asker.Echo), nil)
+		return
+	}
+	if err != nil || log == nil {
+		reply(nil, directory.ErrStarting)
+		return
+	}
+	go s.callBack(s.life, asker)
+	go func() {
+		r := s.Report()
+		marks := log.Marks(asker.Node)
+		r.Seen, r.SeenByRun, r.Twin = marks.Highest().Seq, marks.Seqs(), s.cfg.Transport.Twin(asker.Node, asker.Process)
+		if asker.Cluster == r.Cluster && asker.Node != 0 {
+			s.movers.note(asker)
+		}
+		r.Misled = s.misled.Load() == asker.Process
+		if r.Run = s.cfg.Transport.Run(asker.Node); !r.Running {
+			r.Run = SavedRun(s.cfg.Folder.Identity(), log, asker.Node)
+		}
+		if asker.Process != r.Process && (!r.Running || s.VotesAlone() && s.cfg.Transport.Occupant(asker.Addr) != asker.Node) {
+			s.NoteCaller(transport.Identity{Cluster: asker.Cluster}, asker.Addr)
+		}
+		reply(statemachine.Encode(nil, &r), nil)
+	}()
+}
