@@ -44,6 +44,10 @@ func TestALongJobKeepsItsPartOfTheTimeHoweverLongItsTurnsAre(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), length)
 			defer cancel()
 			line, turns := NewLine(slots), make(chan struct{}, slots*length/turn)
+			var held []func() // or else the first to start would find slots free, whatever their rank
+			for range slots {
+				held = append(held, line.TryEnter())
+			}
 			var workers sync.WaitGroup
 			for i := range 16 {
 				workers.Go(func() {
@@ -58,6 +62,10 @@ func TestALongJobKeepsItsPartOfTheTimeHoweverLongItsTurnsAre(t *testing.T) {
 						leave()
 					}
 				})
+			}
+			synctest.Wait()
+			for _, leave := range held {
+				leave()
 			}
 			workers.Wait()
 			if got, want := time.Duration(len(turns))*turn, slots*length/eldestPart; got < want*9/10 || got > want*11/10 {
