@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 )
 
@@ -51,8 +53,12 @@ func (c *Client) scan(ctx context.Context, req ScanRequest) (page Page, _ error)
 	if scan.key, err = routes.schema.ParsePrefixQuery(query); err != nil {
 		return page, err
 	}
-	if query.Has("_limit") || query.Has("_order") || query.Has("_after") {
-		return page, base.Errorf(BadRequest, "a prefix cannot have a column named _limit, _order or _after")
+	if slices.ContainsFunc(schema.ScanOptions, routes.schema.InKey) {
+		object, err := routes.schema.PrefixJSON(query)
+		if err != nil {
+			return page, err
+		}
+		query = url.Values{"_prefix": {string(object)}}
 	}
 	if req.Limit != 0 {
 		query.Set("_limit", strconv.Itoa(req.Limit))

@@ -142,10 +142,14 @@ paths:
       parameters:
         - name: prefix
           in: query
-          description: One parameter for each of the primary key's first columns, or none. A column that has the name of a parameter below cannot be given.
+          description: One parameter for each of the primary key's first columns, or none.
           style: form
           explode: true
           schema: {type: object, additionalProperties: {type: string}}
+        - name: _prefix
+          in: query
+          description: The same columns as one JSON object, in place of those parameters. Without it, a parameter below is refused if a key column has its name.
+          schema: {type: string}
         - name: _limit
           in: query
           description: A page also ends with the row that takes it to 1 MiB, and after 256 ranges.
@@ -664,6 +668,11 @@ paths:
     get:
       operationId: getManifest
       summary: Give the signed manifest of an active Parquet export (admin, partner)
+      parameters:
+        - name: tables_sha256
+          in: query
+          description: For a copy of several tables, the SHA-256 in hex of their sorted names, with commas between. It is signed too, so verify can tell if one is removed.
+          schema: {type: string}
       responses:
         "200":
           description: What a folder's manifest.json has for each of its tables.
@@ -1548,6 +1557,7 @@ components:
             type: object
             required: [name, rows, bytes, sha256]
             properties: {name: {type: string}, rows: {type: integer}, bytes: {type: integer}, sha256: {type: string}}
+        tables_sha256: {type: string, description: As the request gave it.}
         signature: {type: string, description: "Ed25519, in hex, of the other members in the canonical form of RFC 8785, but with numbers as they are written."}
     Snapshot:
       type: object

@@ -30,3 +30,12 @@ func (t *Table) PrefixJSON(query url.Values) ([]byte, error) {
 	}
 	return (&Table{columns: t.columns, key: t.key[:len(query)]}).AppendKeyJSON(nil, prefix)
 }
+
+// ScanOptions are the parameters of a scan that are not columns.
+var ScanOptions = []string{"_limit", "_order", "_after", "_prefix"}
+
+// InKey reports whether the key has a column of some name.
+func (t *Table) InKey(name string) bool {
+	i, ok := t.byName[name]
+	return ok && t.columns[i].inKey
+}

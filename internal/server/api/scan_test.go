@@ -24,6 +24,7 @@ func TestScanNamesWhatIsWrongWithItsQuery(t *testing.T) {
 	for query, cause := range map[string]string{
 		"ledger/rows?id=x": `"id"`, "ledger/rows?memo=a": "not part of the primary key", "ledger/rows?limit=5": `"limit"`, "ledger/rows?id=1&id=1": "twice",
 		"ledger/rows?_limit=0": "from 1 to 10000", "ledger/rows?_limit=10001": "from 1 to 10000", "ledger/rows?_limit=": "from 1 to 10000",
+		"ledger/rows?_prefix=7": "a JSON object", "ledger/rows?_prefix={}&id=1": "beside it", "ledger/rows?_prefix={%22memo%22:%22a%22}": "not part of the primary key",
 		"ledger/rows?_order=down": "asc or desc", "ledger/rows?_after=7": "_after", "ledger/rows?_after=" + next[1:]: "_after",
 		"ledger/rows?_order=desc&_after=" + next: "_after", "ledger/rows?id=1&_after=" + next: "_after", "other/rows?_after=" + next: "_after",
 	} {

@@ -7,9 +7,12 @@ import (
 	"hash/crc32"
 	"maps"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -26,10 +29,31 @@ type Scan struct {
 	prefix base.Key
 }
 
+// prefixColumns returns the key columns that a scan gives, either as parameters or in the JSON object _prefix.
+func prefixColumns(t *schema.Table, query url.Values) (url.Values, error) {
+	columns := maps.Clone(query)
+	maps.DeleteFunc(columns, func(name string, _ []string) bool { return slices.Contains(schema.ScanOptions, name) })
+	object := strings.TrimSpace(query.Get("_prefix"))
+	if strings.HasPrefix(object, "{") && len(columns) == 0 {
+		return t.PrefixQuery([]byte(object))
+	}
+	for _, name := range schema.ScanOptions {
+		if query.Has(name) && t.InKey(name) {
+			return nil, base.Errorf(base.BadRequest, "%s is both an option and a key column: give the key's columns as a JSON object in _prefix, which may be {}", name)
+		}
+	}
+	if query.Has("_prefix") {
+		return nil, base.Errorf(base.BadRequest, "_prefix must be a JSON object, and no key column may be given beside it")
+	}
+	return columns, nil
+}
+
 // ParseScan reads the first columns of a key, with _limit, _order and _after.
 func ParseScan(t *meta.OpenTable, query url.Values) (s Scan, err error) {
-	columns := maps.Clone(query)
-	maps.DeleteFunc(columns, func(name string, _ []string) bool { return name == "_limit" || name == "_order" || name == "_after" })
+	columns, err := prefixColumns(t.Schema, query)
+	if err != nil {
+		return s, err
+	}
 	prefix, err := t.Schema.ParsePrefixQuery(columns)
 	if err != nil {
 		return s, err
