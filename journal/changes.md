@@ -63,3 +63,8 @@ On the large ledger, `--changes` added 0.4 to 0.9 s of the partner's CPU to `--b
 
 In one further trial, three storage and three export nodes took skewed transactions throughout, and the table grew 150 times between the snapshots, on scattered keys.
 Two export nodes, a storage node and `pull` itself were killed. Both ways gave the same bytes, for the table and for two slices.
+
+## Changes replaced the copy
+
+Adding `--since` to the nightly command put the changes in the place of the copy to which they applied. Now changes replace only what is itself changes, which `pull` tells from the first column, and in a folder from the manifest too.
+A warning would have come too late in a cron job. One CSV or Parquet file of a table whose own first column is `_op` still passes for changes.

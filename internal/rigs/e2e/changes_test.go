@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -56,6 +58,37 @@ func TestAPartnersChangesAreTheSameEitherWayAndShowNothingHidden(t *testing.T) {
 	} {
 		if _, said := f.run(t, 2, strings.Fields("pull entries "+strings.ReplaceAll(flags, "DIR", dir))...); !strings.Contains(said, want) {
 			t.Errorf("with %s, pull said %q", flags, said)
+		}
+	}
+}
+
+func TestChangesNeverReplaceACopy(t *testing.T) {
+	t.Parallel()
+	f, dir := newEntriesFixture(t, 10), t.TempDir()
+	takeSnapshotOf(t, f.client, "entries", "monday")
+	f.put(t, entry{1, 7, "1", "", ""})
+	takeSnapshotOf(t, f.client, "entries", "tuesday")
+	pull := func(flags string) []string {
+		return strings.Fields("pull entries --snapshot tuesday " + strings.ReplaceAll(flags, "DIR", dir))
+	}
+	sums := func() string {
+		return string(must.Get(exec.CommandContext(t.Context(), "sh", "-c", `find "$0"/copy* -type f | sort | xargs cksum`, dir).Output()))
+	}
+	forms := []string{".csv", ".ndjson.zst", ".parquet", "-text/", "-parts/ --format parquet"}
+	for _, form := range forms {
+		f.run(t, 0, pull("-o DIR/copy"+form)...)
+	}
+	f.run(t, 0, pull("-o DIR/copy-bare/ --format parquet")...)
+	noError(t, os.Remove(dir+"/copy-bare/manifest.json"))
+	before := sums()
+	for _, form := range append(forms, "-bare/ --format parquet", "-parts/ --format csv") {
+		f.refuses(t, 1, "changes must not replace", pull("--since monday -o DIR/copy"+form)...)
+	}
+	f.refuses(t, 1, "changes must not replace", pull("-o DIR/new.csv --base DIR/copy.csv --changes DIR/copy.parquet")...)
+	must.Equal(t, "the copies", sums(), before)
+	for _, form := range forms {
+		for _, since := range []string{"monday", "tuesday", "monday"} { // the second has no rows
+			f.run(t, 0, pull("--since "+since+" -o DIR/changes"+form)...)
 		}
 	}
 }

@@ -53,6 +53,9 @@ func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err erro
 		return Manifest{}, err
 	}
 	defer f.manifest.claim.release()
+	if err := f.checkReplaced(jobs); err != nil {
+		return Manifest{}, err
+	}
 	for _, j := range jobs {
 		if j.Request, err = j.request(ctx); err != nil {
 			return Manifest{}, err
@@ -122,6 +125,13 @@ func (f *folderRun) requests() (all []client.ExportRequest) {
 		all = append(all, r.Request)
 	}
 	return all
+}
+
+func (f *folderRun) tableNames() (names []string) {
+	for _, r := range f.tables {
+		names = append(names, r.Request.Table)
+	}
+	return names
 }
 
 func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {

@@ -112,6 +112,9 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 		return Result{}, err
 	}
 	defer r.claim.release()
+	if err := j.checkReplaced(path); err != nil {
+		return Result{}, err
+	}
 
 	result, err := r.resume(ctx)
 	if why, ok := errors.AsType[unusable](err); ok && r.claim.check() == nil {
