@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -67,6 +70,8 @@ type Manifest struct {
 	// Since and SinceTS are set if the parts hold only the changes since that snapshot.
 	Since   string    `json:"since,omitempty"`
 	SinceTS Timestamp `json:"since_ts,omitzero,string"`
+	// TablesSHA256, if it is set, is the [TablesSHA256] of all the tables that its client took together.
+	TablesSHA256 string `json:"tables_sha256,omitempty"`
 
 	Schema *Table      `json:"schema"`
 	Where  []Condition `json:"where,omitempty"`
@@ -103,9 +108,19 @@ const ManifestName = "manifest.json"
 
 const signatureMember = "signature"
 
-// Manifest returns the manifest of an active Parquet export.
-func (c *Client) Manifest(ctx context.Context, id string) (SignedManifest, error) {
-	body, err := c.do(ctx, &call{method: http.MethodGet, path: exportPath(id) + "/manifest", accept: func(body []byte) bool {
+// TablesSHA256 stands for a set of tables. It is the hash of their sorted names, with commas between.
+func TablesSHA256(tables []string) string {
+	sum := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(tables)), ",")))
+	return hex.EncodeToString(sum[:])
+}
+
+// Manifest returns the manifest of an active Parquet export. If it is for a copy of several tables, name them all, so that the loss of one can be told.
+func (c *Client) Manifest(ctx context.Context, id string, tables ...string) (SignedManifest, error) {
+	query := ""
+	if len(tables) > 1 {
+		query = "tables_sha256=" + TablesSHA256(tables)
+	}
+	body, err := c.do(ctx, &call{method: http.MethodGet, path: exportPath(id) + "/manifest", query: query, accept: func(body []byte) bool {
 		m, err := SignedManifest{body}.Unverified()
 		return err == nil && m.ExportID == id
 	}})

@@ -25,7 +25,7 @@ No tool honoured `Retry-After`, and some gave up within a second, so a request t
 
 Numbers are signed as written. RFC 8785 would make floats of them, so that `id = 9007199254740993` could be altered unnoticed.
 The manifest names the key and not its grant, since a partner is never shown that. So it proves what the key was given, and not that this was the whole table.
-Tables are signed one by one, so removing a table with its entry goes unnoticed, except in the list that `verify` prints.
+Tables are signed one by one, so at first removing a table with its entry went unnoticed. Now `pull` has a hash of all its tables' names signed with each. The cluster could record which exports came in one request, but S3 opens each of them alone, and such a copy must pass too.
 
 ## What the real tools found
 

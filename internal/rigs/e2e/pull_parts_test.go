@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -60,6 +61,15 @@ func TestPullReplacesAFolderOfPartsWholeAndResumes(t *testing.T) {
 	}
 	f.run(t, 0, args...)
 	holds(f.content())
+
+	var manifest client.FolderManifest[json.RawMessage]
+	cut := t.TempDir()
+	must.Do(os.CopyFS(cut, os.DirFS(dir)), os.RemoveAll(cut+"/ledger"), json.Unmarshal([]byte(readText(t, dir+"manifest.json")), &manifest))
+	for count := range 2 { // the other table's entry is gone, or has been replaced by a second of this one
+		manifest.Tables = slices.Repeat(manifest.Tables[:1], 1+count)
+		noError(t, os.WriteFile(cut+"/manifest.json", must.Get(json.Marshal(manifest)), 0o600))
+		f.refuses(t, 1, "one has been removed or added", "verify", cut, "--public-key", key)
+	}
 
 	f.change(t)
 	second := f.content()

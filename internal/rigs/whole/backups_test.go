@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
@@ -146,6 +147,10 @@ func TestACutDamagedOrMixedUpBackupReplacesNothing(t *testing.T) {
 		from := func(path string) func([]byte) []byte {
 			return func([]byte) []byte { return must.Get(os.ReadFile(path)) }
 		}
+		dropTable := func(text []byte) []byte {
+			first, second := gjson.GetBytes(text, "content.tables.0"), gjson.GetBytes(text, "content.tables.1")
+			return slices.Delete(text, first.Index, second.Index)
+		}
 		manifest, keys, last := b.Dir+"/backup.json", b.Dir+"/keys.json", slices.Max(b.parts())
 		for _, d := range []struct {
 			path, why string
@@ -154,6 +159,7 @@ func TestACutDamagedOrMixedUpBackupReplacesNothing(t *testing.T) {
 			{last, "bytes, not", cut}, {last, "is damaged", flip}, {last, "no such file", nil}, {last, last, from(b.parts()[0])},
 			{manifest, "is damaged", cut}, {manifest, "its own SHA-256", swap(`"note"`, `"nota"`)}, {manifest, "lacks backup.json", nil},
 			{manifest, "needs a later release", swap(`"format": 1`, `"format": 2`)}, {manifest, "from another backup", from(other.Dir + "/backup.json")},
+			{manifest, "its own SHA-256", dropTable},
 			{keys, "is damaged", cut}, {keys, "no such file", nil}, {keys, "from another backup", from(other.Dir + "/keys.json")},
 		} {
 			whole := must.Get(os.ReadFile(d.path))

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/hex"
 	"iter"
 	"net/http"
@@ -32,6 +33,14 @@ func (s *server) getManifest(c *call) error {
 	if !e.Encoder.IsParquet() {
 		return base.Errorf(base.BadRequest, `only an export with "format": "parquet" has a manifest`)
 	}
+	query, err := c.query()
+	if err != nil {
+		return err
+	}
+	tables, err := hex.DecodeString(query.Get("tables_sha256"))
+	if query.Has("tables_sha256") && (err != nil || len(tables) != sha256.Size) {
+		return base.Errorf(base.BadRequest, "tables_sha256 must have 64 hexadecimal digits")
+	}
 	if e.Preparing() {
 		return e.StillPreparing()
 	}
@@ -39,7 +48,7 @@ func (s *server) getManifest(c *call) error {
 	if err != nil {
 		return err
 	}
-	signed, err := s.signManifest(c, &e, file)
+	signed, err := s.signManifest(c, &e, file, hex.EncodeToString(tables))
 	if err != nil {
 		return err
 	}
@@ -47,7 +56,7 @@ func (s *server) getManifest(c *call) error {
 }
 
 // signManifest gives the same bytes on every node, for as long as the export is active.
-func (s *server) signManifest(c *call, e *meta.Export, file *export.File) (signed client.SignedManifest, _ error) {
+func (s *server) signManifest(c *call, e *meta.Export, file *export.File, tablesSHA256 string) (signed client.SignedManifest, _ error) {
 	key, err := s.Cluster.SigningKey(c.ctx())
 	if err != nil {
 		return signed, err
@@ -58,7 +67,7 @@ func (s *server) signManifest(c *call, e *meta.Export, file *export.File) (signe
 	}
 	m := client.Manifest{
 		ExportID: d.ID, Table: d.Table, Format: d.Format, Owner: d.Owner, SnapshotTS: d.SnapshotTS, SnapshotTime: d.SnapshotTime, Snapshot: d.Snapshot,
-		Since: d.Since, SinceTS: d.SinceTS, Schema: d.Schema, Rows: d.Rows, Bytes: d.Bytes,
+		Since: d.Since, SinceTS: d.SinceTS, TablesSHA256: tablesSHA256, Schema: d.Schema, Rows: d.Rows, Bytes: d.Bytes,
 	}
 	if e.Recipe != nil {
 		m.Where = e.Recipe.Asked.Where

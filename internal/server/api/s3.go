@@ -144,7 +144,7 @@ func (o s3Objects) part(p export.Part) s3.Content {
 
 func (o s3Objects) manifest() (s3.Content, error) {
 	e := o.export
-	signed, err := o.server.signManifest(o.call, e, o.file)
+	signed, err := o.server.signManifest(o.call, e, o.file, "")
 	if err != nil {
 		return s3.Content{}, err
 	}

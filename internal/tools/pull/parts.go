@@ -46,7 +46,7 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Ex
 		return r.download(running, export, &f.turn)
 	})
 	group.Go(func() error {
-		if err := r.awaitManifest(running, export); err != nil {
+		if err := r.awaitManifest(running, export, f.tableNames()); err != nil {
 			return err
 		}
 		defer r.confirm(running, *r.state.Export, &r.safe)()
@@ -68,13 +68,13 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Ex
 	return ready{copied, r.signed, r.publishParts}, nil
 }
 
-func (r *partsRun) awaitManifest(ctx context.Context, export client.Export) error {
+func (r *partsRun) awaitManifest(ctx context.Context, export client.Export, tables []string) error {
 	key, err := r.Client.PublicKey(ctx)
 	if err == nil {
 		err = r.adopt(ctx, export)
 	}
 	if err == nil {
-		r.signed, err = r.Client.Manifest(ctx, export.ID)
+		r.signed, err = r.Client.Manifest(ctx, export.ID, tables...)
 	}
 	if err == nil {
 		r.manifest, err = r.signed.Verify(key)

@@ -30,6 +30,7 @@ func VerifyFolder(ctx context.Context, dir string, key client.PublicKey, shard c
 	} else if len(all.Tables) == 0 {
 		return nil, errors.New("the manifest has no tables")
 	}
+	var names []string
 	for _, signed := range all.Tables {
 		m, err := signed.Verify(key)
 		if err != nil {
@@ -43,7 +44,11 @@ func VerifyFolder(ctx context.Context, dir string, key client.PublicKey, shard c
 		} else if err != nil {
 			return nil, err
 		}
-		tables = append(tables, m)
+		tables, names = append(tables, m), append(names, m.Table)
+	}
+	sum := client.TablesSHA256(names)
+	if i := slices.IndexFunc(tables, func(m client.Manifest) bool { return m.TablesSHA256 != "" && m.TablesSHA256 != sum }); i >= 0 {
+		return nil, fmt.Errorf("the manifest's tables are not those with which %q was pulled: one has been removed or added", names[i])
 	}
 	others, err := fs.Glob(os.DirFS(dir), "*/*.parquet")
 	for _, name := range others {
