@@ -10,4 +10,4 @@
 
 **What was weighed.** Choosing among the called node's `--join` alone is simpler. But it fails if the fourth node names itself too, and nodes that each name only the others would choose different founders.
 
-**Test.** `node.TestTheFounderIsOneThatTheOthersCanFind`.
+**Test.** `join.TestTheFounderIsOneThatTheOthersCanFind`.

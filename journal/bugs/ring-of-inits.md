@@ -9,6 +9,6 @@
 **Fix.** `init` follows the lists of the nodes that it asks, until it has heard every node that they lead to. The founder is a storage node that most of those lead to, directly or not, and the lowest token breaks a tie.
 If all lists lead to some nodes, every survey finds just those to choose from.
 
-**Test.** `TestInitsAtEachNodeOfARingMakeOneCluster` and `node.TestTheFounderIsOneThatTheOthersCanFind`.
+**Test.** `TestInitsAtEachNodeOfARingMakeOneCluster` and `join.TestTheFounderIsOneThatTheOthersCanFind`.
 
 **Cost.** `init` is refused, with the address, while a node that another's `--join` names does not answer.

@@ -40,6 +40,9 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 	return render.ErrNotHere
 }
 
+// Init implements [api.Cluster].
+func (n *Node) Init(ctx context.Context, admin meta.Key) error { return n.joiner.Init(ctx, admin) }
+
 // The methods below are called only after a successful View, so the node is a member.
 
 // SplitTable implements [api.Cluster].

@@ -18,7 +18,7 @@ func (n *Node) handlePeers() {
 	t := n.transport
 	t.Handle(route.MethodReport, n.peers.ServeReport)
 	t.Handle(route.MethodWitness, n.peers.ServeReport)
-	t.Handle(route.MethodInit, n.serveInit)
+	t.Handle(route.MethodInit, n.joiner.ServeInit)
 	t.Handle(route.MethodGuest, n.peers.ServeGuest)
 	t.Handle(route.MethodOrder, n.serveOrder)
 	t.Handle(route.MethodRecovery, n.serveRecovery)

@@ -94,7 +94,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	m.splitter = split.New(split.Config{Cluster: m.link, Ranges: &n.ranges, Meta: n.meta, Directory: n.directory, Memory: n.Memory.Scale})
 	m.footprint = footprint.New(footprint.Config{Role: n.folder.Role(), Dir: n.Dir, Machine: n.Cores, Governor: n.governor})
 	m.ingest = n.startIngest(m)
-	if err := n.bootstrapMeta(m); err != nil {
+	if err := n.joiner.BootstrapMeta(m.host); err != nil {
 		return nil, err
 	}
 	n.member.Store(m)

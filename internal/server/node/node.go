@@ -38,6 +38,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
+	"github.com/quarrytide/tidemark/internal/server/node/join"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
@@ -102,6 +103,7 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
+	joiner    *join.Joiner
 	peers     *peers.Service
 	catalog   *catalog.Client
 	directory *directory.Directory
@@ -116,15 +118,14 @@ type Node struct {
 	inquiry  inquiry          // into whether its disk has gone back
 	emptied  bool             // it is a member, and has deleted its store on purpose
 
-	log       atomic.Pointer[raftlog.Log]
-	member    atomic.Pointer[member] // once it has joined
-	foundings chan founding
-	joined    chan struct{}
-	failing   sync.Once   // handles the first fatal fault
-	restarts  bool        // what came of that
-	damaged   atomic.Bool // it runs on a store with a bad block, until the cluster can spare that
-	quit      context.CancelFunc
-	quitting  <-chan struct{}
+	log      atomic.Pointer[raftlog.Log]
+	member   atomic.Pointer[member] // once it has joined
+	joined   chan struct{}
+	failing  sync.Once   // handles the first fatal fault
+	restarts bool        // what came of that
+	damaged  atomic.Bool // it runs on a store with a bad block, until the cluster can spare that
+	quit     context.CancelFunc
+	quitting <-chan struct{}
 }
 
 const (
@@ -138,7 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.fillIn(cfg.Dir)
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), foundings: make(chan founding), joined: make(chan struct{})}
+	n := &Node{Config: cfg, life: life, started: cfg.Clock.Wall(), metrics: prometheus.NewRegistry(), joined: make(chan struct{})}
 	n.secrets = meta.SecretIDs{Own: transport.SecretID(cfg.Secret), Other: transport.SecretID(cfg.OtherSecret)}
 	ctx, n.quit = context.WithCancel(ctx)
 	defer n.quit()
@@ -244,6 +245,10 @@ func (n *Node) assemble() (err error) {
 		Addr: n.Addr, Join: n.Join, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Catalog: n.catalog,
 		Logger: n.Logger, Log: n.log.Load, Host: n.host, Orders: n.orders,
 	})
+	n.joiner = join.New(n.life, join.Config{
+		Addr: n.Addr, SplitBytes: n.SplitBytes, Release: n.Release, Folder: n.folder, Transport: n.transport, Peers: n.peers, Catalog: n.catalog,
+		Logger: n.Logger, Self: n.self, Joined: n.joined,
+	})
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {
@@ -276,7 +281,7 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 		}
 	}
 	if err == nil && n.folder.Identity().Node == 0 {
-		err = n.join(ctx)
+		err = n.joiner.Join(ctx)
 	}
 	if err == nil {
 		err = n.settleVersion()
@@ -394,4 +399,10 @@ func (n *Node) forwarder() api.Forwarder {
 		return nil
 	}
 	return forward.New(n.book, n.directory.LiveNodes).Send
+}
+
+// self returns the node as the catalog should list it.
+func (n *Node) self() meta.Node {
+	id := n.folder.Identity()
+	return meta.Node{ID: id.Node, Addr: n.Addr, URL: n.URL, PublicURL: n.PublicURL.String(), Token: id.Token, Role: n.folder.Role(), Zone: n.Zone}
 }

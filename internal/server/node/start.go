@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -174,3 +175,12 @@ func (n *Node) admit(peer transport.Identity, addr string) error {
 
 // noteRun puts a peer's run in the log. A run is confirmed only by an entry that a majority has logged since, so that majority never forgets it.
 func (n *Node) noteRun(node base.NodeID, run base.Run) { n.log.Load().NoteRun(node, run.Number) }
+
+// startAfresh gives a store that has no id a new token. The folder may be an image from before its node joined,
+// or one of many clones, and the cluster would give the old token an id that has voted.
+func (n *Node) startAfresh(log *raftlog.Log) error {
+	if log.Seq() > 0 {
+		return fmt.Errorf("%w: its log is a member's, and its identity has no id", folder.ErrDamaged)
+	}
+	return n.folder.RenewToken()
+}

@@ -1,4 +1,4 @@
-package node
+package join
 
 import (
 	"context"
@@ -11,10 +11,10 @@ import (
 )
 
 // survey asks the nodes that this one's --join names, those that theirs name, and so on. All of them must answer, and have no cluster.
-func (n *Node) survey(ctx context.Context) (identity.Answers, error) {
+func (j *Joiner) survey(ctx context.Context) (identity.Answers, error) {
 	all := identity.Answers{}
-	for addrs := n.peers.Addresses(nil); len(addrs) > 0; {
-		answers, next := n.peers.Ask(ctx, addrs), map[string]bool{}
+	for addrs := j.cfg.Peers.Addresses(nil); len(addrs) > 0; {
+		answers, next := j.cfg.Peers.Ask(ctx, addrs), map[string]bool{}
 		maps.Copy(all, answers)
 		for _, t := range answers {
 			if t.Cluster != "" || len(t.Roster.Members) > 0 {

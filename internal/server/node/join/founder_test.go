@@ -1,4 +1,4 @@
-package node
+package join
 
 import (
 	"strings"
@@ -42,9 +42,9 @@ func TestTheFounderIsOneThatTheOthersCanFind(t *testing.T) {
 }
 
 func TestInitIsAnsweredOnlyWithTheOutcomeOfTheFounding(t *testing.T) {
-	n := &Node{life: t.Context(), foundings: make(chan founding)}
+	j := New(t.Context(), Config{})
 	answer := make(chan error)
-	n.serveInit(append(statemachine.Encode(nil, &meta.Key{}), 1), func(_ []byte, err error) { answer <- err })
-	(<-n.foundings).saved <- syscall.ENOSPC
+	j.ServeInit(append(statemachine.Encode(nil, &meta.Key{}), 1), func(_ []byte, err error) { answer <- err })
+	(<-j.foundings).saved <- syscall.ENOSPC
 	must.Equal(t, "the answer", <-answer, error(syscall.ENOSPC))
 }
