@@ -76,7 +76,7 @@ func (n *Node) heartbeatLoop(m *member) {
 func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outcome {
 	id, sent := n.folder.Identity(), n.Clock.Now()
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.madeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.inquiry.MadeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.mapSeen.Load()),
 		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: !n.directory.IsCurrentAt(sent),
 	}
 	hb.Footprint, hb.Outages, hb.Unconfirmed = m.footprint.Report(), m.router.Outages.Hash(), m.host.Unconfirmed()
@@ -204,7 +204,7 @@ func (n *Node) load(m *member) meta.Load {
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
-	load.WentBack, load.Stopping = n.inquiry.wentBack.Load(), n.isStopping()
+	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.isStopping()
 	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
 	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
 	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {

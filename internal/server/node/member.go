@@ -64,7 +64,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
+		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.Doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    machines.Gate(n.Release, n.transport.Version),
 		Restart: func() { n.restartIf(true, true) },
@@ -118,7 +118,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.callAbsent()
 	go network.KeepTunnels(n.life, m.host)
 	go n.watch()
-	go n.inquire(m)
+	go n.inquiry.Run(m.host, &m.router.Outages)
 	m.keeper.Start(n.life)
 	return m, nil
 }

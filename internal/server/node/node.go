@@ -40,6 +40,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
 	"github.com/quarrytide/tidemark/internal/server/node/join"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/server/node/witness"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -103,6 +104,7 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
+	inquiry   *witness.Inquiry
 	joiner    *join.Joiner
 	peers     *peers.Service
 	catalog   *catalog.Client
@@ -115,7 +117,6 @@ type Node struct {
 	word     word
 	run      uint64           // the number of this process's run
 	heritage replica.Heritage // from the process that this one has replaced
-	inquiry  inquiry          // into whether its disk has gone back
 	emptied  bool             // it is a member, and has deleted its store on purpose
 
 	log      atomic.Pointer[raftlog.Log]
@@ -248,6 +249,9 @@ func (n *Node) assemble() (err error) {
 	n.joiner = join.New(n.life, join.Config{
 		Addr: n.Addr, SplitBytes: n.SplitBytes, Release: n.Release, Folder: n.folder, Transport: n.transport, Peers: n.peers, Catalog: n.catalog,
 		Logger: n.Logger, Self: n.self, Joined: n.joined,
+	})
+	n.inquiry = witness.New(n.life, witness.Config{
+		Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, Run: func() uint64 { return n.run },
 	})
 	n.handlePeers()
 

@@ -177,7 +177,7 @@ func (n *Node) serveOrder(body []byte, reply func([]byte, error)) {
 // takeVouch acts on an operator's word that this node's disk has not gone back.
 func (n *Node) takeVouch() {
 	logging.Audit(n.Logger, "an operator has vouched for this node's disk")
-	if n.acceptLoss() {
+	if n.inquiry.AcceptLoss() {
 		return
 	}
 	n.word.vouch()

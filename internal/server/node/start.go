@@ -73,7 +73,7 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, served bool, _ err
 		}
 		switch v.Action {
 		case identity.Run:
-			n.hearWitnesses(answers)
+			n.inquiry.Hear(answers)
 			return floor, v.Served, n.settleIn(max(moves, self.Moves))
 		case identity.Exit, identity.Restart:
 			return 0, false, errors.New(v.Why)

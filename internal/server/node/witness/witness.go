@@ -1,0 +1,198 @@
+// Package witness finds out from the other storage nodes whether this node's disk has gone back.
+//
+// A quorum makes up for one disk that has gone back, and must not rest on two. So a storage node's unconfirmed replicas are doubted
+// until the other storage nodes have said how far they saw its log go, and for as long as they are unconfirmed if one saw it go further.
+package witness
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/system/transport"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// recheckEvery is the pause between two rounds, once the nodes that are up have answered.
+const recheckEvery = 250 * time.Millisecond
+
+// Config is the parts of a node that an [Inquiry] works with.
+type Config struct {
+	Folder    *folder.Folder
+	Book      *route.Book
+	Directory *directory.Directory
+	Peers     *peers.Service
+	Logger    *slog.Logger
+	// Log returns the node's log, or nil while that is not open.
+	Log func() *raftlog.Log
+	// Run returns the number of this process's run.
+	Run func() uint64
+}
+
+// Inquiry is what a process has learnt by asking them.
+type Inquiry struct {
+	cfg  Config
+	life context.Context
+
+	wentBack     atomic.Bool
+	meta, tables atomic.Bool // enough nodes have answered for those ranges
+
+	mu       sync.Mutex
+	answered map[base.NodeID]bool
+}
+
+// New returns an inquiry that ends with ctx at the latest.
+func New(ctx context.Context, cfg Config) *Inquiry { return &Inquiry{cfg: cfg, life: ctx} }
+
+// WentBack reports whether the disk is known to have gone back.
+func (q *Inquiry) WentBack() bool { return q.wentBack.Load() }
+
+// Doubts is [replica.Config.Doubted].
+func (q *Inquiry) Doubts(id base.RangeID) bool {
+	heard := &q.tables
+	if id == base.MetaRange {
+		heard = &q.meta
+	}
+	return !heard.Load() || q.wentBack.Load()
+}
+
+func (q *Inquiry) hasHeard(node base.NodeID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.answered[node]
+}
+
+// Hear takes in a round of answers. It saves what they show, since the witnesses may be down at the next start.
+func (q *Inquiry) Hear(answers identity.Answers) {
+	self := q.cfg.Peers.Facts()
+	t := identity.Testify(self, answers)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if id := q.cfg.Folder.Identity(); self.Role == meta.StorageNode && max(t.Forgot, id.Forgot) > id.MadeUp {
+		if !q.wentBack.Swap(true) {
+			q.cfg.Logger.Warn("this node's disk has gone back, so each of its ranges needs the replicas on other nodes")
+		}
+		if t.Forgot > id.Forgot {
+			q.saveFinding(func(id *folder.Identity) { id.Forgot = t.Forgot })
+		}
+	}
+	if q.answered == nil {
+		q.answered = map[base.NodeID]bool{self.Node: true}
+	}
+	for _, node := range t.Witnesses {
+		q.answered[node] = true
+	}
+}
+
+// saveFinding lets a full disk stop nothing. The witnesses still know.
+func (q *Inquiry) saveFinding(change func(*folder.Identity)) {
+	if err := q.cfg.Folder.Update(change); err != nil {
+		q.cfg.Logger.Warn("could not record whether this node's disk has gone back", "error", err)
+	}
+}
+
+// Run asks the storage nodes that have not answered, until no answer could matter.
+// The tables need every one that the meta leader has not said to be down. The meta group has no such word, and needs a quorum of its voters.
+func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
+	state := func(node base.NodeID) quorum.State {
+		if q.hasHeard(node) {
+			return quorum.Unconfirmed
+		}
+		return quorum.Silent
+	}
+	q.Hear(nil)
+	go q.clearSurvivors(host)
+	for pause := peers.RetryPause; q.cfg.Folder.Role() == meta.StorageNode; {
+		silent := slices.DeleteFunc(meta.StorageNode.Among(q.cfg.Peers.Roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
+		if !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) }) {
+			q.tables.Store(true)
+			pause = recheckEvery
+		}
+		if group := host.Replica(base.MetaRange); q.tables.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
+			q.meta.Store(true)
+		}
+		if q.tables.Load() && q.cfg.Directory.IsCurrent() && outages.Hash() == 0 && len(host.Unconfirmed()) == 0 {
+			q.closeInquiry()
+			return
+		}
+		if wait.For(q.life, pause) != nil {
+			return
+		}
+		if len(silent) > 0 {
+			q.askWitnesses(q.cfg.Peers.Addresses(silent))
+		}
+	}
+}
+
+// clearSurvivors lets replicas count beside expelled partners, once every storage node, even one that was down, has said that it saw nothing which the log lacks.
+// It asks by the members' method, so whoever answers has admitted this run.
+func (q *Inquiry) clearSurvivors(host *replica.Host) {
+	madeUp, clean := q.MadeUp(), map[base.NodeID]bool{host.Node: true}
+	for wait.For(q.life, recheckEvery) == nil && len(host.Unconfirmed()) > 0 {
+		view, err := q.cfg.Directory.View()
+		if err != nil || len(view.Expelled) == 0 {
+			continue
+		}
+		rest := slices.DeleteFunc(meta.StorageNode.Among(view.Nodes), func(o meta.Node) bool { return o.Lost || clean[o.ID] })
+		answers := q.cfg.Peers.AskBy(q.life, route.MethodWitness, q.cfg.Peers.Addresses(rest))
+		t := identity.Testify(q.cfg.Peers.Facts(), answers)
+		if q.Hear(answers); max(t.Forgot, q.cfg.Folder.Identity().Forgot) > madeUp {
+			return
+		}
+		if len(rest) == 0 {
+			host.Clear()
+			return
+		}
+		for _, node := range t.Witnesses {
+			clean[node] = true
+		}
+	}
+}
+
+// askWitnesses asks in two ways. A node that waits at its start takes only the open method, and only the other goes round a cut link.
+func (q *Inquiry) askWitnesses(addrs []string) {
+	var asking sync.WaitGroup
+	for _, method := range [...]transport.Method{route.MethodReport, route.MethodWitness} {
+		asking.Go(func() { q.Hear(q.cfg.Peers.AskBy(q.life, method, addrs)) })
+	}
+	asking.Wait()
+}
+
+// closeInquiry records that nothing which the log has forgotten so far can matter again, whoever saw it.
+func (q *Inquiry) closeInquiry() {
+	q.saveFinding(func(id *folder.Identity) { id.MadeUp = max(id.MadeUp, id.Forgot, q.cfg.Log().Seq()) })
+}
+
+// AcceptLoss takes an operator's vouch for a disk that is known to have gone back, and reports whether this is one.
+// Its replicas stay unconfirmed, so that each range goes on from its latest replica. Two confirmed old disks could outvote that.
+func (q *Inquiry) AcceptLoss() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.wentBack.Load() {
+		return false
+	}
+	q.closeInquiry()
+	q.wentBack.Store(false)
+	return true
+}
+
+// MadeUp returns the Seq below which the node needs no witness. An export node never does.
+func (q *Inquiry) MadeUp() uint64 {
+	if q.cfg.Folder.Role() != meta.StorageNode {
+		return q.cfg.Run()
+	}
+	return q.cfg.Folder.Identity().MadeUp
+}
