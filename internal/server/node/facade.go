@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/server/node/operator"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -19,9 +20,10 @@ type facade struct {
 	*Node
 	*directory.Directory
 	*catalog.Client
+	*operator.Service
 }
 
-func (n *Node) cluster() *facade { return &facade{n, n.directory, n.catalog} }
+func (n *Node) cluster() *facade { return &facade{n, n.directory, n.catalog, n.operator} }
 
 // Now implements [api.Cluster].
 func (n *Node) Now() base.Time { return n.clock.Now() }

@@ -20,7 +20,7 @@ func (n *Node) handlePeers() {
 	t.Handle(route.MethodWitness, n.peers.ServeReport)
 	t.Handle(route.MethodInit, n.joiner.ServeInit)
 	t.Handle(route.MethodGuest, n.peers.ServeGuest)
-	t.Handle(route.MethodOrder, n.serveOrder)
+	t.Handle(route.MethodOrder, n.operator.ServeOrder)
 	t.Handle(route.MethodRecovery, n.serveRecovery)
 	t.Handle(route.MethodLeases, n.leases.Serve)
 	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.directory.RequestHeartbeat() })

@@ -77,7 +77,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	id, sent := n.folder.Identity(), n.Clock.Now()
 	hb := &control.Heartbeat{
 		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: m.host.Log.Seq(), MadeUp: n.inquiry.MadeUp(), Wall: n.Clock.Wall(), Clock: n.clock.Reckoning(), Map: meta.MapVersion(n.mapSeen.Load()),
-		Load: n.load(m), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: !n.directory.IsCurrentAt(sent),
+		Load: n.load(), Survey: m.keeper.TakeSurvey(), Activity: activity, Refuses: !n.directory.IsCurrentAt(sent),
 	}
 	hb.Footprint, hb.Outages, hb.Unconfirmed = m.footprint.Report(), m.router.Outages.Hash(), m.host.Unconfirmed()
 	hb.Edition, hb.Parts, hb.News, hb.Timers = x.catalog.Edition(), x.catalog.Has(), x.news.page(hb.Survey), n.leases.Report(sent)
@@ -199,26 +199,6 @@ func (n *Node) leave(removed bool) {
 	runtime.Goexit()
 }
 
-func (n *Node) load(m *member) meta.Load {
-	load, room := m.keeper.Load(), n.governor.Report()
-	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
-	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
-	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
-	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.isStopping()
-	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
-	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
-	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
-		load.Stall = room.Stall
-	}
-	load.Damaged = n.damaged.Load() || !m.scrubber.Sound()
-	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
-	if m.feed != nil { // an export node has no pace, unless it shares its machine
-		load.Saturated = load.Saturated || m.keeper.CoresSaturated()
-		load.ObserverLag = m.feed.Lag()
-	}
-	return load
-}
-
 // remember has the catalog list the node's addresses, and keeps on disk what it will need to find the time after a restart.
 func (n *Node) remember(view *meta.View) error {
 	id, boot := n.folder.Identity(), n.clock.Boot()
@@ -247,4 +227,9 @@ func (m *member) confirmedRanges(view *meta.View) (ranges []base.RangeID) {
 		}
 	}
 	return ranges
+}
+
+// deletedReplicas returns those of this node's expelled replicas that it no longer has.
+func (m *member) deletedReplicas(expelled []base.Expulsion) []base.Expulsion {
+	return slices.DeleteFunc(slices.Clone(expelled), func(e base.Expulsion) bool { return e.Replica.Node() != m.host.Node || m.host.Holds(e) })
 }

@@ -98,7 +98,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		return nil, err
 	}
 	n.member.Store(m)
-	n.passWordOn()
+	n.operator.TellReplicas()
 	network.ServeBulk(m.host)
 	n.registerMetrics(m)
 

@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -39,6 +40,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
 	"github.com/quarrytide/tidemark/internal/server/node/join"
+	"github.com/quarrytide/tidemark/internal/server/node/operator"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
@@ -104,6 +106,7 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
+	operator  *operator.Service
 	inquiry   *witness.Inquiry
 	joiner    *join.Joiner
 	peers     *peers.Service
@@ -114,7 +117,6 @@ type Node struct {
 	leases    *clustertime.Leases
 	governor  *governor.Governor
 
-	word     word
 	run      uint64           // the number of this process's run
 	heritage replica.Heritage // from the process that this one has replaced
 	emptied  bool             // it is a member, and has deleted its store on purpose
@@ -244,7 +246,7 @@ func (n *Node) assemble() (err error) {
 	n.catalog = catalog.New(catalog.Config{Meta: n.meta, Directory: n.directory, Folder: n.folder, Clock: n.Clock, Release: n.Release})
 	n.peers = peers.New(n.life, peers.Config{
 		Addr: n.Addr, Join: n.Join, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Catalog: n.catalog,
-		Logger: n.Logger, Log: n.log.Load, Host: n.host, Orders: n.orders,
+		Logger: n.Logger, Log: n.log.Load, Host: n.host, Orders: func() (bool, []base.NodeID) { return n.operator.Orders() },
 	})
 	n.joiner = join.New(n.life, join.Config{
 		Addr: n.Addr, SplitBytes: n.SplitBytes, Release: n.Release, Folder: n.folder, Transport: n.transport, Peers: n.peers, Catalog: n.catalog,
@@ -252,6 +254,10 @@ func (n *Node) assemble() (err error) {
 	})
 	n.inquiry = witness.New(n.life, witness.Config{
 		Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, Run: func() uint64 { return n.run },
+	})
+	n.operator = operator.New(n.life, operator.Config{
+		Started: n.started, TrustDisks: n.TrustDisks, Folder: n.folder, Transport: n.transport, Directory: n.directory, Catalog: n.catalog,
+		Peers: n.peers, Inquiry: n.inquiry, Logger: n.Logger, Host: n.host, Load: n.load,
 	})
 	n.handlePeers()
 

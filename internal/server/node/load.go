@@ -1,0 +1,41 @@
+package node
+
+import (
+	"crypto/tls"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+)
+
+// load gathers what a member says of itself from all of its parts.
+func (n *Node) load() meta.Load {
+	m := n.member.Load()
+	load, room := m.keeper.Load(), n.governor.Report()
+	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
+	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
+	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
+	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.isStopping()
+	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
+	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
+	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
+		load.Stall = room.Stall
+	}
+	load.Damaged = n.damaged.Load() || !m.scrubber.Sound()
+	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
+	if m.feed != nil { // an export node has no pace, unless it shares its machine
+		load.Saturated = load.Saturated || m.keeper.CoresSaturated()
+		load.ObserverLag = m.feed.Lag()
+	}
+	return load
+}
+
+// certificateExpires returns when the certificate that clients are now shown expires, in Unix seconds, or zero if there is none.
+func (n *Node) certificateExpires() int64 {
+	if n.TLS == nil || n.TLS.GetCertificate == nil {
+		return 0
+	}
+	cert, err := n.TLS.GetCertificate(new(tls.ClientHelloInfo))
+	if err != nil {
+		return 0
+	}
+	return cert.Leaf.NotAfter.Unix()
+}
