@@ -8,6 +8,6 @@
 
 **Fix.** A node that is stopping marks its folder and exits. It is rebuilt at its next start.
 
-**Test.** `node.TestDamageRestartsNoNodeThatWasToldToStop`.
+**Test.** `damage.TestDamageRestartsNoNodeThatWasToldToStop`.
 
 **Cost.** None.

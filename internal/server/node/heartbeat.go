@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -97,7 +96,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 		m.keeper.ReturnSurvey(hb.Survey)
 		return unheard
 	case resp.Briefing.Stranger:
-		n.leave(resp.Briefing.Removed)
+		n.damage.Leave(resp.Briefing.Removed)
 	}
 	n.book.SetRevoked(resp.Revoked) // before the map and the catalog, which let others count on it
 	if resp.Briefing.Clock != 0 {
@@ -105,7 +104,7 @@ func (n *Node) heartbeat(m *member, x *exchange, activity []meta.Activity) outco
 	}
 	incomplete, err := x.catalog.Complete(resp.Briefing)
 	if err != nil {
-		n.fail(fmt.Errorf("decode the catalog: %w", err))
+		n.damage.Fail(fmt.Errorf("decode the catalog: %w", err))
 	}
 	if x.news.answered(hb, resp.Briefing) {
 		n.directory.RequestHeartbeat()
@@ -187,16 +186,6 @@ func (n *Node) absorb(m *member, x *exchange, b *control.Briefing) {
 func sameTables(a, b *meta.View) bool {
 	return len(a.Recoveries) == len(b.Recoveries) && a.LastTable == b.LastTable && len(a.Loads) == len(b.Loads) && len(a.Closing) == len(b.Closing) &&
 		slices.EqualFunc(a.Tables, b.Tables, func(x, y meta.Table) bool { return x.Revision() == y.Revision() })
-}
-
-// leave handles the news that this store is no longer a member. It does not return.
-func (n *Node) leave(removed bool) {
-	if !removed {
-		n.fail(errGivenUp)
-	}
-	n.quitRemoved()
-	<-n.life.Done()
-	runtime.Goexit()
 }
 
 // remember has the catalog list the node's addresses, and keeps on disk what it will need to find the time after a restart.

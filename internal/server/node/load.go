@@ -13,13 +13,13 @@ func (n *Node) load() meta.Load {
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
-	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.isStopping()
+	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.damage.IsStopping()
 	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
 	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
 	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
 		load.Stall = room.Stall
 	}
-	load.Damaged = n.damaged.Load() || !m.scrubber.Sound()
+	load.Damaged = n.damage.Damaged() || !m.scrubber.Sound()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
 	if m.feed != nil { // an export node has no pace, unless it shares its machine
 		load.Saturated = load.Saturated || m.keeper.CoresSaturated()

@@ -61,17 +61,17 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		}
 	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damaged.Load(), Peers: others,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.Doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.fail, PaceCopy: network.PaceCopy,
+		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.Doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    machines.Gate(n.Release, n.transport.Version),
-		Restart: func() { n.restartIf(true, true) },
+		Restart: n.damage.RestartForBadBlock,
 		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
 	})
 	if err != nil {
-		n.fail(err)
+		n.damage.Fail(err)
 	}
 	context.AfterFunc(n.life, m.host.Close)
 	m.router = route.New(&n.ranges, m.host, n.book)
@@ -86,7 +86,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Nudged: nudged, Now: n.clock.Now, View: n.directory.View, RequestHeartbeat: n.directory.RequestHeartbeat, Remember: n.remember,
 		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.mapSeen.Load()) },
 	})
-	m.feed, m.scrubber = m.keeper.Feed(), n.newScrubber(m)
+	m.feed, m.scrubber = m.keeper.Feed(), n.damage.NewScrubber(m.host)
 	m.rows = rows.New(rows.Config{
 		Directory: n.directory, Clock: n.clock, Book: n.book, Ranges: &n.ranges, Router: m.router,
 		Link: m.link, Coordinator: m.coordinator, Writes: m.writes, Governor: n.governor, Feed: m.feed,
@@ -111,8 +111,8 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	go n.keepFolder(m, id.LoneVoter)
 	go n.peers.KeepRoster()
 	go m.scrubber.Run(n.life)
-	if n.damaged.Load() {
-		go n.cure(m)
+	if n.damage.Damaged() {
+		go n.damage.Repair(m.host)
 	}
 	go m.footprint.Run(n.life)
 	go n.callAbsent()

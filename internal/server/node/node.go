@@ -3,8 +3,6 @@
 //
 // Invariants:
 //   - A store takes part in no Raft group until package identity has let its process run.
-//   - A store whose log is damaged is never used again.
-//   - A store is set aside only once the cluster has given it up. The node then carries on as a new member.
 //   - A node serves users only while it has heard from the meta leader lately.
 package node
 
@@ -37,6 +35,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
+	"github.com/quarrytide/tidemark/internal/server/node/damage"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
 	"github.com/quarrytide/tidemark/internal/server/node/join"
@@ -106,6 +105,7 @@ type Node struct {
 	ranges    route.Map
 	exports   *export.Service
 	metrics   *prometheus.Registry
+	damage    *damage.Handler
 	operator  *operator.Service
 	inquiry   *witness.Inquiry
 	joiner    *join.Joiner
@@ -124,9 +124,6 @@ type Node struct {
 	log      atomic.Pointer[raftlog.Log]
 	member   atomic.Pointer[member] // once it has joined
 	joined   chan struct{}
-	failing  sync.Once   // handles the first fatal fault
-	restarts bool        // what came of that
-	damaged  atomic.Bool // it runs on a store with a bad block, until the cluster can spare that
 	quit     context.CancelFunc
 	quitting <-chan struct{}
 }
@@ -259,6 +256,10 @@ func (n *Node) assemble() (err error) {
 		Started: n.started, TrustDisks: n.TrustDisks, Folder: n.folder, Transport: n.transport, Directory: n.directory, Catalog: n.catalog,
 		Peers: n.peers, Inquiry: n.inquiry, Logger: n.Logger, Host: n.host, Load: n.load,
 	})
+	n.damage = damage.New(n.life, damage.Config{
+		Addr: n.Addr, Join: n.Join, FS: n.FS, Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Governor: n.governor,
+		Logger: n.Logger, Log: n.log.Load, Quit: n.quit, Quitting: n.quitting, StopTime: handOverTime + 3*drainTime, Die: n.die,
+	})
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {
@@ -283,9 +284,9 @@ func (n *Node) assemble() (err error) {
 // becomeMember opens the node's store, or a new one if that is damaged, and starts its replicas.
 func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	db, err := n.openData(ctx)
-	if n.curedByRebuilding(err) {
+	if n.damage.NeedsRebuilding(err) {
 		n.directory.Refuse(fmt.Sprintf("it keeps its data in place until the cluster can spare it: %v", err))
-		if err = n.giveUpData(ctx, err); err == nil {
+		if err = n.damage.GiveUpData(ctx, err); err == nil {
 			n.directory.LiftRefusal()
 			db, err = n.openData(ctx)
 		}
@@ -319,7 +320,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	case id.Removed:
 		return nil, n.errRemoved()
 	case n.folder.HasBadBlock():
-		if err := n.mindBadBlock(ctx); err != nil {
+		if err := n.damage.MindBadBlock(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -335,7 +336,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	if err == nil {
 		db, err = store.Open(store.Config{
 			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0 && !n.emptied, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
-			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damaged.Load(), Logger: n.Logger, Fail: n.fail,
+			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damage.Damaged(), Logger: n.Logger, Fail: n.damage.Fail,
 		})
 	}
 	if err != nil {

@@ -68,7 +68,7 @@ func (n *Node) awaitStart(ctx context.Context) (floor uint64, served bool, _ err
 		v := identity.Start(self, answers)
 		moves = max(moves, v.Moves)
 		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
-		if err := n.askAboutDismissal(ctx, v, answers); err != nil {
+		if err := n.damage.AskAboutDismissal(ctx, v, answers); err != nil {
 			return 0, false, err
 		}
 		switch v.Action {
@@ -183,4 +183,8 @@ func (n *Node) startAfresh(log *raftlog.Log) error {
 		return fmt.Errorf("%w: its log is a member's, and its identity has no id", folder.ErrDamaged)
 	}
 	return n.folder.RenewToken()
+}
+
+func (n *Node) errRemoved() error {
+	return fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
 }

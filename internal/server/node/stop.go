@@ -28,11 +28,11 @@ func (n *Node) stillCountsLostNode(r *replica.Replica) bool {
 	})
 }
 
-func (n *Node) isStopping() bool {
-	select {
-	case <-n.quitting:
-		return true
-	default:
-		return false
+// die is [damage.Config.Die]. Only a restart for a bad block leaves a will. After any other, a later run or another store may have taken this one's place.
+func (n *Node) die(restart, badBlock bool) {
+	will := ""
+	if badBlock {
+		will = n.makeWill()
 	}
+	n.Die(restart, will)
 }

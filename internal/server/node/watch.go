@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/node/damage"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -72,18 +73,18 @@ func (n *Node) obey(v identity.Decision, answers identity.Answers, last *complai
 	if v.Action == identity.Wait {
 		n.directory.Refuse(v.Why)
 	}
-	switch err := n.askAboutDismissal(n.life, v, answers); {
-	case errors.Is(err, errGivenUp):
-		if given, err := n.askToRetire(n.life); err == nil { // which says whether it was removed
-			n.leave(given.Removed)
+	switch err := n.damage.AskAboutDismissal(n.life, v, answers); {
+	case errors.Is(err, damage.ErrGivenUp):
+		if given, err := n.damage.AskToRetire(n.life); err == nil { // which says whether it was removed
+			n.damage.Leave(given.Removed)
 		}
 	case err != nil:
-		n.fail(err)
+		n.damage.Fail(err)
 	case v.Action == identity.Exit:
-		n.fail(errors.New(v.Why))
+		n.damage.Fail(errors.New(v.Why))
 	case v.Action == identity.Restart:
 		n.Logger.Warn("starting again", "reason", v.Why)
-		n.restartIf(true, false)
+		n.damage.Restart()
 	case v.Why != "" && (v.Why != last.why || time.Since(last.at) > time.Minute):
 		last.why, last.at = v.Why, time.Now()
 		n.Logger.Error("this node does not serve", "reason", v.Why)

@@ -1,4 +1,4 @@
-package node
+package damage
 
 import (
 	"context"
@@ -15,16 +15,16 @@ func TestDamageRestartsNoNodeThatWasToldToStop(t *testing.T) {
 	for _, stopping := range []bool{false, true} {
 		ctx, stop := context.WithCancel(t.Context())
 		var restarts []bool
-		n := &Node{folder: must.Get(folder.Open(vfs.Default, t.TempDir())), quitting: ctx.Done()}
-		n.Logger, n.Die = slog.New(slog.DiscardHandler), func(restart bool, _ string) { restarts = append(restarts, restart) }
-		must.Do(n.folder.Load())
-		must.Do(n.folder.Update(func(id *folder.Identity) { id.Members = []meta.Node{{ID: 1}, {ID: 2}} }))
+		h := New(ctx, Config{Folder: must.Get(folder.Open(vfs.Default, t.TempDir())), Quitting: ctx.Done()})
+		h.cfg.Logger, h.cfg.Die = slog.New(slog.DiscardHandler), func(restart, _ bool) { restarts = append(restarts, restart) }
+		must.Do(h.cfg.Folder.Load())
+		must.Do(h.cfg.Folder.Update(func(id *folder.Identity) { id.Members = []meta.Node{{ID: 1}, {ID: 2}} }))
 		if stopping {
 			stop()
 		}
-		n.fail(folder.ErrBadBlock)
+		h.Fail(folder.ErrBadBlock)
 		must.Equal(t, "whether it starts again", restarts, []bool{!stopping})
 		stop()
-		n.folder.Close()
+		h.cfg.Folder.Close()
 	}
 }
