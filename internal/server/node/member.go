@@ -115,9 +115,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		go n.damage.Repair(m.host)
 	}
 	go m.footprint.Run(n.life)
-	go n.callAbsent()
+	go n.membership.CallAbsent()
 	go network.KeepTunnels(n.life, m.host)
-	go n.watch()
+	go n.membership.Watch()
 	go n.inquiry.Run(m.host, &m.router.Outages)
 	m.keeper.Start(n.life)
 	return m, nil

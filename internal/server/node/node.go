@@ -2,7 +2,6 @@
 // and the loops that keep it in step with the meta group.
 //
 // Invariants:
-//   - A store takes part in no Raft group until package identity has let its process run.
 //   - A node serves users only while it has heard from the meta leader lately.
 package node
 
@@ -39,6 +38,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
 	"github.com/quarrytide/tidemark/internal/server/node/join"
+	"github.com/quarrytide/tidemark/internal/server/node/membership"
 	"github.com/quarrytide/tidemark/internal/server/node/operator"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
@@ -95,27 +95,28 @@ type Config struct {
 // Node is one process.
 type Node struct {
 	Config
-	life      context.Context // ends when [Run] returns, and every goroutine of the node ends with it
-	started   time.Time
-	secrets   meta.SecretIDs
-	folder    *folder.Folder
-	transport *transport.Transport
-	book      *route.Book
-	meta      *control.Client
-	ranges    route.Map
-	exports   *export.Service
-	metrics   *prometheus.Registry
-	damage    *damage.Handler
-	operator  *operator.Service
-	inquiry   *witness.Inquiry
-	joiner    *join.Joiner
-	peers     *peers.Service
-	catalog   *catalog.Client
-	directory *directory.Directory
-	mapSeen   atomic.Uint64 // a [meta.MapVersion]
-	clock     *clustertime.Clock
-	leases    *clustertime.Leases
-	governor  *governor.Governor
+	life       context.Context // ends when [Run] returns, and every goroutine of the node ends with it
+	started    time.Time
+	secrets    meta.SecretIDs
+	folder     *folder.Folder
+	transport  *transport.Transport
+	book       *route.Book
+	meta       *control.Client
+	ranges     route.Map
+	exports    *export.Service
+	metrics    *prometheus.Registry
+	membership *membership.Guard
+	damage     *damage.Handler
+	operator   *operator.Service
+	inquiry    *witness.Inquiry
+	joiner     *join.Joiner
+	peers      *peers.Service
+	catalog    *catalog.Client
+	directory  *directory.Directory
+	mapSeen    atomic.Uint64 // a [meta.MapVersion]
+	clock      *clustertime.Clock
+	leases     *clustertime.Leases
+	governor   *governor.Governor
 
 	run      uint64           // the number of this process's run
 	heritage replica.Heritage // from the process that this one has replaced
@@ -260,6 +261,10 @@ func (n *Node) assemble() (err error) {
 		Addr: n.Addr, Join: n.Join, FS: n.FS, Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Governor: n.governor,
 		Logger: n.Logger, Log: n.log.Load, Quit: n.quit, Quitting: n.quitting, StopTime: handOverTime + 3*drainTime, Die: n.die,
 	})
+	n.membership = membership.New(n.life, membership.Config{
+		Addr: n.Addr, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Peers: n.peers,
+		Inquiry: n.inquiry, Damage: n.damage, Logger: n.Logger, Log: n.log.Load, Self: n.self, ClearObservers: n.clearObservers,
+	})
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {
@@ -300,7 +305,7 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.identify()
+	n.membership.Identify(n.run)
 	close(n.joined)
 	return n.startMember(db)
 }

@@ -1,0 +1,117 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	// listenTime is how long a lone voter waits for a call. Running members dial an absent storage node more often than that.
+	listenTime = 3 * watchEvery / 2
+	// explainEvery is how often a node that waits says why. It is over listenTime.
+	explainEvery = 2 * listenTime
+	// runSpread keeps two clones of a folder whose clocks are behind from giving their runs one number. It is about a second of the clock's numbers.
+	runSpread = 1 << 20
+)
+
+// AwaitStart asks the peers until [identity.Start] lets the node run, and returns the number that the run must exceed, and whether a peer serves.
+func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ error) {
+	began := time.Now()
+	explained := began
+	var leads []string
+	var moves uint32
+	for {
+		self := g.cfg.Peers.Facts()
+		members := self.Roster.Members
+		if !self.Moving && !self.Alone { // an ordinary restart needs no export node
+			members = meta.StorageNode.Among(members)
+		}
+		answers := g.cfg.Peers.Ask(ctx, g.cfg.Peers.Addresses(members, slices.Concat(leads, g.cfg.Peers.TakeCallers())...))
+		if len(answers) > 1 { // its own is one
+			self.Reached = g.cfg.Peers.AwaitEcho(ctx, peers.RetryPause)
+		}
+		if self.Alone {
+			g.cfg.Peers.DialSelf(ctx, answers)
+		}
+		self.Listened = time.Since(began) >= listenTime
+		v := identity.Start(self, answers)
+		moves = max(moves, v.Moves)
+		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
+		if err := g.cfg.Damage.AskAboutDismissal(ctx, v, answers); err != nil {
+			return 0, false, err
+		}
+		switch v.Action {
+		case identity.Run:
+			g.cfg.Inquiry.Hear(answers)
+			return floor, v.Served, g.settleIn(max(moves, self.Moves))
+		case identity.Exit, identity.Restart:
+			return 0, false, errors.New(v.Why)
+		case identity.Rebuild:
+			return 0, false, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
+		case identity.Move:
+			g.cfg.Logger.Info("the cluster has moved", "reason", v.Why, "lineage", v.Lineage.Name)
+			if err := g.cfg.Folder.Update(func(id *folder.Identity) { id.MoveTo(g.cfg.Addr, v.Lineage, *v.Roster) }); err != nil {
+				return 0, false, err
+			}
+			continue
+		case identity.Clear:
+			g.cfg.Logger.Warn("starting afresh", "reason", v.Why)
+			if err := g.cfg.ClearObservers(*v.Roster); err != nil {
+				return 0, false, err
+			}
+			continue
+		case identity.Wait:
+			if time.Since(explained) >= explainEvery {
+				explained = time.Now()
+				g.cfg.Logger.Warn("waiting for peers", "reason", v.Why)
+			}
+			g.cfg.Directory.Refuse(v.Why)
+		}
+		if err := wait.For(ctx, peers.RetryPause); err != nil {
+			return 0, false, err
+		}
+	}
+}
+
+// settleIn saves the address of a process that is about to run. If it is a new one, that is one more move than any known.
+func (g *Guard) settleIn(moves uint32) error {
+	id := g.cfg.Folder.Identity()
+	if id.Home() != g.cfg.Addr {
+		moves++
+	} else if moves = id.Moves; id.Addr == g.cfg.Addr && !id.Moving {
+		return nil
+	}
+	return g.cfg.Folder.Update(func(id *folder.Identity) { id.Addr, id.Moving, id.Moves = g.cfg.Addr, false, moves })
+}
+
+// BeginRun moves the log's Seq above every run of the node that it has heard of, and up to the time of day, and records the gap.
+// That Seq is the run's number. Any run that the log has forgotten lies in the gap. A full disk must not keep the node from starting.
+func (g *Guard) BeginRun(floor uint64) (number uint64, _ error) {
+	id, log, alone := g.cfg.Folder.Identity(), g.cfg.Log(), g.cfg.Peers.VotesAlone() || !g.cfg.Folder.IsMigrated()
+	if err := g.cfg.Folder.Migrate(); err != nil {
+		return 0, err
+	}
+	before := log.Seq()
+	number = max(max(before, floor, id.Reached, log.Gaps().End())+1+rand.Uint64N(runSpread), uint64(max(g.cfg.Clock.Wall().UnixMicro(), 0)))
+	log.ReleaseGaps(id.MadeUp)
+	log.NoteRun(id.Node, number) // as the meta leader, it passes its own marks on
+	err := errors.Join(log.Migrate(), log.BeginRun(number))
+	if log.Seq() == number {
+		err = errors.Join(err, g.cfg.Folder.Update(func(id *folder.Identity) { id.NoteGap(before, number, alone) }))
+	}
+	if err != nil {
+		g.cfg.Logger.Warn("could not record this start", "error", err)
+	}
+	return number, nil
+}

@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/node/damage"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+const (
+	watchEvery = time.Second
+	// refusalTime is how long a lone voter goes on refusing after it last heard of writes that it lacks.
+	refusalTime = 10 * time.Second
+)
+
+// CallAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
+func (g *Guard) CallAbsent() {
+	for wait.For(g.life, watchEvery) == nil {
+		for _, m := range meta.StorageNode.Among(g.cfg.Peers.Roster().Members) {
+			if addr := g.cfg.Book.Addr(m.ID); addr != "" && !g.cfg.Book.Alive(m.ID) {
+				g.cfg.Transport.Probe(addr)
+			}
+		}
+	}
+}
+
+// Watch does what [identity.Watch] says about the peers that the node is not connected to.
+func (g *Guard) Watch() {
+	var leads []string
+	var refused time.Time
+	var last complaint
+	for wait.For(g.life, watchEvery/10) == nil {
+		select {
+		case <-g.cfg.Peers.Called():
+		case <-time.After(watchEvery):
+		}
+		if time.Since(refused) > refusalTime {
+			g.cfg.Directory.LiftRefusal()
+		}
+		self, addrs := g.cfg.Peers.Facts(), slices.Concat(leads, g.cfg.Peers.TakeCallers())
+		storage := meta.StorageNode.Among(self.Roster.Members)
+		switch {
+		case self.Role == meta.ExportNode && len(addrs) > 0: // it counts those that have gone back
+			addrs = g.cfg.Peers.Addresses(storage, addrs...)
+		case !self.Serving || !self.Reached && len(storage) > 1:
+			addrs = append(peers.Sample(addrs), peers.Sample(g.cfg.Peers.Addresses(storage))...)
+		case !self.Alone:
+			continue
+		}
+		answers := g.cfg.Peers.Ask(g.life, addrs)
+		self.Report = g.cfg.Peers.Report()
+		v := identity.Watch(self, g.cfg.Transport.Run(self.Node), answers)
+		if leads = nil; v.Action == identity.Wait {
+			leads, refused = slices.Collect(maps.Keys(answers)), time.Now()
+		}
+		g.obey(v, answers, &last)
+	}
+}
+
+// complaint is what a node last logged about not serving.
+type complaint struct {
+	why string
+	at  time.Time
+}
+
+func (g *Guard) obey(v identity.Decision, answers identity.Answers, last *complaint) {
+	if v.Action == identity.Wait {
+		g.cfg.Directory.Refuse(v.Why)
+	}
+	switch err := g.cfg.Damage.AskAboutDismissal(g.life, v, answers); {
+	case errors.Is(err, damage.ErrGivenUp):
+		if given, err := g.cfg.Damage.AskToRetire(g.life); err == nil { // which says whether it was removed
+			g.cfg.Damage.Leave(given.Removed)
+		}
+	case err != nil:
+		g.cfg.Damage.Fail(err)
+	case v.Action == identity.Exit:
+		g.cfg.Damage.Fail(errors.New(v.Why))
+	case v.Action == identity.Restart:
+		g.cfg.Logger.Warn("starting again", "reason", v.Why)
+		g.cfg.Damage.Restart()
+	case v.Why != "" && (v.Why != last.why || time.Since(last.at) > time.Minute):
+		last.why, last.at = v.Why, time.Now()
+		g.cfg.Logger.Error("this node does not serve", "reason", v.Why)
+	}
+	if v.Roster != nil && !g.cfg.Directory.IsCurrent() {
+		g.cfg.Book.Learn(v.Roster.Members)
+		g.cfg.Peers.SetRoster(*v.Roster)
+	}
+	for _, p := range v.Pardoned {
+		g.cfg.Log().Witness(p.Node, p.Seq)
+	}
+}
