@@ -9,6 +9,6 @@ and starts at a new address matches no member, so its old id is only down. The l
 
 **Fix.** The node always asks the meta leader. For data of an unknown node, every range of the cluster must have a working majority.
 
-**Test.** `node.TestDataOfAnUnknownNodeGoesOnlyIfTheClusterAgrees` and `control.TestDataOfAnUnknownNodeIsSpareOnlyWhileEveryRangeWorks`.
+**Test.** `housekeeping.TestDataOfAnUnknownNodeGoesOnlyIfTheClusterAgrees` and `control.TestDataOfAnUnknownNodeIsSpareOnlyWhileEveryRangeWorks`.
 
 **Cost.** Such a folder stays while any range is down, even one that it never held.

@@ -1,43 +1,35 @@
 package node
 
 import (
-	"context"
-	"time"
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// becomeMemberUnlessStopped is [Node.becomeMember], but it ends soon after ctx even while a disk that is full or hangs holds that up.
-// The process is about to end, and the store is safe against a kill at any moment.
-func (n *Node) becomeMemberUnlessStopped(ctx context.Context) (*member, error) {
-	type result struct {
-		member *member
-		err    error
+// A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.
+func logSegmentBytes(disk vfs.DiskUsage) uint64 { return min(max(disk.TotalBytes/256, 1<<20), 64<<20) }
+
+// settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
+func (n *Node) settleDiskLimits() error {
+	disk, err := n.FS.GetDiskUsage(n.Dir)
+	total, free := int64(disk.TotalBytes), int64(disk.AvailBytes)
+	exports, cache := total/3, min(total/5, free/3)
+	if n.folder.Role() == meta.ExportNode {
+		exports, cache = total, free/3*2
 	}
-	done := make(chan result, 1)
-	go func() {
-		m, err := n.becomeMember(ctx)
-		done <- result{m, err}
-	}()
-	select {
-	case r := <-done:
-		return r.member, r.err
-	case <-ctx.Done():
-		withoutWaitingPast(drainTime, func() { <-done })
-		return nil, ctx.Err()
-	}
+	n.ExportDiskBytes, n.CacheBytes = cmp.Or(n.ExportDiskBytes, exports), cmp.Or(n.CacheBytes, cache)
+	return err
 }
 
-// awaitDisk holds back the heartbeats while the disk hangs. So the cluster treats the node as it would one that
-// has stopped: it counts as down, refuses users, is given no work, and has its replicas rebuilt if that lasts.
-func (n *Node) awaitDisk(m *member) {
-	if !m.host.DiskHangs() {
-		return
-	}
-	if time.Sleep(heartbeatEvery); !m.host.DiskHangs() { // it was the process that stood still
-		return
-	}
-	n.Logger.Error("the disk does not answer: this node counts as down until it does")
-	for m.host.DiskHangs() && n.life.Err() == nil {
-		time.Sleep(heartbeatEvery)
-	}
-	n.Logger.Info("the disk answers again")
+// segmentsToJoin is the room, in segments of the log, that a new store needs until it is a member. It is well within the disk guard's reserve.
+const segmentsToJoin = 8
+
+func fitsNewStore(disk vfs.DiskUsage) bool {
+	return disk.AvailBytes >= segmentsToJoin*logSegmentBytes(disk)
+}
+
+func (n *Node) hasRoomToJoin() (bool, error) {
+	disk, err := n.FS.GetDiskUsage(n.Dir)
+	return fitsNewStore(disk), err
 }

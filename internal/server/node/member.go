@@ -64,7 +64,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.Doubts, Alone: n.noteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
+		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    machines.Gate(n.Release, n.transport.Version),
 		Restart: n.damage.RestartForBadBlock,
@@ -108,7 +108,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	n.leases.Start(n.life, m.host)
 	go n.heartbeatLoop(m)
-	go n.keepFolder(m, id.LoneVoter)
+	go n.housekeeper.Run(m.host, id.LoneVoter)
 	go n.peers.KeepRoster()
 	go m.scrubber.Run(n.life)
 	if n.damage.Damaged() {

@@ -6,7 +6,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
@@ -37,6 +35,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/damage"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/forward"
+	"github.com/quarrytide/tidemark/internal/server/node/housekeeping"
 	"github.com/quarrytide/tidemark/internal/server/node/join"
 	"github.com/quarrytide/tidemark/internal/server/node/membership"
 	"github.com/quarrytide/tidemark/internal/server/node/operator"
@@ -95,28 +94,29 @@ type Config struct {
 // Node is one process.
 type Node struct {
 	Config
-	life       context.Context // ends when [Run] returns, and every goroutine of the node ends with it
-	started    time.Time
-	secrets    meta.SecretIDs
-	folder     *folder.Folder
-	transport  *transport.Transport
-	book       *route.Book
-	meta       *control.Client
-	ranges     route.Map
-	exports    *export.Service
-	metrics    *prometheus.Registry
-	membership *membership.Guard
-	damage     *damage.Handler
-	operator   *operator.Service
-	inquiry    *witness.Inquiry
-	joiner     *join.Joiner
-	peers      *peers.Service
-	catalog    *catalog.Client
-	directory  *directory.Directory
-	mapSeen    atomic.Uint64 // a [meta.MapVersion]
-	clock      *clustertime.Clock
-	leases     *clustertime.Leases
-	governor   *governor.Governor
+	life        context.Context // ends when [Run] returns, and every goroutine of the node ends with it
+	started     time.Time
+	secrets     meta.SecretIDs
+	folder      *folder.Folder
+	transport   *transport.Transport
+	book        *route.Book
+	meta        *control.Client
+	ranges      route.Map
+	exports     *export.Service
+	metrics     *prometheus.Registry
+	housekeeper *housekeeping.Keeper
+	membership  *membership.Guard
+	damage      *damage.Handler
+	operator    *operator.Service
+	inquiry     *witness.Inquiry
+	joiner      *join.Joiner
+	peers       *peers.Service
+	catalog     *catalog.Client
+	directory   *directory.Directory
+	mapSeen     atomic.Uint64 // a [meta.MapVersion]
+	clock       *clustertime.Clock
+	leases      *clustertime.Leases
+	governor    *governor.Governor
 
 	run      uint64           // the number of this process's run
 	heritage replica.Heritage // from the process that this one has replaced
@@ -200,7 +200,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
 	withoutWaitingPast(drainTime, func() {
-		n.noteReached()
+		n.housekeeper.NoteReached()
 		m.host.Checkpoint()
 	})
 	return nil
@@ -265,6 +265,10 @@ func (n *Node) assemble() (err error) {
 		Addr: n.Addr, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Peers: n.peers,
 		Inquiry: n.inquiry, Damage: n.damage, Logger: n.Logger, Log: n.log.Load, Self: n.self, ClearObservers: n.clearObservers,
 	})
+	n.housekeeper = housekeeping.New(n.life, housekeeping.Config{
+		Folder: n.folder, Book: n.book, Ranges: &n.ranges, Directory: n.directory, Catalog: n.catalog, Peers: n.peers, Logger: n.Logger, Log: n.log.Load,
+		Pressure: func() control.Pressure { return control.PressureOf(n.member.Load().keeper.Load()) },
+	})
 	n.handlePeers()
 
 	if err := n.settleDiskLimits(); err != nil {
@@ -313,7 +317,7 @@ func (n *Node) becomeMember(ctx context.Context) (*member, error) {
 func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 	err := n.folder.Load()
 	if host.DiskIsFull(err) { // not even a new identity fits
-		if err = n.makeRoomToJoin(ctx); err == nil {
+		if err = n.housekeeper.MakeRoomToJoin(ctx, n.hasRoomToJoin); err == nil {
 			err = n.folder.Load()
 		}
 	}
@@ -330,7 +334,7 @@ func (n *Node) openData(ctx context.Context) (*store.Store, error) {
 		}
 	}
 	if id.Node == 0 {
-		if err := n.makeRoomToJoin(ctx); err != nil {
+		if err := n.housekeeper.MakeRoomToJoin(ctx, n.hasRoomToJoin); err != nil {
 			return nil, err
 		}
 	}
@@ -362,7 +366,7 @@ func (n *Node) openLog() error {
 	if err != nil {
 		return err
 	}
-	if disk.AvailBytes < segmentsToJoin*logSegmentBytes(disk) { // the disk guard would drop it, but runs only once the store has had room to open
+	if !fitsNewStore(disk) { // the disk guard would drop it, but runs only once the store has had room to open
 		raftlog.RemoveSpill(n.FS, n.folder.Data("log"))
 	}
 	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
@@ -380,21 +384,6 @@ func (n *Node) openLog() error {
 	log.Shrink(n.Memory.Scale)
 	n.log.Store(log)
 	return nil
-}
-
-// A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.
-func logSegmentBytes(disk vfs.DiskUsage) uint64 { return min(max(disk.TotalBytes/256, 1<<20), 64<<20) }
-
-// settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
-func (n *Node) settleDiskLimits() error {
-	disk, err := n.FS.GetDiskUsage(n.Dir)
-	total, free := int64(disk.TotalBytes), int64(disk.AvailBytes)
-	exports, cache := total/3, min(total/5, free/3)
-	if n.folder.Role() == meta.ExportNode {
-		exports, cache = total, free/3*2
-	}
-	n.ExportDiskBytes, n.CacheBytes = cmp.Or(n.ExportDiskBytes, exports), cmp.Or(n.CacheBytes, cache)
-	return err
 }
 
 func (n *Node) onLoopback() bool {

@@ -1,4 +1,4 @@
-package node
+package housekeeping
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 )
 
 func TestDataOfAnUnknownNodeGoesOnlyIfTheClusterAgrees(t *testing.T) {
-	n := &Node{Config: Config{Logger: slog.New(slog.DiscardHandler)}}
+	k := New(t.Context(), Config{Logger: slog.New(slog.DiscardHandler)})
 	for _, refusal := range []error{errors.New("a range may need it"), nil} {
 		ask := func(context.Context, *control.Request) (control.Response, error) { return control.Response{}, refusal }
-		must.Equal(t, "whether it may go", n.canSpare(t.Context(), 0, ask), refusal == nil)
+		must.Equal(t, "whether it may go", k.canSpare(t.Context(), 0, ask), refusal == nil)
 	}
 }

@@ -1,0 +1,71 @@
+package housekeeping
+
+import (
+	"context"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// isSpent reports whether the data that was set aside for a node may go. It stays until all that it held has been rebuilt,
+// unless it takes the room that the rebuilding needs, and every range works without it.
+func (k *Keeper) isSpent(view *meta.View, node base.NodeID) bool {
+	if node == 0 {
+		usage, err := k.cfg.Catalog.Usage(k.life)
+		if err == nil && usage.UnderReplicated == 0 {
+			return true
+		}
+	} else if view.Node(node) == nil {
+		return true
+	}
+	if k.cfg.Pressure() < control.NoNewPins {
+		return false
+	}
+	return k.canSpare(k.life, node, k.cfg.Catalog.Ask)
+}
+
+// canSpare reports whether the meta leader says that every range works without the data that was set aside for a node.
+func (k *Keeper) canSpare(ctx context.Context, node base.NodeID, ask func(context.Context, *control.Request) (control.Response, error)) bool {
+	_, err := ask(ctx, &control.Request{Spare: &node})
+	if err != nil {
+		k.cfg.Logger.Warn(setAsideStays, "error", err)
+	}
+	return err == nil
+}
+
+// MakeRoomToJoin returns once a new store has room to start, or no data that was set aside is left.
+// [Keeper.Run] cannot make that room, since it runs only on a member.
+func (k *Keeper) MakeRoomToJoin(ctx context.Context, hasRoom func() (bool, error)) error {
+	for {
+		enough, err := hasRoom()
+		if err != nil || enough {
+			return err
+		}
+		kept := false
+		err = k.cfg.Folder.Sweep(func(node base.NodeID) bool {
+			spent := k.canSpareAsGuest(ctx, node)
+			kept = kept || !spent
+			return spent
+		})
+		if err != nil || !kept {
+			return err
+		}
+		if err := wait.For(ctx, peers.RefusalPause); err != nil {
+			return err
+		}
+	}
+}
+
+func (k *Keeper) canSpareAsGuest(ctx context.Context, node base.NodeID) bool {
+	via, err := k.cfg.Peers.FindSponsor(ctx)
+	if err != nil {
+		k.cfg.Logger.Warn(setAsideStays, "error", err)
+		return false
+	}
+	return k.canSpare(ctx, node, func(ctx context.Context, req *control.Request) (control.Response, error) {
+		return k.cfg.Peers.AskVia(ctx, via, req)
+	})
+}
