@@ -13,7 +13,7 @@ A large survey that fails is dropped.
 **What was weighed.** To know what is news, the node first seemed able to use the map that it routes by. But that map also learns from the ranges themselves, so it would have hidden exactly the news. The node keeps a second map, with only what it has been briefed.
 Having the leader ask for what it lacks needs no such map, but adds a round trip to every split and election.
 
-**Test.** `node.TestRangesWithLongKeysMakeNoLargeHeartbeatOrBriefing`.
+**Test.** `heartbeat.TestRangesWithLongKeysMakeNoLargeHeartbeatOrBriefing`.
 
 **Cost.** Peer protocol 3, and about 130 bytes of memory on each node for each range of the cluster. Usual heartbeats are smaller than they were.
 

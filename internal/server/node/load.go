@@ -14,7 +14,7 @@ func (n *Node) load() meta.Load {
 	load.ExportRate, load.CacheBytes = n.exports.WireRate(), n.exports.CacheBytes()
 	load.Started, load.Replicas = n.started.UnixMicro(), m.host.Kept()
 	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.damage.IsStopping()
-	load.Version, load.Release, load.Secrets = n.Version(), n.Release, n.secrets
+	load.Version, load.Release, load.Secrets = n.transport.Version(), n.Release, n.secrets
 	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
 	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
 		load.Stall = room.Stall

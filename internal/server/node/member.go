@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/ingest"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
 	"github.com/quarrytide/tidemark/internal/server/node/footprint"
+	"github.com/quarrytide/tidemark/internal/server/node/heartbeat"
 	"github.com/quarrytide/tidemark/internal/server/node/machines"
 	"github.com/quarrytide/tidemark/internal/server/node/raftnet"
 	"github.com/quarrytide/tidemark/internal/server/node/rows"
@@ -37,6 +38,7 @@ type member struct {
 	ingest      *ingest.Service
 	scrubber    *scrub.Scrubber
 	syncs       *monitoring.Syncs
+	heartbeats  *heartbeat.Sender
 	footprint   *footprint.Watcher
 	rows        *rows.Service
 	splitter    *split.Splitter
@@ -83,8 +85,9 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
 		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
 		FS: n.FS, ProcessCPU: n.Cores.ProcessCPU, Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
-		Nudged: nudged, Now: n.clock.Now, View: n.directory.View, RequestHeartbeat: n.directory.RequestHeartbeat, Remember: n.remember,
-		MapVersion: func() meta.MapVersion { return meta.MapVersion(n.mapSeen.Load()) },
+		Nudged: nudged, Now: n.clock.Now, View: n.directory.View, RequestHeartbeat: n.directory.RequestHeartbeat,
+		Remember:   func(view *meta.View) error { return m.heartbeats.Remember(view) },
+		MapVersion: func() meta.MapVersion { return m.heartbeats.MapVersion() },
 	})
 	m.feed, m.scrubber = m.keeper.Feed(), n.damage.NewScrubber(m.host)
 	m.rows = rows.New(rows.Config{
@@ -93,6 +96,11 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 	})
 	m.splitter = split.New(split.Config{Cluster: m.link, Ranges: &n.ranges, Meta: n.meta, Directory: n.directory, Memory: n.Memory.Scale})
 	m.footprint = footprint.New(footprint.Config{Role: n.folder.Role(), Dir: n.Dir, Machine: n.Cores, Governor: n.governor})
+	m.heartbeats = heartbeat.New(n.life, heartbeat.Config{
+		Machine: n.Clock, Clock: n.clock, Leases: n.leases, Folder: n.folder, Book: n.book, Meta: n.meta, Catalog: n.catalog, Directory: n.directory,
+		Peers: n.peers, Inquiry: n.inquiry, Damage: n.damage, Host: m.host, Router: m.router, Writes: m.writes, Keeper: m.keeper,
+		Governor: n.governor, Footprint: m.footprint, Exports: n.exports, Logger: n.Logger, Load: n.load, Self: n.self,
+	})
 	m.ingest = n.startIngest(m)
 	if err := n.joiner.BootstrapMeta(m.host); err != nil {
 		return nil, err
@@ -107,7 +115,7 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 		Occupant: n.peers.Occupant, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter,
 	})
 	n.leases.Start(n.life, m.host)
-	go n.heartbeatLoop(m)
+	go m.heartbeats.Run()
 	go n.housekeeper.Run(m.host, id.LoneVoter)
 	go n.peers.KeepRoster()
 	go m.scrubber.Run(n.life)

@@ -113,7 +113,6 @@ type Node struct {
 	peers       *peers.Service
 	catalog     *catalog.Client
 	directory   *directory.Directory
-	mapSeen     atomic.Uint64 // a [meta.MapVersion]
 	clock       *clustertime.Clock
 	leases      *clustertime.Leases
 	governor    *governor.Governor

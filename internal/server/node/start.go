@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
@@ -74,20 +73,4 @@ func (n *Node) becomeMemberUnlessStopped(ctx context.Context) (*member, error) {
 		withoutWaitingPast(drainTime, func() { <-done })
 		return nil, ctx.Err()
 	}
-}
-
-// awaitDisk holds back the heartbeats while the disk hangs. So the cluster treats the node as it would one that
-// has stopped: it counts as down, refuses users, is given no work, and has its replicas rebuilt if that lasts.
-func (n *Node) awaitDisk(m *member) {
-	if !m.host.DiskHangs() {
-		return
-	}
-	if time.Sleep(heartbeatEvery); !m.host.DiskHangs() { // it was the process that stood still
-		return
-	}
-	n.Logger.Error("the disk does not answer: this node counts as down until it does")
-	for m.host.DiskHangs() && n.life.Err() == nil {
-		time.Sleep(heartbeatEvery)
-	}
-	n.Logger.Info("the disk answers again")
 }

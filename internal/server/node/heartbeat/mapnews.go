@@ -1,4 +1,4 @@
-package node
+package heartbeat
 
 import (
 	"github.com/quarrytide/tidemark/internal/base"
