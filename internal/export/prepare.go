@@ -3,16 +3,11 @@ package export
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/export/layout"
-	"github.com/quarrytide/tidemark/internal/export/pace"
-	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/supply"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -21,25 +16,15 @@ import (
 // Each measurement that exports are waiting for is led by one live node, which every node can tell from its view. That node asks the
 // sections' homes, and reports the result to the meta group. Nobody hands over: any node gets the same result, and the first report stands.
 
-const (
-	// measuringWindow is how many sections a node has measured at once for the measurements that scan, shared out among them.
-	measuringWindow = 32
-	// followingCalls bounds the requests of the other measurements, which mostly read what those have sorted.
-	followingCalls = 32
-	// keptInstants bounds those that a node remembers as sorted. The first measurement of any other asks for many sections at once.
-	keptInstants = 64
-	// quietRounds is how often a measurement fails before that is logged.
-	quietRounds = 8
-)
+// quietRounds is how often a measurement fails before that is logged.
+const quietRounds = 8
 
 // preparer has the measurements that a node leads.
 type preparer struct {
-	mu        sync.Mutex
-	running   map[meta.PartsID]*preparing
-	following *wait.Line
-	sorted    []layout.Instant // the last of which it has finished a measurement
-	changed   chan struct{}    // has a token if there is a new view
-	ended     sync.WaitGroup
+	mu      sync.Mutex
+	running map[meta.PartsID]*preparing
+	changed chan struct{} // has a token if there is a new view
+	ended   sync.WaitGroup
 }
 
 // preparing is the making of one list of parts or, without an encoder, one measurement.
@@ -48,14 +33,7 @@ type preparing struct {
 	stop    context.CancelFunc
 	exports []*meta.Export // that wait for it; guarded by the preparer's mu
 	percent atomic.Int32
-	// A measurement's window is zero unless it is the node's shortest of its instant, which goes ahead of the others.
-	window atomic.Int32
-	rank   atomic.Pointer[wait.Rank] // of a measurement, by its length so far; nil before the first answer
-}
-
-func (m *preparing) isShorterThan(other *preparing) bool {
-	rank, others := m.rank.Load(), other.rank.Load()
-	return rank != nil && (others == nil || *rank < *others)
+	window  atomic.Int32 // how many parts may be made at once
 }
 
 // keepPreparing follows the views, and the nodes that come and go between them.
@@ -78,7 +56,7 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 	p := &s.preparer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	mine, shortest, live := map[meta.PartsID]*preparing{}, map[layout.Instant]*preparing{}, s.source.LiveNodes()
+	mine, live := map[meta.PartsID]*preparing{}, s.source.LiveNodes()
 	var encoding []*preparing
 	room := listsWithRoom(v)
 	for e := range v.Served {
@@ -89,20 +67,11 @@ func (s *Service) prepare(ctx context.Context, v *meta.View) {
 		if mine[at] == nil {
 			mine[at] = cmp.Or(p.running[at], &preparing{PartsID: at})
 			mine[at].exports = nil
-			if whole := layout.InstantOf(e).Whole(); at.Encoder != "" {
+			if at.Encoder != "" {
 				encoding = append(encoding, mine[at])
-			} else if shortest[whole] == nil || mine[at].isShorterThan(shortest[whole]) {
-				shortest[whole] = mine[at]
 			}
 		}
 		mine[at].exports = append(mine[at].exports, e)
-	}
-	for at, m := range mine {
-		if shortest[layout.Instant{TS: at.TS, Table: at.Table}] == m {
-			m.window.Store(int32(max(1, measuringWindow/len(shortest))))
-		} else if at.Encoder == "" {
-			m.window.Store(0)
-		}
 	}
 	for _, m := range encoding {
 		m.window.Store(int32(max(1, partsPerNode*len(meta.Exporters(live))/len(encoding))))
@@ -156,69 +125,6 @@ func (s *Service) persist(ctx context.Context, m *preparing, attempt func(round 
 		}
 		_ = wait.For(ctx, min(20*time.Millisecond<<min(round, quietRounds), time.Second)) // the next attempt sees that ctx has ended
 	}
-}
-
-func (s *Service) measure(ctx context.Context, m *preparing) error {
-	recipe, sources, err := s.supplier.Sources(ctx, m.TS, m.Recipe, base.TableSpan(m.Table))
-	if err != nil {
-		return err
-	}
-	sections, done, bytes := layout.JoinSections(recipe.Keys), 0, int64(0)
-	var wide atomic.Bool // it asks for several sections at once, since each takes a sort or much reading
-	p, at := &s.preparer, layout.Instant{TS: m.TS, Table: m.Table}
-	p.mu.Lock()
-	wide.Store(!slices.Contains(p.sorted, at))
-	p.mu.Unlock()
-	window := func() int {
-		if wide.Load() {
-			return int(m.window.Load())
-		}
-		return 0
-	}
-	ask := func(ctx context.Context, rest []piece.Request) (runs []piece.Run, err error) {
-		rank := m.rank.Load()
-		ctx = wait.WithRank(ctx, *cmp.Or(rank, new(wait.Rank)))
-		if window() > 0 {
-			rest = rest[:1]
-		}
-		err = s.persist(ctx, m, func(round int) (err error) {
-			if rank != nil && m.window.Load() == 0 {
-				leave, err := s.preparer.following.Enter(ctx)
-				if err != nil {
-					return err
-				}
-				defer leave()
-			}
-			var brief bool
-			if runs, brief, err = s.supplier.Measure(ctx, round, rest...); !brief {
-				wide.Store(true)
-			}
-			return err
-		})
-		return runs, err
-	}
-	rests := make([][]piece.Request, len(sources))
-	for i := range sources {
-		rests[i] = sources[i:]
-	}
-	err = pace.InOrder(ctx, rests, window, ask, func(runs []piece.Run) error {
-		sections.Add(runs)
-		bytes += piece.TextBytes(runs)
-		done++
-		m.rank.Store(new(wait.RankOf(bytes / int64(done) * int64(len(sources)))))
-		m.percent.Store(int32(min(99, 100*done/len(sources))))
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	p.mu.Lock()
-	if !slices.Contains(p.sorted, at) {
-		p.sorted = base.KeepLast(p.sorted, keptInstants, at)
-	}
-	p.mu.Unlock()
-	result := &meta.Measurement{TS: m.TS, Recipe: m.Recipe, Sections: sections.Extents()}
-	return s.persist(ctx, m, func(int) error { return s.source.ReportMeasurement(ctx, result) })
 }
 
 // progress says how far each export has got whose measurement this node leads.

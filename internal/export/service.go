@@ -135,7 +135,7 @@ func New(cfg Config) (*Service, error) {
 		small:       piece.NewPool(cfg.Memory.Bytes(smallPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
-		preparer:    preparer{changed: make(chan struct{}, 1), following: wait.NewLine(followingCalls)},
+		preparer:    preparer{changed: make(chan struct{}, 1)},
 	}
 	s.makingAhead.SetLimit(mostPartsAhead)
 	s.maxWait.Store(new(24 * time.Second))

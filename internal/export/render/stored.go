@@ -44,6 +44,27 @@ func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
 	return piece.Result{End: r.rows.Span().End, Stored: true, RowSum: piece.IndexSum(0, r.out.Rows)}, err
 }
 
+// EachRow is [Renderer.Render] for stored rows, but yields them as it scans. The caller holds one of [Renderer.Cores], and paces its own work on each row.
+func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (res piece.Result, err error) {
+	scanning, room := n.pacer.NewMeter(pace.Scanning), req.MaxRowBytes()
+	take := func(_ base.Timestamp, row schema.Row) error {
+		if room -= int64(len(row)); room < 0 {
+			return errSurplus
+		} else if err := scanning.Add(ctx, len(row)); err != nil {
+			return err
+		}
+		return yield(row)
+	}
+	err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
+		res, err = withColumns(table, req, rows, func(rows Rows) (piece.Result, error) {
+			r := job{pacer: n.pacer, req: req, rows: rows}
+			return piece.Result{End: rows.Span().End}, r.scan(ctx, rows.Span(), 0, take)
+		})
+		return err
+	})
+	return res, errors.Join(err, scanning.Finish(ctx))
+}
+
 // RenderStored turns an answer of stored rows, which it takes out of b, into the answer that the replica would have rendered.
 func (n *Renderer) RenderStored(ctx context.Context, req piece.Request, end base.Key, b *piece.Buffer) (piece.Result, error) {
 	rows := b.Rows

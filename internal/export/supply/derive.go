@@ -28,9 +28,9 @@ type measurementID struct {
 	from   base.Key
 }
 
-// furtherBytes is how much of a recipe's rows an answer may have, and still go on to a further section.
+// FurtherBytes is how much of a recipe's rows an answer may have, and still go on to a further section.
 // A small slice has a few kilobytes in each, which take far less time than a request does.
-const furtherBytes = 2 << 20
+const FurtherBytes = 2 << 20
 
 var errNotSorted = errors.New("the section has yet to be sorted")
 
@@ -40,7 +40,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 	defer core.leave()
 	res, err := s.deriveIn(ctx, req, &core, true, b)
 	for last, measured := res, int64(0); err == nil && last.End == req.Span.End && len(res.Further) < len(req.Further); {
-		if measured += piece.TextBytes(last.Measured); measured+int64(len(b.Rows)) > furtherBytes {
+		if measured += piece.TextBytes(last.Measured); measured+int64(len(b.Rows)) > FurtherBytes {
 			break
 		}
 		had := len(b.Rows)
@@ -72,8 +72,11 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 		return res, err
 	}
 	unsorted := func(b batch) bool { return !s.cache.Has(sortedID{req.TS, b.Span, recipe.orderName}.request()) }
-	if !maySort && slices.ContainsFunc(batches, unsorted) {
-		return res, errNotSorted
+	if slices.ContainsFunc(batches, unsorted) {
+		if !maySort {
+			return res, errNotSorted
+		}
+		s.sortAhead(ctx, req)
 	}
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
 	take := func(row schema.Row) error {
@@ -92,14 +95,12 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 		}
 	}
 	res.End = req.Span.End
-	if maySort {
-		defer s.sortAhead(ctx, req.TS, recipe, batches)()
-	}
 	for _, batch := range batches {
 		if res.Msgsize() > meta.PageBytes {
 			res.End = batch.Span.Start
 			break
 		}
+		core.giveWay(ctx)
 		if err := s.filterBatch(ctx, req, recipe, batch, core, expect, take); err != nil {
 			return piece.Result{}, err
 		}
@@ -108,15 +109,6 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 		s.measurements.Add(id, res)
 	}
 	return res, measuring.Finish(ctx)
-}
-
-// sectionOf returns the section of the table that a request is about.
-func (s *Supplier) sectionOf(ctx context.Context, req piece.Request) (base.Extent, error) {
-	_, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
-	if err != nil {
-		return base.Extent{}, err
-	}
-	return sections.Extent(sections.Holding(req.From)), nil
 }
 
 // batchBytes is about how much of a table makes one sorted batch: its NDJSON, and sortBytes for each row.

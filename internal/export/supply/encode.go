@@ -101,7 +101,7 @@ func (s *Supplier) makePart(ctx context.Context, req piece.Request, whole *piece
 	}
 	maker := s.itself
 	if req.Recipe == "" {
-		maker = func() meta.Node { return s.sectionHome(req.Span) }
+		maker = func() meta.Node { return s.SectionHome(req.Span) }
 	}
 	got, err := s.askInTurn(ctx, maker, func(node meta.Node) (got derived, err error) {
 		if whole.Frames = whole.Frames[:0]; node.ID == s.source.Self() {
@@ -204,7 +204,7 @@ func (s *Supplier) piecesIn(ctx context.Context, ts base.Timestamp, span base.Sp
 
 func (s *Supplier) scanPieces(ctx context.Context, table *schema.Table, part piece.Request, pieces []base.Extent, yield func(schema.Row) error) error {
 	scan := func(req piece.Request, yield func(schema.Row) error) error {
-		got, err := s.scanStored(ctx, table, req, yield)
+		got, err := scanStored(ctx, s.fetchStored, table, req, yield)
 		if err != nil {
 			return err
 		}

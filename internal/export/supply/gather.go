@@ -22,37 +22,33 @@ import (
 // gatherWindow is how many requests are made at once for one piece, or for one list of pieces.
 func gatherWindow() int { return 8 }
 
-// sectionsAtOnce bounds the consecutive sections of which a home is asked for its own in one request.
-const sectionsAtOnce = 128
+// SectionsAtOnce bounds the sections that a home is asked about in one request.
+const SectionsAtOnce = 128
 
-// Measure returns the runs that a recipe's rows make in the first of some [Supplier.Sources].
-// The node may learn those of later ones in the same answer. brief says that this happened, now or before.
-func (s *Supplier) Measure(ctx context.Context, round int, sources ...piece.Request) (runs []piece.Run, brief bool, _ error) {
-	req := sources[0]
-	if known, ok := s.measurements.Get(measurementID{req.TS, req.Recipe, req.From}); ok && known.End == req.Span.End {
-		return known.Measured, true, nil
-	}
-	for _, i := range s.byHome(sources[:min(len(sources), sectionsAtOnce)])[0][1:] {
-		req.Further = append(req.Further, sources[i].Span)
+// Measure returns the runs that a recipe's rows make in each of the first few of some [Supplier.Sources], which have one home. It answers for at least one.
+func (s *Supplier) Measure(ctx context.Context, round int, sources ...piece.Request) ([][]piece.Run, error) {
+	req, runs := sources[0], make([][]piece.Run, 1)
+	for _, further := range sources[1:] {
+		req.Further = append(req.Further, further.Span)
 	}
 	for req.Measure, req.Round = true, round; req.From < req.Span.End; {
 		got, err := s.askSection(ctx, req)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		for i, further := range got.Further {
-			s.measurements.Add(measurementID{req.TS, req.Recipe, req.Further[i].Start}, piece.Result{End: req.Further[i].End, Measured: further.Measured})
+		runs[0], req.From = append(runs[0], got.Measured...), got.End
+		for _, further := range got.Further {
+			runs = append(runs, further.Measured)
 		}
-		runs, brief, req.From = append(runs, got.Measured...), len(got.Further) > 0, got.End
 	}
-	return runs, brief, nil
+	return runs, nil
 }
 
 // byHome groups the indexes of some sources by their sections' homes. The groups and their members are in order.
 func (s *Supplier) byHome(sources []piece.Request) (groups [][]int) {
 	var homes []base.NodeID
 	for i := range sources {
-		home := s.sectionHome(sources[i].Span).ID
+		home := s.SectionHome(sources[i].Span).ID
 		if group := slices.Index(homes, home); group >= 0 {
 			groups[group] = append(groups[group], i)
 		} else {
@@ -75,8 +71,8 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 	}
 	pieces := layout.JoinPieces(section.Span)
 	measure := func(ctx context.Context, source piece.Request) ([]piece.Run, error) {
-		runs, _, err := s.Measure(ctx, 0, source)
-		return runs, err
+		runs, err := s.Measure(ctx, 0, source)
+		return slices.Concat(runs...), err
 	}
 	err = pace.InOrder(ctx, sources, gatherWindow, measure, func(runs []piece.Run) error {
 		pieces.Add(runs)
@@ -85,11 +81,33 @@ func (s *Supplier) measuredPieces(ctx context.Context, at layout.Instant, sectio
 	return pieces.Extents(), err
 }
 
-// renderGathered appends a whole piece of a measured export to b.
-func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, base.NodeID, error) {
-	recipe, _, err := s.recipeAt(ctx, req.TS, req.Span.Start.Table(), req.Recipe)
+// renderMeasured appends a whole piece of a measured export to b. A piece whose rows lie side by side is made at their section's home, since it is far shorter than they are.
+func (s *Supplier) renderMeasured(ctx context.Context, req piece.Request, b *piece.Buffer) (_ piece.Result, maker base.NodeID, _ error) {
+	_, sources, err := s.Sources(ctx, req.TS, req.Recipe, req.Span)
 	if err != nil {
 		return piece.Result{}, 0, err
+	}
+	best, rewind := s.itself, b.Mark()
+	if len(sources) == 1 && req.Round == 0 {
+		best = func() meta.Node { return s.SectionHome(sources[0].Span) }
+	}
+	got, err := s.askInTurn(ctx, best, func(node meta.Node) (got derived, err error) {
+		rewind()
+		if maker = node.ID; maker == s.source.Self() {
+			got.Result, err = s.renderGathered(ctx, req, b)
+		} else {
+			got.Result, err = s.peers.call(ctx, node, gatherPath, req, b)
+		}
+		return got, err
+	})
+	return got.Result, maker, err
+}
+
+// renderGathered makes a piece of a measured export on this node.
+func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	recipe, _, err := s.recipeAt(ctx, req.TS, req.Span.Start.Table(), req.Recipe)
+	if err != nil {
+		return piece.Result{}, err
 	}
 	rows := piece.SpareFrames.Grow(nil, min(req.Want.Size.Bytes, piece.MaxBytes/2))
 	defer func() { piece.SpareFrames.Put(rows) }()
@@ -98,10 +116,9 @@ func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *pie
 		return nil
 	})
 	if err != nil {
-		return piece.Result{}, 0, err
+		return piece.Result{}, err
 	}
-	res, err := s.renderer.RenderRows(ctx, recipe.Table(), req, req.Span.End, rows, b)
-	return res, s.source.Self(), err
+	return s.renderer.RenderRows(ctx, recipe.Table(), req, req.Span.End, rows, b)
 }
 
 // gather hands take the stored rows that a recipe makes of a request's span, in key order.
@@ -113,7 +130,7 @@ func (s *Supplier) gather(ctx context.Context, req piece.Request, take func(rows
 	var room atomic.Int64
 	room.Store(req.MaxRowBytes())
 	step := int64(len(sources)) * piece.MaxBytes / max(req.Want.Size.Bytes, 1)
-	for some := range slices.Chunk(sources, int(min(max(step, int64(gatherWindow())), sectionsAtOnce))) {
+	for some := range slices.Chunk(sources, int(min(max(step, int64(gatherWindow())), SectionsAtOnce))) {
 		if err := s.gatherFrom(ctx, req, some, &room, take); err != nil {
 			return err
 		}
@@ -186,14 +203,17 @@ func giveBack(rows []byte) {
 
 // askSection puts a request to the home of its section, or to other nodes if that fails.
 func (s *Supplier) askSection(ctx context.Context, req piece.Request) (derived, error) {
-	section, err := s.sectionOf(ctx, req)
+	recipe, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
 	if err != nil {
 		return derived{}, err
 	}
-	return s.askInTurn(ctx, func() meta.Node { return s.sectionHome(section.Span) }, func(node meta.Node) (derived, error) {
-		if node.ID == s.source.Self() {
-			return s.answerHere(ctx, s.derive, req)
+	section := sections.Extent(sections.Holding(req.From))
+	return s.askInTurn(ctx, func() meta.Node { return s.SectionHome(section.Span) }, func(node meta.Node) (derived, error) {
+		leave, err := s.calls.enter(ctx, callKind{node.ID, req.TS, req.From.Table(), recipe.orderName, wait.RankIn(ctx), req.Measure})
+		if err != nil {
+			return derived{}, err
 		}
+		defer leave()
 		return s.deriveAt(ctx, node, req)
 	})
 }
@@ -218,8 +238,8 @@ func (s *Supplier) askInTurn(ctx context.Context, best func() meta.Node, ask fun
 
 func (s *Supplier) itself() meta.Node { return meta.Node{ID: s.source.Self()} }
 
-// sectionHome returns the node that keeps a section's sorted batches. That is the one with its observer if that works, so that no row crosses the network to be sorted.
-func (s *Supplier) sectionHome(section base.Span) meta.Node {
+// SectionHome returns the node that keeps a section's sorted batches. That is the one with its observer if that works, so that no row crosses the network to be sorted.
+func (s *Supplier) SectionHome(section base.Span) meta.Node {
 	located, _ := s.source.Locate(section.Start)
 	for _, node := range s.source.LiveNodes() {
 		if node.ID == located.Descriptor.Observer && node.Role == meta.ExportNode && !s.peers.suspects(node) {
@@ -229,20 +249,12 @@ func (s *Supplier) sectionHome(section base.Span) meta.Node {
 	return s.Home(piece.ID{Span: section})
 }
 
-// gatheringCalls bounds the requests for rows that a node has at one peer. More would not get the rows sooner, and each would need a new connection.
-const gatheringCalls = 32
-
 func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Request) (derived, error) {
-	if !req.Measure {
-		calls, _ := s.gathering.LoadOrStore(node.ID, wait.NewLine(gatheringCalls))
-		var slot place
-		if err := slot.enter(ctx, calls.(*wait.Line)); err != nil {
-			return derived{}, err
-		}
-		defer slot.leave()
-		if s.peers.suspected(node.ID) {
-			return derived{}, errSilent // an earlier caller found the home silent, so the others do not each wait for it
-		}
+	if node.ID == s.source.Self() {
+		return s.answerHere(ctx, s.derive, req)
+	}
+	if s.peers.suspected(node.ID) {
+		return derived{}, errSilent // an earlier caller found the home silent, so the others do not each wait for it
 	}
 	b := new(piece.Buffer)
 	res, err := s.peers.call(ctx, node, derivePath, req, b)

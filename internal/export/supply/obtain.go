@@ -111,7 +111,7 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 	var renderers []base.NodeID
 	offered, renderPart := req.Offer, s.renderAnywhere
 	if req.Recipe != "" {
-		renderPart = s.renderGathered
+		renderPart = s.renderMeasured
 	}
 	for req.Unfinished() {
 		part, node, err := renderPart(ctx, req, b)

@@ -30,6 +30,7 @@ const (
 	renderPath   = "/export/v4/render"   // the first part of a span from a replica
 	derivePath   = "/export/v4/derive"   // a recipe's rows in a section, or their runs, from the section's home
 	readBackPath = "/export/v4/recall"   // a piece's stored rows, from a sorted batch at its section's home
+	gatherPath   = "/export/v4/gather"   // a piece of a measured export, from the home of the section that has its rows
 	describePath = "/export/v4/describe" // a part's length and hash, from its home
 	encodePath   = "/export/v4/encode"   // a whole part, from the node that has its rows
 

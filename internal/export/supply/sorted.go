@@ -13,15 +13,24 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // sortingLanes bound the batches that are being sorted, and so their memory. Those that wait for another node's rows do not keep the others from the cores.
-type sortingLanes struct{ own, fetched *wait.Line }
+type sortingLanes struct {
+	own, fetched *wait.Line
+	most         int // places in either
+}
 
-// newSortingLanes allows more batches than there are slots, so that the cores go on sorting while some batches are written.
-func newSortingLanes(slots int64) sortingLanes {
-	return sortingLanes{wait.NewLine(slots + max(slots/3, 1)), wait.NewLine(slots)}
+// A node with few cores has so many lanes for its own rows beyond its slots, and so many for voters, which each send slowly.
+const spareLanes, fetchingLanes = 3, 12
+
+// newSortingLanes allows more batches than there are slots. While some are being written, others then wait for a core, which would else go to work of a later rank.
+func newSortingLanes(scale memory.Scale) sortingLanes {
+	slots := render.Slots(scale)
+	own, fetched := slots+max(slots/3, min(slots, spareLanes)), max(slots, int64(scale.Count(fetchingLanes)))
+	return sortingLanes{wait.NewLine(own), wait.NewLine(fetched), int(max(own, fetched))}
 }
 
 // sharingSlices is about how many slices one sort serves. So it has the rank of that part of its table.
@@ -52,6 +61,13 @@ func (p *place) leave() {
 	}
 }
 
+// giveWay leaves the slot if work of an earlier rank waits for it.
+func (p *place) giveWay(ctx context.Context) {
+	if p.lane != nil && p.lane.Outranked(ctx) {
+		p.leave()
+	}
+}
+
 // sorter is the memory for sorting one batch, which is more than a piece's.
 type sorter struct {
 	sorted.Builder
@@ -59,17 +75,6 @@ type sorter struct {
 }
 
 var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
-
-// sortAhead starts sorting all batches but the first, unless they are cached, so that one section can keep all cores at work. Whoever reads one learns of its failure.
-func (s *Supplier) sortAhead(ctx context.Context, ts base.Timestamp, recipe *Recipe, batches []batch) (stop func()) {
-	ctx, stop = context.WithCancel(pace.Apart(ctx))
-	for i, from := range batches {
-		if i > 0 && !s.cache.Has(sortedID{ts, from.Span, recipe.orderName}.request()) && !s.cache.TooSmall() {
-			contain.Go(func() error { return s.sort(ctx, ts, recipe, from, func(*piece.Buffer) {}) }, s.logPanic)
-		}
-	}
-	return stop
-}
 
 // sort puts a sorted batch into the cache, unless someone else does so first. If it sorts the batch, it shows the result to made.
 func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, made func(*piece.Buffer)) error {
@@ -94,7 +99,7 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 		defer spareSorters.Put(room)
 		b := &room.made
 		b.Frames, b.Index = b.Frames[:0], b.Index[:0]
-		if err := s.sortBatch(ctx, ts, recipe, from, &room.Builder, b); err != nil {
+		if err := s.sortBatch(ctx, ts, recipe, from, lane == s.sorting.own, &room.Builder, b); err != nil {
 			return nil, err
 		}
 		s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(ts, b.Frames.PlainLen())}, b, nil)
@@ -107,8 +112,8 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 	return err
 }
 
-// sortBatch appends a batch to b, sorted in a recipe's order.
-func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, builder *sorted.Builder, b *piece.Buffer) error {
+// sortBatch appends a batch to b, sorted in a recipe's order. If the rows are the node's own, it keeps one core throughout.
+func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, own bool, builder *sorted.Builder, b *piece.Buffer) error {
 	builder.Reset()
 	builder.Expect(from.Totals.Rows, from.Totals.In[base.CSV].Bytes)
 	table, sorting := recipe.Source(), s.pacer.NewMeter(pace.Sorting)
@@ -135,10 +140,27 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		}
 		return mismatch
 	}
+	var core place
+	defer core.leave()
+	scanHere := func(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
+		core.giveWay(ctx)
+		if err := core.enter(ctx, s.renderer.Cores()); err != nil {
+			return piece.Result{}, err
+		}
+		return contain.Value(func() (piece.Result, error) { return s.renderer.EachRow(ctx, table, req, yield) })
+	}
 	for p := range from.pieces {
 		err := checked(p.Span, func(round int) (got, want piece.Tally, err error) {
-			req := storedRequest(ts, p, round)
-			got, err = s.scanStored(ctx, table, req, add)
+			req, had := storedRequest(ts, p, round), builder.Len()
+			if own && round == 0 {
+				if got, err = scanStored(ctx, scanHere, table, req, add); err == nil {
+					return got, req.Want, nil
+				}
+				s.logPanic(err)
+				builder.Truncate(had)
+			}
+			core.leave()
+			got, err = scanStored(ctx, s.fetchStored, table, req, add)
 			return got, req.Want, err
 		})
 		if err != nil {
@@ -154,8 +176,6 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 			return err
 		}
 	}
-	var core place
-	defer core.leave()
 	if err := core.enter(ctx, s.renderer.Cores()); err != nil {
 		return err
 	}
@@ -192,13 +212,16 @@ func tallying(table *schema.Table, f base.Format, sum *piece.Tally, yield func(s
 	}
 }
 
+// rangeScan yields the stored rows of the first range that a request is for.
+type rangeScan func(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error)
+
 // scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
-func (s *Supplier) scanStored(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
+func scanStored(ctx context.Context, scan rangeScan, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
 	if req.Unconverted = req.Revision != table.Revision(); !req.Unconverted {
 		yield = tallying(table, req.Format, &req.Done, yield)
 	}
 	for req.Unfinished() {
-		part, err := s.fetchStored(ctx, req, yield)
+		part, err := scan(ctx, req, yield)
 		if err != nil {
 			return piece.Tally{}, err
 		}

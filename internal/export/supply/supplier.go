@@ -71,9 +71,10 @@ type Config struct {
 // These say how many pieces a node holds in memory for its peers, by purpose. The holder of a buffer only ever waits for
 // one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
-	homePieces   = 48   // being sent to peers from their home
-	derivedParts = 4096 // being taken from sorted batches for peers; these are empty until they have had a lane, so they do not shrink with the memory
-	renderPieces = 16   // being rendered for peers
+	homePieces     = 48   // being sent to peers from their home
+	gatheredPieces = 48   // of measured exports, being made for their homes
+	derivedParts   = 4096 // being taken from sorted batches for peers; these are empty until they have had a lane, so they do not shrink with the memory
+	renderPieces   = 16   // being rendered for peers
 )
 
 // maxBorrowedBytes bounds the cache of other homes' pieces, which are few and short-lived.
@@ -94,7 +95,8 @@ type Supplier struct {
 	layouts  *layout.Layouts
 
 	recipes           sync.Map // base.RecipeID to *Recipe
-	gathering         sync.Map // base.NodeID to the *wait.Line that bounds the calls to it
+	calls             callLimits
+	sortingAhead      sortingSections
 	sorting           sortingLanes
 	encoding, holding *wait.Line // of parts
 	descriptions      *lru.Cache[partID, piece.Encoded]
@@ -137,10 +139,12 @@ func New(cfg Config) (*Supplier, error) {
 		descriptions: descriptions, encoding: wait.NewLine(render.Slots(cfg.Memory)), holding: wait.NewLine(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
-		sorting: newSortingLanes(render.Slots(cfg.Memory)), measurements: measurements, directories: directories, places: places,
+		calls: callLimits{each: max(leastCalls, render.Slots(cfg.Memory)), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
+		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
+	cfg.Mux.Handle("POST "+gatherPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(gatheredPieces)), s.renderGathered))
 	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))
 	cfg.Mux.Handle("POST "+encodePath, s.peerHandler(piece.NewPool(derivedParts), s.encode))
 	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))

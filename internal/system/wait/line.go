@@ -104,6 +104,18 @@ func (l *Line) Waiting() int {
 	return l.waiting
 }
 
+// Outranked reports whether someone waits whose rank is lower than that of the work under a context.
+func (l *Line) Outranked(ctx context.Context) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for rank := range RankIn(ctx) {
+		if l.byRank[rank].Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // take takes a free slot. When that is given back, account is called under mu.
 func (l *Line) take(account func(held time.Duration)) (leave func()) {
 	l.free--
