@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/readindex"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -54,7 +55,7 @@ func TestAReadAsksOneFollowerAndWakesNoGroup(t *testing.T) {
 		time.Sleep(2 * idleTicks * tick)
 		var sent []raftpb.MessageType
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { sent = append(sent, m.Type); return false })
-		must.Equal(t, "the confirmation", must.Get(confirmerOf(leader).Confirm(t.Context(), leader)), Confirmation{Generation: base.FirstGeneration, Revoked: 2})
+		must.Equal(t, "the confirmation", must.Get(confirmerOf(leader).Confirm(t.Context(), leader)), readindex.Confirmation{Generation: base.FirstGeneration, Revoked: 2})
 		time.Sleep(time.Second)
 		r.heal()
 		must.Equal(t, "messages", sent, []raftpb.MessageType{raftpb.MsgReadIndex, raftpb.MsgReadIndexResp})
@@ -66,7 +67,7 @@ func TestASilentFollowerDelaysReadsOnlyOnceAndBriefly(t *testing.T) {
 		leader := r.leader("k", 1)
 		confirmer := confirmerOf(leader)
 		r.isolate(2)
-		for _, want := range []time.Duration{slowEvery, 0, 0} {
+		for _, want := range []time.Duration{readindex.SlowEvery, 0, 0} {
 			began := time.Now()
 			must.Get(confirmer.Confirm(t.Context(), leader))
 			must.Equal(t, "a read's time", time.Since(began), want)
@@ -93,14 +94,14 @@ func TestAFloodOfReadsAtSilentFollowersEndsAndSendsFewQuestions(t *testing.T) {
 		})
 		confirmer := confirmerOf(leader)
 		for range 1000 {
-			confirmer.Try(leader, func(_ Confirmation, ok bool) {
+			confirmer.Try(leader, func(_ readindex.Confirmation, ok bool) {
 				if !ok {
 					failed.Add(1)
 				}
 			})
 		}
-		time.Sleep(2 * lostSlack)
-		must.Equal(t, "questions and failures", []int32{questions.Load(), failed.Load()}, []int32{2 * mostQuestions, 1000})
+		time.Sleep(2 * readindex.LostSlack)
+		must.Equal(t, "questions and failures", []int32{questions.Load(), failed.Load()}, []int32{2 * readindex.MostQuestions, 1000})
 		r.heal()
 		must.Get(confirmer.Confirm(t.Context(), leader))
 	})
@@ -113,7 +114,7 @@ func TestANodeThatPassesAReadOnCountsItsOwnReplicaOnlyInTheLeadersTerm(t *testin
 		var questions atomic.Int32
 		state := func(via base.NodeID) []any {
 			confirmed := make(chan bool, 1)
-			NewConfirmer(port{r, via}).TryFor(r.host(via), d, lead, func(_ Confirmation, ok bool) { confirmed <- ok })
+			NewConfirmer(port{r, via}).TryFor(r.host(via), d, lead, func(_ readindex.Confirmation, ok bool) { confirmed <- ok })
 			return []any{<-confirmed, int(questions.Swap(0))}
 		}
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
@@ -121,11 +122,11 @@ func TestANodeThatPassesAReadOnCountsItsOwnReplicaOnlyInTheLeadersTerm(t *testin
 		})
 		must.Equal(t, "through a follower", state(2), []any{true, 0})
 		must.Equal(t, "through another node", state(4), []any{true, 1})
-		must.Equal(t, "in office", []bool{old.InOffice(lead.Term, d.Generation), old.InOffice(lead.Term, d.Generation+1)}, []bool{true, false})
+		must.Equal(t, "serves reads", []bool{old.ServesReads(lead.Term, d.Generation), old.ServesReads(lead.Term, d.Generation+1)}, []bool{true, false})
 		r.check(old.HandOver(t.Context(), 3))
 		r.check(propose(r.leader("k", 3), "k 1"))
 		time.Sleep(tick)
-		must.Equal(t, "after a handover", []any{state(2)[0], state(4)[0], old.InOffice(lead.Term, d.Generation)}, []any{false, false, false})
+		must.Equal(t, "after a handover", []any{state(2)[0], state(4)[0], old.ServesReads(lead.Term, d.Generation)}, []any{false, false, false})
 	})
 }
 
@@ -147,7 +148,7 @@ func TestALateAnswerToTheFirstQuestionStillConfirms(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		_, err := NewConfirmer(lateOnce{port{r, 1}, time.Now().Add(lostSlack / 2)}).Confirm(ctx, r.leader("k", 1))
+		_, err := NewConfirmer(lateOnce{port{r, 1}, time.Now().Add(readindex.LostSlack / 2)}).Confirm(ctx, r.leader("k", 1))
 		r.check(err)
 	})
 }

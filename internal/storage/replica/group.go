@@ -267,7 +267,7 @@ func (g *group) process() {
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
 		}
-		g.publishOffice()
+		g.publishReadState()
 		for i := range rd.Messages {
 			g.dispatch(&rd.Messages[i], rd.MustSync)
 		}

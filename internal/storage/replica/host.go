@@ -286,3 +286,11 @@ func (h *Host) wait(done <-chan struct{}) error {
 		return h.ctx.Err()
 	}
 }
+
+// services is what a host gives to the packages that work for it. It is a type of its own, so that the host's users do not see these methods.
+type services struct{ host *Host }
+
+func (s services) Context() context.Context    { return s.host.ctx }
+func (s services) Go(f func())                 { s.host.running.Go(f) }
+func (s services) Now() time.Duration          { return s.host.now() }
+func (s services) Alive(node base.NodeID) bool { return s.host.Network.Alive(node) }

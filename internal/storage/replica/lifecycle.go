@@ -266,7 +266,7 @@ func (r *Replica) halt() error {
 	r.mu.Unlock()
 	return r.host.inRaft(func() {
 		if g := r.group; g != nil {
-			r.office.Store(nil)
+			r.readState.Store(nil)
 			r.group = nil
 			g.unthrottle()
 			g.proposeGathered() // which fails them

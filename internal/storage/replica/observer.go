@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -23,15 +25,51 @@ func isObserver(id base.ReplicaID) bool { return id.Generation() == 0 }
 // Observes reports whether the replica is an observer.
 func (r *Replica) Observes() bool { return isObserver(r.id) }
 
-// question asks for the entries that follow those applied.
-func (r *Replica) question() raftpb.Message {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return raftpb.Message{Index: r.applied.Index, LogTerm: r.applied.Term}
+// StartFeed starts the feed of the host's observers, which runs until the host closes.
+func (h *Host) StartFeed(directory observer.Directory) *observer.Feed {
+	return observer.StartFeed(feedHost{services{h}}, directory, h.Logger)
 }
 
-// follow applies committed entries to an observer, if they are its next ones.
-func (r *Replica) follow(entries []raftpb.Entry) {
+// feedHost implements [observer.Host].
+type feedHost struct{ services }
+
+func (f feedHost) NewFrame() []byte { return f.host.sender.NewFrame(nil) }
+
+func (f feedHost) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
+	return f.host.ask(to, frame, timeout)
+}
+
+func (f feedHost) Replicas() (all []observer.Replica) {
+	for _, r := range f.host.Replicas() {
+		all = append(all, feedReplica{r})
+	}
+	return all
+}
+
+func (f feedHost) Holding(key base.Key) observer.Replica {
+	if r := f.host.Holding(key); r != nil {
+		return feedReplica{r}
+	}
+	return nil
+}
+
+// Lacks is false for a range that overlaps an observer, since it will split off from that.
+func (f feedHost) Lacks(d base.Descriptor) bool {
+	return !f.host.isArriving(d.ID) && f.host.Replica(d.ID) == nil && !f.host.overlapsOther(d)
+}
+
+// feedReplica implements [observer.Replica].
+type feedReplica struct{ *Replica }
+
+func (r feedReplica) Remove() { r.host.Remove(r.Replica) }
+
+func (r feedReplica) Applied() raftlog.Position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.applied
+}
+
+func (r feedReplica) Follow(entries []raftpb.Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped || len(entries) == 0 || entries[0].Index != r.applied.Index+1 {
@@ -42,18 +80,6 @@ func (r *Replica) follow(entries []raftpb.Entry) {
 	}
 	r.saveIfLarge()
 	r.progress.Store(r.applied.Index)
-}
-
-// ask sends a voter's node a frame of questions, and returns its answers.
-func (h *Host) ask(node base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, timeout)
-	defer cancel()
-	answer, err := h.Network.Ask(ctx, node, frame)
-	if err != nil || len(answer) == 0 {
-		return nil, err
-	}
-	_, _, answers, err := wire.Decode(nil, answer)
-	return answers, err
 }
 
 // SetObserver names the node that should keep an observer of the range, or none.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -50,18 +51,24 @@ func (d *rigDirectory) Assigned() (assigned []base.Descriptor) {
 	return assigned
 }
 
-func (d *rigDirectory) Room() Room { return Room(d.room.Load()) }
+func (d *rigDirectory) Room() observer.Room { return observer.Room(d.room.Load()) }
 
-func setRoom(f *Feed, room Room) { f.directory.(*rigDirectory).room.Store(int32(room)) }
+type rigFeed struct {
+	*observer.Feed
+	directory *rigDirectory
+}
 
-func (r *rig) startFeed() *Feed {
-	feed := r.host(exportNode).StartFeed(&rigDirectory{rig: r})
-	setRoom(feed, RoomForSeeds)
+func setRoom(f rigFeed, room observer.Room) { f.directory.room.Store(int32(room)) }
+
+func (r *rig) startFeed() rigFeed {
+	directory := &rigDirectory{rig: r}
+	feed := rigFeed{r.host(exportNode).StartFeed(directory), directory}
+	setRoom(feed, observer.RoomForSeeds)
 	return feed
 }
 
 // withObserver is [withRig] with an observer of firstRange, in which the key b is "0".
-func withObserver(t *testing.T, test func(t *testing.T, r *rig, leader *Replica, feed *Feed)) {
+func withObserver(t *testing.T, test func(t *testing.T, r *rig, leader *Replica, feed rigFeed)) {
 	withRig(t, exportNode, 3, func(t *testing.T, r *rig) {
 		leader, feed := r.leader("b", 1), r.startFeed()
 		r.check(errors.Join(propose(leader, "b 0"), leader.SetObserver(t.Context(), exportNode)))
@@ -72,13 +79,13 @@ func withObserver(t *testing.T, test func(t *testing.T, r *rig, leader *Replica,
 
 func (r *rig) wantSnapshots(want int) {
 	r.t.Helper()
-	time.Sleep(2 * lookEvery)
+	time.Sleep(2 * observer.LookEvery)
 	synctest.Wait()
 	must.Equal(r.t, "snapshots installed", r.installed, want)
 }
 
 func TestAnObserverFollowsSplitsAndChangesOfLeaderWithoutAnotherSnapshot(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, left *Replica, _ *Feed) {
+	withObserver(t, func(t *testing.T, r *rig, left *Replica, _ rigFeed) {
 		r.check(errors.Join(propose(left, "x 1"), propose(left, "split m"), propose(left, "b 1")))
 		r.check(propose(r.leader("x", 1), "x 2"))
 		r.crash(1)
@@ -92,24 +99,24 @@ func TestAnObserverFollowsSplitsAndChangesOfLeaderWithoutAnotherSnapshot(t *test
 }
 
 func TestAnObserverNeitherVotesNorLeadsNorAppliesWhatIsNotCommitted(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ *Feed) {
-		observer := r.host(exportNode).Replica(firstRange)
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ rigFeed) {
+		own := r.host(exportNode).Replica(firstRange)
 		must.Equal(t, "members", len(leader.CaughtUp()), 3)
-		must.Equal(t, "a command", propose(observer, "b 1"), ErrNotLeader)
-		must.Equal(t, "a read", confirm(observer), ErrNotLeader)
+		must.Equal(t, "a command", propose(own, "b 1"), ErrNotLeader)
+		must.Equal(t, "a read", confirm(own), ErrNotLeader)
 
 		r.lose(func(from, to base.NodeID, _ *wire.Message) bool { return from != exportNode && (from == 1 || to == 1) })
 		answer := submit(leader, "b lost")
-		time.Sleep(idleFeedEvery + feedEvery)
+		time.Sleep(observer.IdleFetchEvery + observer.FetchEvery)
 		must.Equal(t, "with only the leader and the observer", <-answer, ErrUnknown)
-		must.Equal(t, "the observer's value", value(observer, "b"), "0")
+		must.Equal(t, "the observer's value", value(own, "b"), "0")
 		r.check(propose(r.leader("b", 2, 3), "b kept"))
 		r.awaitValue(exportNode, "b", "0kept")
 	})
 }
 
 func TestAnObserverAsksInBatchesAndWakesNoRange(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed *Feed) {
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed rigFeed) {
 		var questions, others int
 		count := func(during func()) {
 			r.lose(func(from, to base.NodeID, _ *wire.Message) bool {
@@ -129,7 +136,7 @@ func TestAnObserverAsksInBatchesAndWakesNoRange(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 		})
-		if most := int(time.Second/feedEvery) + 1; questions > most || feed.Lag() > 2*feedEvery {
+		if most := int(time.Second/observer.FetchEvery) + 1; questions > most || feed.Lag() > 2*observer.FetchEvery {
 			t.Fatalf("in a second of writes it asked %d times, and is %v behind", questions, feed.Lag())
 		}
 		time.Sleep(2 * idleTicks * tick)
@@ -147,8 +154,8 @@ func TestAnObserverAsksInBatchesAndWakesNoRange(t *testing.T) {
 }
 
 func TestCatchUpWaitsForNoTimer(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, left *Replica, feed *Feed) {
-		time.Sleep(time.Second + feedEvery/2)
+	withObserver(t, func(t *testing.T, r *rig, left *Replica, feed rigFeed) {
+		time.Sleep(time.Second + observer.FetchEvery/2)
 		r.check(propose(left, "split m"))
 		synctest.Wait()
 		r.check(propose(r.host(1).Holding("x"), "x 1"))
@@ -162,7 +169,7 @@ func TestCatchUpWaitsForNoTimer(t *testing.T) {
 }
 
 func TestAnObserverCarriesOnFromWhatItsDiskKept(t *testing.T) {
-	withObserver(t, func(_ *testing.T, r *rig, leader *Replica, _ *Feed) {
+	withObserver(t, func(_ *testing.T, r *rig, leader *Replica, _ rigFeed) {
 		r.check(propose(leader, "b 1"))
 		r.awaitValue(exportNode, "b", "01")
 		r.host(exportNode).Checkpoint()
@@ -180,7 +187,7 @@ func TestAnObserverCarriesOnFromWhatItsDiskKept(t *testing.T) {
 }
 
 func TestTheLogDoesNotWaitForAnObserver(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, left *Replica, _ *Feed) {
+	withObserver(t, func(t *testing.T, r *rig, left *Replica, _ rigFeed) {
 		r.isolate(exportNode)
 		behind := r.host(exportNode).Replica(firstRange).Progress()
 		r.check(errors.Join(propose(left, "x 1"), propose(left, "split m"), propose(left, "b 1")))
@@ -196,7 +203,7 @@ func TestTheLogDoesNotWaitForAnObserver(t *testing.T) {
 }
 
 func TestAnObserverThatCannotReachTheLeaderFollowsAnotherVoter(t *testing.T) {
-	withObserver(t, func(_ *testing.T, r *rig, leader *Replica, _ *Feed) {
+	withObserver(t, func(_ *testing.T, r *rig, leader *Replica, _ rigFeed) {
 		r.lose(func(from, to base.NodeID, _ *wire.Message) bool { return from == exportNode && to == 1 })
 		r.check(propose(leader, "b 1"))
 		r.awaitValue(exportNode, "b", "01")
@@ -214,14 +221,14 @@ func TestSeedsWaitForRepairsAndForRoom(t *testing.T) {
 		}
 		feed := r.startFeed()
 		r.wantSnapshots(0)
-		setRoom(feed, RoomForEntries)
-		time.Sleep(2 * feedEvery)
+		setRoom(feed, observer.RoomForEntries)
+		time.Sleep(2 * observer.FetchEvery)
 		for _, release := range releases {
 			release()
 		}
 		r.wantSnapshots(0)
 		must.Equal(t, "missing", feed.Missing(), 1)
-		setRoom(feed, RoomForSeeds)
+		setRoom(feed, observer.RoomForSeeds)
 		r.awaitValue(exportNode, "b", "0")
 		r.wantSnapshots(1)
 		must.Equal(t, "missing afterwards", feed.Missing(), 0)
@@ -229,23 +236,23 @@ func TestSeedsWaitForRepairsAndForRoom(t *testing.T) {
 }
 
 func TestAnObserverStandsStillOnAFullDisk(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed *Feed) {
-		setRoom(feed, NoRoom)
-		time.Sleep(2 * feedEvery)
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed rigFeed) {
+		setRoom(feed, observer.NoRoom)
+		time.Sleep(2 * observer.FetchEvery)
 		r.check(propose(leader, "b 1"))
 		time.Sleep(time.Second)
 		feed.CatchUp(t.Context(), "b")
 		must.Equal(t, "its value", value(r.host(exportNode).Holding("b"), "b"), "0")
-		setRoom(feed, RoomForEntries)
+		setRoom(feed, observer.RoomForEntries)
 		r.awaitValue(exportNode, "b", "01")
 	})
 }
 
 func TestARemovedObserverLeavesNothingAndMayReturn(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ *Feed) {
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ rigFeed) {
 		h := r.host(exportNode)
 		r.check(leader.SetObserver(t.Context(), 0))
-		time.Sleep(2 * lookEvery)
+		time.Sleep(2 * observer.LookEvery)
 		h.Remove(h.Replica(firstRange))
 		view := h.Store.View()
 		view.Scan("a", "z", func(key, _ []byte) bool { t.Errorf("the record %q is left", key); return true })
@@ -257,7 +264,7 @@ func TestARemovedObserverLeavesNothingAndMayReturn(t *testing.T) {
 }
 
 func TestAChangeOfMembersKeepsTheObserver(t *testing.T) {
-	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed *Feed) {
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed rigFeed) {
 		r.check(leader.RemoveMember(t.Context(), 3))
 		feed.CatchUp(t.Context(), "b")
 		must.Equal(t, "the observer", leader.Descriptor().Observer, exportNode)

@@ -87,7 +87,7 @@ func (s *stepper) noteRulings(change func(*rulings)) {
 		if g.leading {
 			g.stepDown()
 		}
-		g.publishOffice()
+		g.publishReadState()
 		g.failPending(math.MaxUint64, ErrUnknown)
 		g.wake()
 	}

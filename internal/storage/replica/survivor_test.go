@@ -109,16 +109,16 @@ func TestASurvivorAcknowledgesNoCommandThatOnlyItHas(t *testing.T) {
 	})
 }
 
-// A read of several rows takes it that a leader in office knows of every write that may yet commit.
-func TestASurvivorLeavesOfficeBeforeItGivesUpACommand(t *testing.T) {
+// A read of several rows takes it that a leader that serves reads knows of every write that may yet commit.
+func TestASurvivorStopsServingReadsBeforeItGivesUpACommand(t *testing.T) {
 	withDemotedVoter(t, func(t *testing.T, r *rig) {
 		r.crash(2)
-		leader, inOffice := r.leader("k", 1), make(chan bool, 1)
+		leader, servesReads := r.leader("k", 1), make(chan bool, 1)
 		term := leader.Leadership().Term
-		leader.Propose([]byte("k 2"), false, func([]byte, error) { inOffice <- leader.InOffice(term, leader.Descriptor().Generation) })
+		leader.Propose([]byte("k 2"), false, func([]byte, error) { servesReads <- leader.ServesReads(term, leader.Descriptor().Generation) })
 		time.Sleep(tick)
 		r.expel(2, 1)
-		must.Equal(t, "whether it was still in office", <-inOffice, false)
+		must.Equal(t, "whether it still served reads", <-servesReads, false)
 	})
 }
 

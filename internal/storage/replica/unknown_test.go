@@ -24,7 +24,7 @@ func (outdated) Apply(uint64, []byte) statemachine.Outcome {
 func TestANodeStopsAtACommandThatItDoesNotKnow(t *testing.T) {
 	for role, node := range map[string]base.NodeID{"a follower": 2, "an observer": exportNode} {
 		t.Run(role, func(t *testing.T) {
-			withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ *Feed) {
+			withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ rigFeed) {
 				r.awaitValue(node, "b", "0")
 				var failure atomic.Pointer[error]
 				old := r.host(node).Replica(firstRange)

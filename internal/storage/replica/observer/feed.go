@@ -1,27 +1,63 @@
-package replica
+// Package observer keeps an export node's observers up to date. It decides which voter to ask for a range's first snapshot,
+// its seed, and for the committed entries after that, and when. It sees neither a store nor a Raft group.
+package observer
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
 const (
-	// An observer's node asks each source for news every feedEvery, or every idleFeedEvery if it had none the last time.
-	feedEvery     = 100 * time.Millisecond
-	idleFeedEvery = 400 * time.Millisecond
-	fetchTime     = 5 * time.Second
-	// detourTime is how long an observer uses another voter after the leader has failed it.
-	detourTime = 2 * time.Second
+	// An observer's node asks each source for news every FetchEvery, or every IdleFetchEvery if it had none the last time.
+	FetchEvery     = 100 * time.Millisecond
+	IdleFetchEvery = 400 * time.Millisecond
+	fetchTime      = 5 * time.Second
+	// fallbackTime is how long an observer uses another voter after the leader has failed it.
+	fallbackTime = 2 * time.Second
 )
+
+// Host is the node that holds the observers.
+type Host interface {
+	// Context ends when the host closes, which then waits for whatever Go has started.
+	Context() context.Context
+	Go(func())
+	// Now never goes back.
+	Now() time.Duration
+	// Alive is a guess, used only to choose whom to ask.
+	Alive(base.NodeID) bool
+	// Ask sends a node some questions, in a frame that NewFrame has begun, and returns its answers.
+	Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error)
+	NewFrame() []byte
+	// Replicas returns all the observers, and Holding the one that has a key, or nil.
+	Replicas() []Replica
+	Holding(base.Key) Replica
+	// Lacks reports whether a range needs a seed.
+	Lacks(base.Descriptor) bool
+}
+
+// Replica is one observer. Values that stand for the same one are equal.
+type Replica interface {
+	Descriptor() base.Descriptor
+	// Applied returns its last entry. Progress returns that entry's index, and waits for no command.
+	Applied() raftlog.Position
+	Progress() uint64
+	// Follow applies committed entries, if they are its next ones.
+	Follow([]raftpb.Entry)
+	// Remove deletes it.
+	Remove()
+}
 
 // Directory tells a [Feed] where ranges are. It may be out of date.
 type Directory interface {
@@ -47,12 +83,13 @@ const (
 // Feed seeds a node's observers and keeps them up to date. Removing those that are not wanted is up to the node.
 // One goroutine makes its decisions, and others ask the sources, so that a slow source delays only its own ranges.
 type Feed struct {
-	host      *Host
+	host      Host
 	directory Directory
+	logger    *slog.Logger
 	steps     *workqueue.Queue[func()] // run by that goroutine, which owns the next four fields
 
 	room      Room
-	observers map[*Replica]*tracked
+	observers map[Replica]*tracked
 	sources   map[base.NodeID]*source
 	seeder    seeder
 
@@ -61,11 +98,11 @@ type Feed struct {
 
 // tracked is what a feed knows of one observer.
 type tracked struct {
-	*Replica
+	Replica
 	source    base.NodeID // zero if no voter is alive, or there is no room
 	fetching  bool
 	currentAt time.Duration // it has all that its source had applied by then
-	misses    int           // answers that were of no use; each moves it on to the next voter, for detourTime
+	misses    int           // answers that were of no use; each moves it on to the next voter, for fallbackTime
 	missedAt  time.Duration
 	tooOld    int // answers that the log no longer reaches it, since the last that was of use
 	waiters   []catchUp
@@ -83,11 +120,11 @@ type source struct {
 	dueAt    time.Duration
 }
 
-// StartFeed starts a feed, which runs until the host closes.
-func (h *Host) StartFeed(directory Directory) *Feed {
-	f := &Feed{host: h, directory: directory, steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
+// StartFeed starts a feed, which runs until its host closes.
+func StartFeed(host Host, directory Directory, logger *slog.Logger) *Feed {
+	f := &Feed{host: host, directory: directory, logger: logger, steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
 	f.seeder.init(f)
-	h.running.Go(f.run)
+	host.Go(f.run)
 	return f
 }
 
@@ -102,7 +139,7 @@ func (f *Feed) CatchUp(ctx context.Context, key base.Key) bool {
 		if r == nil {
 			return false
 		}
-		c := catchUp{f.host.now(), make(chan struct{})}
+		c := catchUp{f.host.Now(), make(chan struct{})}
 		f.steps.Push(func() {
 			if f.observers[r] == nil {
 				f.syncObservers()
@@ -125,12 +162,12 @@ func (f *Feed) CatchUp(ctx context.Context, key base.Key) bool {
 }
 
 func (f *Feed) run() {
-	ticker := time.NewTicker(feedEvery)
+	ticker := time.NewTicker(FetchEvery)
 	defer ticker.Stop()
 	var steps []func()
 	for {
 		select {
-		case <-f.host.ctx.Done():
+		case <-f.host.Context().Done():
 			return
 		case <-ticker.C:
 			f.room = f.directory.Room()
@@ -148,8 +185,8 @@ func (f *Feed) run() {
 
 // syncObservers tracks the observers that the host has now, and chooses their sources.
 func (f *Feed) syncObservers() {
-	now, lag := f.host.now(), time.Duration(0)
-	observers := make(map[*Replica]*tracked, len(f.observers))
+	now, lag := f.host.Now(), time.Duration(0)
+	observers := make(map[Replica]*tracked, len(f.observers))
 	for _, r := range f.host.Replicas() {
 		if observers[r] = f.observers[r]; observers[r] == nil {
 			observers[r] = &tracked{Replica: r, currentAt: now}
@@ -178,11 +215,11 @@ func (o *tracked) release(upTo time.Duration) {
 
 // liveVoters returns the voters for a key that seem to be alive, the leader first.
 func (f *Feed) liveVoters(key base.Key) []base.NodeID {
-	return slices.DeleteFunc(f.directory.Voters(key), func(id base.NodeID) bool { return !f.host.Network.Alive(id) })
+	return slices.DeleteFunc(f.directory.Voters(key), func(id base.NodeID) bool { return !f.host.Alive(id) })
 }
 
 func (f *Feed) chooseSource(o *tracked, now time.Duration) {
-	if now-o.missedAt > detourTime {
+	if now-o.missedAt > fallbackTime {
 		o.misses = 0
 	}
 	if voters := f.liveVoters(o.Descriptor().Span.Start); len(voters) > 0 && f.room != NoRoom {
@@ -194,7 +231,7 @@ func (f *Feed) chooseSource(o *tracked, now time.Duration) {
 }
 
 func (f *Feed) fetchWhatIsDue() {
-	now := f.host.now()
+	now := f.host.Now()
 	bySource := map[base.NodeID][]*tracked{}
 	for _, o := range f.observers { // in no order, so that each gets its turn when an answer has no room for all
 		if !o.fetching && o.source != 0 {
@@ -206,8 +243,8 @@ func (f *Feed) fetchWhatIsDue() {
 			f.sources[node] = &source{}
 		}
 		awaited := slices.ContainsFunc(observers, func(o *tracked) bool { return len(o.waiters) > 0 })
-		// The ticks are not exactly feedEvery apart, so whatever is due before the middle of the next wait goes now.
-		if s := f.sources[node]; !s.fetching && (awaited || s.dueAt < now+feedEvery/2) {
+		// The ticks are not exactly FetchEvery apart, so whatever is due before the middle of the next wait goes now.
+		if s := f.sources[node]; !s.fetching && (awaited || s.dueAt < now+FetchEvery/2) {
 			f.startFetch(node, s, observers)
 		}
 	}
@@ -218,17 +255,17 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	for _, o := range observers {
 		o.fetching = true
 	}
-	began := f.host.now()
-	f.host.running.Go(func() {
+	began := f.host.Now()
+	f.host.Go(func() {
 		answers, err := f.fetch(node, observers)
 		f.steps.Push(func() {
-			s.fetching, s.dueAt = false, began+feedEvery
+			s.fetching, s.dueAt = false, began+FetchEvery
 			if err == nil && len(answers) == 0 {
-				s.dueAt = began + idleFeedEvery
+				s.dueAt = began + IdleFetchEvery
 			}
 			for _, o := range observers {
 				o.fetching = false
-				switch answer := answers[o.rangeID]; {
+				switch answer := answers[o.Descriptor().ID]; {
 				case err != nil || answer != nil && answer.Kind != wire.Tail:
 					f.miss(o, answer != nil && answer.Kind == wire.TooOld)
 				case answer != nil && answer.Commit > o.Progress():
@@ -255,11 +292,12 @@ func (o *tracked) hasAll(at time.Duration, gaveEntries bool) {
 
 // fetch asks one node for all of some observers' new entries, and applies them. The answers leave out ranges with no news.
 func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*wire.Message, error) {
-	frame := f.host.sender.NewFrame(nil)
+	frame := f.host.NewFrame()
 	for _, o := range observers {
-		frame = wire.Append(frame, o.rangeID, wire.Tail, new(o.question()))
+		applied := o.Applied()
+		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, &raftpb.Message{Index: applied.Index, LogTerm: applied.Term})
 	}
-	list, err := f.host.ask(node, frame, fetchTime)
+	list, err := f.host.Ask(node, frame, fetchTime)
 	answers := make(map[base.RangeID]*wire.Message, len(list))
 	for i := range list {
 		answers[list[i].Range] = &list[i]
@@ -267,8 +305,8 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*
 	var workers errgroup.Group
 	workers.SetLimit(2 * runtime.GOMAXPROCS(0)) // some may be waiting for the disk
 	for _, o := range observers {
-		if answer := answers[o.rangeID]; answer != nil {
-			workers.Go(func() error { o.follow(answer.Entries); return nil })
+		if answer := answers[o.Descriptor().ID]; answer != nil {
+			workers.Go(func() error { o.Follow(answer.Entries); return nil })
 		}
 	}
 	_ = workers.Wait()
@@ -278,14 +316,14 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*
 // miss moves an observer on to the next voter. Once it has been told that it is
 // too old as many times as there are voters, it is deleted, to be seeded again.
 func (f *Feed) miss(o *tracked, tooOld bool) {
-	o.misses, o.missedAt = o.misses+1, f.host.now()
+	o.misses, o.missedAt = o.misses+1, f.host.Now()
 	o.release(o.missedAt) // scans that are waiting should ask a voter instead
 	if f.chooseSource(o, o.missedAt); !tooOld {
 		return
 	}
 	if o.tooOld++; o.tooOld >= len(f.liveVoters(o.Descriptor().Span.Start)) {
-		f.host.Logger.Info("an observer has fallen too far behind, and will be seeded again", "range", o.rangeID)
+		f.logger.Info("an observer has fallen too far behind, and will be seeded again", "range", o.Descriptor().ID)
 		o.fetching = true // for good
-		f.host.running.Go(func() { f.host.Remove(o.Replica) })
+		f.host.Go(o.Remove)
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package readindex
 
 import (
 	"context"
@@ -12,19 +12,19 @@ import (
 
 func TestReadsInTroubleShareOnlyARoundThatBeginsAfterThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var is insisters
+		var rs Retries
 		var readers sync.WaitGroup
 		origin, rounds := time.Now(), 0
 		now := func() uint32 { return uint32(time.Since(origin).Microseconds()) }
-		insist := func(context.Context) (Confirmation, error) {
+		retry := func(context.Context) (Confirmation, error) {
 			rounds++
 			defer time.Sleep(300500 * time.Microsecond)
 			return Confirmation{Generation: now()}, nil
 		}
 		for range 1000 {
 			readers.Go(func() {
-				came, round := now(), is.join(t.Context(), insist)
-				defer is.leave(round)
+				came, round := now(), rs.Join(t.Context(), retry)
+				defer rs.Leave(round)
 				if <-round.done; round.confirmation.Generation < came {
 					t.Errorf("a read at %d was confirmed by a round from %d", came, round.confirmation.Generation)
 				}
@@ -38,18 +38,18 @@ func TestReadsInTroubleShareOnlyARoundThatBeginsAfterThem(t *testing.T) {
 
 func TestARoundEndsWithItsLastRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var is insisters
+		var rs Retries
 		rounds := 0
 		inVain := func(ctx context.Context) (Confirmation, error) {
 			rounds++
 			<-ctx.Done()
-			return Confirmation{}, ErrNotLeader
+			return Confirmation{}, ctx.Err()
 		}
-		first := is.join(t.Context(), inVain)
+		first := rs.Join(t.Context(), inVain)
 		synctest.Wait()
-		is.leave(is.join(t.Context(), inVain))
-		is.leave(first)
+		rs.Leave(rs.Join(t.Context(), inVain))
+		rs.Leave(first)
 		synctest.Wait()
-		must.Equal(t, "the rounds, and whether one is running", []any{rounds, is.running}, []any{1, false})
+		must.Equal(t, "the rounds, and whether one is running", []any{rounds, rs.running}, []any{1, false})
 	})
 }

@@ -1,4 +1,4 @@
-package replica
+package observer
 
 import (
 	"maps"
@@ -18,8 +18,8 @@ const (
 	parallelSeeds = 4
 	// seedTime allows for copying a range over a slow link.
 	seedTime = 10 * time.Minute
-	// lookEvery is how often the directory is asked for new ranges, and how long a voter is left alone after it has refused.
-	lookEvery = 500 * time.Millisecond
+	// LookEvery is how often the directory is asked for new ranges, and how long a voter is left alone after it has refused.
+	LookEvery = 500 * time.Millisecond
 )
 
 // seeder is the part of a [Feed] that fetches the observers that the node lacks.
@@ -43,15 +43,10 @@ func (f *Feed) Missing() int64 { return f.seeder.missing.Load() }
 // Seeded returns how many seeds the node has received.
 func (f *Feed) Seeded() int64 { return f.seeder.seeded.Load() }
 
-// lacks reports whether a range needs a seed. One that overlaps an observer does not: it will split off from that.
-func (s *seeder) lacks(d base.Descriptor) bool {
-	return !s.feed.host.isArriving(d.ID) && s.feed.host.Replica(d.ID) == nil && !s.feed.host.overlapsOther(d)
-}
-
 func (s *seeder) look() {
-	if now := s.feed.host.now(); now-s.lookedAt >= lookEvery {
+	if now := s.feed.host.Now(); now-s.lookedAt >= LookEvery {
 		s.lookedAt = now
-		s.lacking = slices.DeleteFunc(s.feed.directory.Assigned(), func(d base.Descriptor) bool { return !s.lacks(d) })
+		s.lacking = slices.DeleteFunc(s.feed.directory.Assigned(), func(d base.Descriptor) bool { return !s.feed.host.Lacks(d) })
 		s.missing.Store(int64(len(s.lacking)))
 		s.startSeeds()
 	}
@@ -61,19 +56,19 @@ func (s *seeder) startSeeds() {
 	if len(s.lacking) == 0 || s.feed.room != RoomForSeeds {
 		return
 	}
-	now := s.feed.host.now()
+	now := s.feed.host.Now()
 	for _, d := range s.lacking {
 		if len(s.underWay) == parallelSeeds {
 			return
 		}
 		// A range that has split since its seed began may get both halves from that seed.
-		if !s.lacks(d) || slices.ContainsFunc(slices.Collect(maps.Values(s.underWay)), d.Span.Overlaps) {
+		if !s.feed.host.Lacks(d) || slices.ContainsFunc(slices.Collect(maps.Values(s.underWay)), d.Span.Overlaps) {
 			continue
 		}
 		free := slices.DeleteFunc(s.feed.liveVoters(d.Span.Start), func(id base.NodeID) bool {
 			_, busy := s.underWay[id]
 			refusedAt, refused := s.refused[id]
-			return busy || refused && now-refusedAt < lookEvery
+			return busy || refused && now-refusedAt < LookEvery
 		})
 		if len(free) > 0 {
 			s.start(d, free[rand.IntN(len(free))])
@@ -84,14 +79,14 @@ func (s *seeder) startSeeds() {
 func (s *seeder) start(d base.Descriptor, from base.NodeID) {
 	h := s.feed.host
 	s.underWay[from] = d.Span
-	h.running.Go(func() {
-		_, err := h.ask(from, wire.Append(h.sender.NewFrame(nil), d.ID, wire.Seed, &raftpb.Message{}), seedTime)
+	h.Go(func() {
+		_, err := h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Seed, &raftpb.Message{}), seedTime)
 		s.feed.steps.Push(func() {
 			if delete(s.underWay, from); err == nil {
 				s.seeded.Add(1)
 			} else {
-				h.Logger.Debug("could not seed an observer", "range", d.ID, "node", from, "error", err)
-				s.refused[from] = h.now()
+				s.feed.logger.Debug("could not seed an observer", "range", d.ID, "node", from, "error", err)
+				s.refused[from] = h.Now()
 			}
 			// It waits for the next look, so that a range that is always refused holds up no others.
 			s.lacking = slices.DeleteFunc(s.lacking, func(o base.Descriptor) bool { return o.ID == d.ID })
