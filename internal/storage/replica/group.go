@@ -100,8 +100,8 @@ func (g *group) receive(m *wire.Message) {
 		g.takeConfirmation(m)
 		return
 	case wire.Hints:
-		g.store.receive(m.Entries, int(g.stepper.applyShare()/2))
-		g.store.passed(g.Progress()) // a heartbeat may have brought the commit first
+		g.store.Receive(m.Entries, int(g.stepper.applyShare()/2))
+		g.store.Passed(g.Progress()) // a heartbeat may have brought the commit first
 		return
 	}
 	if !g.hasRoomFor(&m.Message) {
@@ -292,7 +292,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		// A commit index alone is not worth a write: it goes with the next entries.
 		if mustSync || len(m.Responses) > 0 {
 			job := logJob{group: g, write: mustSync, hard: g.hard, entries: m.Entries, responses: m.Responses}
-			g.host.writer.unlogged.Add(dataBytes(m.Entries))
+			g.host.writer.unlogged.Add(wire.DataBytes(m.Entries))
 			g.stepper.appends = append(g.stepper.appends, job)
 		}
 	case raftpb.MsgStorageApply:

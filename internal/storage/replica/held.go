@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 // Nobody waits for a busy follower to apply, so it gathers committed entries, and wakes a worker less often.
@@ -23,7 +25,7 @@ type held struct {
 }
 
 func (g *group) hold(committed []raftpb.Entry) {
-	g.held.committed, g.held.bytes = join(g.held.committed, committed), g.held.bytes+dataBytes(committed)
+	g.held.committed, g.held.bytes = join(g.held.committed, committed), g.held.bytes+wire.DataBytes(committed)
 }
 
 // join is append that copies nothing in the usual case, which is that there were no entries yet.

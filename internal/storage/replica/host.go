@@ -30,6 +30,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
@@ -165,7 +166,7 @@ func Start(cfg Config) (*Host, error) {
 		resendTurn:   make(chan struct{}, 1),
 		resendRooms:  map[resendLine]*semaphore.Weighted{},
 		mendTurn:     make(chan struct{}, 1),
-		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(hugeTurns)),
+		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(machinestore.HugeTurns)),
 		byID: map[base.RangeID]*Replica{},
 	}
 	var err error

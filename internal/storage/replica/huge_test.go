@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func TestShortEntriesThatRewriteLongRowsDoNotFillTheBuffer(t *testing.T) {
@@ -29,7 +31,7 @@ func TestShortEntriesThatRewriteLongRowsDoNotFillTheBuffer(t *testing.T) {
 			}
 		}))
 		applied.Wait()
-		must.Equal(t, "the buffer stayed small", most < hugeBytes+2*rowBytes, true)
+		must.Equal(t, "the buffer stayed small", most < machinestore.HugeBytes+2*rowBytes, true)
 		must.Equal(t, "the last row's length", len(value(leader, "k11")), rowBytes+1)
 	})
 }
@@ -40,19 +42,19 @@ func TestAHugeEntryIsNotDecodedUntilItsTurn(t *testing.T) {
 		for range cap(turns) {
 			turns <- struct{}{}
 		}
-		done := submit(leader, "long "+strings.Repeat("x", hugeBytes))
+		done := submit(leader, "long "+strings.Repeat("x", machinestore.HugeBytes))
 		synctest.Wait()
-		counted := leader.store.turn.bytes
+		counted := leader.store.CommandBytes()
 		<-turns
 		r.check(<-done)
-		must.Equal(t, "it waited with just its entry counted", counted, proposalIDLen+len("long ")+hugeBytes)
+		must.Equal(t, "it waited with just its entry counted", counted, wire.ProposalIDLen+len("long ")+machinestore.HugeBytes)
 	})
 }
 
 func TestOnlyHugeCommandsWaitForATurn(t *testing.T) {
 	withLogOf(t, 64<<20, 1, 1, func(t *testing.T, r *rig) {
 		leader, turns := r.leader("k", 1), r.host(1).hugeTurns
-		r.check(propose(leader, "long "+strings.Repeat("x", hugeBytes)))
+		r.check(propose(leader, "long "+strings.Repeat("x", machinestore.HugeBytes)))
 		for range cap(turns) {
 			turns <- struct{}{}
 		}

@@ -32,10 +32,3 @@ func (g *group) hasRoomFor(m *raftpb.Message) bool {
 func (s *stepper) applyShare() uint64 {
 	return uint64(max(s.host.Memory.Count(mostUnappliedBytes)/max(len(s.groups), 1), leastApplyBatchBytes))
 }
-
-func dataBytes(entries []raftpb.Entry) (bytes int64) {
-	for i := range entries {
-		bytes += int64(len(entries[i].Data))
-	}
-	return bytes
-}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func TestAFollowerTakesNoEntriesWhileTooManyWaitForItsLog(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAFollowerTakesNoEntriesWhileTooManyWaitForItsLog(t *testing.T) {
 			return writer.unlogged.Load()
 		}
 		first := write("1")
-		must.Equal(t, "bytes that wait for the log", first, int64(proposalIDLen+len("b 1")))
+		must.Equal(t, "bytes that wait for the log", first, int64(wire.ProposalIDLen+len("b 1")))
 
 		writer.unlogged.Add(mostUnloggedBytes) // as if other ranges had brought that much
 		must.Equal(t, "after another entry", write("2"), first+mostUnloggedBytes)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
@@ -15,7 +16,7 @@ import (
 // must not, or the follower would refuse them, so they are heavy too until it has acknowledged the last large one.
 func (g *group) laneOf(m *raftpb.Message) transport.Lane {
 	to := base.ReplicaID(m.To)
-	if dataBytes(m.Entries) >= transport.HeavyBytes {
+	if wire.DataBytes(m.Entries) >= transport.HeavyBytes {
 		g.heavyUntil[to] = m.Index + uint64(len(m.Entries))
 		return transport.Heavy
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -18,7 +19,7 @@ import (
 
 // load starts the replicas that the store holds.
 func (h *Host) load() error {
-	salvaged, err := h.salvageIfNeeded()
+	salvaged, err := h.salvager().RunIfNeeded(h.Damaged)
 	if err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func (h *Host) load() error {
 			h.dropLog(id, h.Log.Group(id).Replica())
 		}
 	}
-	if err := h.mindMissing(); err != nil {
+	if err := h.salvager().ReportMissing(); err != nil {
 		return err
 	}
 	for _, r := range h.Replicas() {
@@ -52,7 +53,7 @@ func (h *Host) load() error {
 		h.running.Go(h.keepMetaWhole)
 	}
 	if h.Damaged || salvaged {
-		h.running.Go(h.dropKeepsake)
+		h.running.Go(h.salvager().DropKeepsake)
 	}
 	return nil
 }
@@ -65,22 +66,22 @@ func (h *Host) open(id base.RangeID, rec record.Record) *Replica {
 	}
 	r.store.Buffer = r.buffer
 	if id != base.MetaRange {
-		r.store.turn.turns = h.hugeTurns
+		r.store.ShareTurns(h.hugeTurns)
 	}
 	if at := r.buffer.Get(record.ReleasedKey(id)); at != nil {
 		r.releasedAt = binary.BigEndian.Uint64(at)
 	}
 	// A machine that has missed a record as it opened can still say what its range is, so the replica votes and logs.
-	r.store.onBadBlock = func(error) { r.stopAt = rec.Applied.Index + 1 }
+	r.store.OnBadBlock = func(error) { r.stopAt = rec.Applied.Index + 1 }
 	if r.Observes() {
-		r.store.onBadBlock = h.Fail
+		r.store.OnBadBlock = h.Fail
 	}
 	var err error
 	if r.machine, err = h.Open(id, rec.State, &r.store); err != nil {
 		h.Fail(err)
 	}
 	if !r.Observes() {
-		r.store.onBadBlock = unwind
+		r.store.OnBadBlock = machinestore.Unwind
 	}
 	r.leadership.Store(&Leadership{})
 	r.progress.Store(rec.Applied.Index)
@@ -228,7 +229,7 @@ func (r *Replica) split(c *statemachine.Child) {
 }
 
 // hasOutgrown reports whether a new range has been here already, and could not begin again without losing entries or a vote.
-// Only a [salvage] goes back to before such a split.
+// Only a salvage goes back to before such a split.
 func (h *Host) hasOutgrown(id base.RangeID, rec record.Record) bool {
 	removed, _ := h.disk().LastRemoved(id) // a bad block there must not cost every new range its replica
 	return removed >= rec.ID || h.Log.Group(id).Replica() > rec.ID || !h.disk().LogReaches(id, rec)

@@ -137,14 +137,14 @@ func (w *logWriter) runSome(jobs []logJob) int {
 		return 1
 	}
 	n, bytes, unwitnessed := 0, int64(0), false
-	for ; n < len(jobs) && jobs[n].alone == nil && (bytes == 0 || bytes+dataBytes(jobs[n].entries) <= maxWriteBytes); n++ {
+	for ; n < len(jobs) && jobs[n].alone == nil && (bytes == 0 || bytes+wire.DataBytes(jobs[n].entries) <= maxWriteBytes); n++ {
 		if job := &jobs[n]; job.write {
 			w.writes = append(w.writes, raftlog.Write{
 				Range: job.group.rangeID, Replica: job.group.id, HardState: job.hard, Entries: job.entries,
 			})
 			unwitnessed = unwitnessed || job.group.Descriptor().Voters() == 1
 		}
-		bytes += dataBytes(jobs[n].entries)
+		bytes += wire.DataBytes(jobs[n].entries)
 	}
 	began := w.host.now()
 	// A job with nothing to write answers for the writes before it, and a host that stops may have skipped one.

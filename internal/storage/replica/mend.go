@@ -4,38 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
+	"github.com/quarrytide/tidemark/internal/storage/replica/mend"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // A replica on a damaged store cannot apply a command that needs a record in a bad block, and half of a command must never be saved.
 // So it starts again from what it has saved, as after a crash, and stalls just before that entry. It goes on voting and logging.
-// It then mends itself: it takes over the state of a member that has come at least as far, by a [patch].
-const (
-	firstMendPause   = 50 * time.Millisecond
-	longestMendPause = 5 * time.Second
-)
-
-// badBlock is the panic that takes a machine out of a read that has failed.
-type badBlock struct{ error }
-
-func unwind(err error) { panic(badBlock{err}) }
+// It then mends itself: it takes over the state of a member that has come at least as far. Package mend finds what differs.
 
 // stallAtBadBlock is deferred by whoever runs the machine, and holds r.mu.
 func (r *Replica) stallAtBadBlock(inCommand bool) {
 	switch cause := recover().(type) {
 	case nil:
-	case badBlock:
+	case machinestore.BadBlock:
 		r.stopped = true
-		r.store.turn.end()
+		r.store.ReleaseTurn()
 		stopAt := r.applied.Index
 		if !inCommand {
 			stopAt++
 		}
-		r.host.Logger.Error("a replica has met a bad block, and waits to be mended from its peers", "range", r.rangeID, "entry", stopAt, "error", cause.error)
+		r.host.Logger.Error("a replica has met a bad block, and waits to be mended from its peers", "range", r.rangeID, "entry", stopAt, "error", cause.Err)
 		r.host.running.Go(func() { r.rewind(0, stopAt) })
 	default:
 		panic(cause)
@@ -69,7 +61,7 @@ func (r *Replica) stalled() bool { return r.stopAt == r.applied.Index+1 }
 // mend runs until a replica that is to stall has been replaced or removed.
 func (r *Replica) mend() {
 	h := r.host
-	for pause := firstMendPause; wait.For(h.ctx, pause) == nil && h.Replica(r.rangeID) == r; {
+	for pause := mend.FirstPause; wait.For(h.ctx, pause) == nil && h.Replica(r.rangeID) == r; {
 		if r.Progress()+1 < r.stopAt {
 			continue
 		}
@@ -79,7 +71,7 @@ func (r *Replica) mend() {
 			h.Logger.Info("mended a replica from its peers", "range", r.rangeID)
 			return
 		}
-		if pause = min(2*pause, longestMendPause); pause == longestMendPause {
+		if pause = min(2*pause, mend.LongestPause); pause == mend.LongestPause {
 			h.Logger.Error("cannot mend a replica yet", "range", r.rangeID, "error", err)
 		}
 	}

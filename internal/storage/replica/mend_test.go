@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/mend"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -192,7 +193,7 @@ func TestABadBlockAtTheStartOfAFileHidesNoEarlierRow(t *testing.T) {
 				r.restart(c.inNewer, text)
 				r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
 				_ = propose(r.leader("b", 1, 2), c.command)
-				time.Sleep(2 * longestMendPause)
+				time.Sleep(2 * mend.LongestPause)
 				if c.inNewer == 1 {
 					r.awaitRows(1, nil)
 					r.awaitValue(1, "b200+", text+"!")
@@ -234,11 +235,11 @@ func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
 		withVoterAhead(t, []string{"b050 !", c.command}, func(r *rig) {
 			r.restart(2, c.flipped...)
 			r.heal()
-			time.Sleep(2 * longestMendPause)
+			time.Sleep(2 * mend.LongestPause)
 			behind := r.host(1).Holding("b")
-			must.Equal(r.t, "whether it has stopped, and a recovery sees that", []bool{behind.Stalled(), behind.Remains().Stuck}, []bool{true, true})
-			ahead := r.host(2).Holding("b").Remains()
-			must.Equal(r.t, "whether the other copy is the better", ahead.Reached.Index > behind.Remains().Reached.Index, true)
+			must.Equal(r.t, "whether it has stopped, and a recovery sees that", []bool{behind.Stalled(), behind.Replay().Stuck}, []bool{true, true})
+			ahead := r.host(2).Holding("b").Replay()
+			must.Equal(r.t, "whether the other copy is the better", ahead.Reached.Index > behind.Replay().Reached.Index, true)
 			key := statemachine.RowSpace + c.key
 			if page := ahead.Page(statemachine.Interval{Start: key, End: key + "\x00"}); len(page.Doubtful) == 0 || len(page.Keys) > 0 {
 				r.t.Fatalf("a recovery must name %s and take no version of it, but finds %q and doubts %q", c.key, page.Keys, page.Doubtful)
@@ -260,7 +261,7 @@ func TestThreeVotersThatStallInTurnAreMended(t *testing.T) {
 		}
 		_ = propose(leader, "b260 !")
 		r.heal()
-		time.Sleep(2 * longestMendPause)
+		time.Sleep(2 * mend.LongestPause)
 		for id := base.NodeID(1); id <= 3; id++ {
 			rep := r.host(id).Holding("b")
 			must.Equal(r.t, "the entry at which a voter is stalled", rep.stopAt, 0)

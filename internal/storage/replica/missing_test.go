@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/salvage"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -36,7 +37,7 @@ func TestALogWithoutItsReplicaIsReported(t *testing.T) {
 				return
 			}
 			r.check(err)
-			time.Sleep(missingPause)
+			time.Sleep(salvage.MissingPause)
 			synctest.Wait()
 			h.Close()
 			if !strings.Contains(logged.String(), `level=ERROR msg="the store still lacks some replicas that have a log" ranges=[2]`) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -38,29 +40,51 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 			if kind, m := h.tail(q, len(answer) < batchBytes); kind != wire.Tail || m.Commit != q.Index {
 				answer = wire.Append(answer, q.Range, kind, &m)
 			}
-		case wire.Page:
-			m, err := h.tile(q.Range, &q.Message)
-			return wire.Append(answer, q.Range, wire.Page, &m), err
-		case wire.RenewView, wire.DropView:
-			h.tendStill(q.Range, q.Kind, &q.Message)
-		case wire.OpenView:
-			m, err := h.lendStill(q.Range, &q.Message)
-			return wire.Append(answer, q.Range, wire.OpenView, &m), err
-		case wire.Changes:
-			m, err := h.changes(q.Range, &q.Message)
-			return wire.Append(answer, q.Range, wire.Changes, &m), err
 		case wire.Delegate:
 			return nil, h.deputise(q.Range, &q.Message)
-		case wire.NeedsSnapshot:
-			return wire.Append(answer, q.Range, wire.NeedsSnapshot, &raftpb.Message{Reject: !h.hasVacancy(&q.Message)}), nil
-		case wire.Versions:
-			m, err := h.clues(q.Range, &q.Message)
-			return wire.Append(answer, q.Range, wire.Versions, &m), err
-		case wire.Memberships:
-			return wire.Append(answer, q.Range, wire.Memberships, new(h.roster(from, &q.Message))), nil
+		case wire.RenewView, wire.DropView:
+			_, _ = h.answer(from, q.Range, q.Kind, &q.Message) // these have no answer, and cannot fail
 		default:
-			return nil, fmt.Errorf("a question of kind %d", q.Kind)
+			m, err := h.answer(from, q.Range, q.Kind, &q.Message)
+			return wire.Append(answer, q.Range, q.Kind, &m), err
 		}
 	}
 	return answer, nil
+}
+
+// answer serves a question that comes by itself.
+func (h *Host) answer(from base.NodeID, id base.RangeID, kind wire.Kind, q *raftpb.Message) (none raftpb.Message, _ error) {
+	switch kind {
+	case wire.NeedsSnapshot:
+		return raftpb.Message{Reject: !h.hasVacancy(q)}, nil
+	case wire.OpenView:
+		return h.openView(id, q)
+	case wire.Page:
+		return h.pageOfView(id, q)
+	case wire.Changes:
+		return h.changesOfView(id, q)
+	case wire.RenewView, wire.DropView:
+		if v := h.renewView(id, q); v != nil && kind == wire.DropView {
+			v.Drop()
+		}
+		return none, nil
+	case wire.Versions:
+		return h.versions(id, q)
+	case wire.Memberships:
+		return h.memberships(from, q), nil
+	}
+	return none, fmt.Errorf("a question of kind %d", kind)
+}
+
+// Query implements [peerview.Host].
+func (s services) Query(to base.NodeID, id base.RangeID, kind wire.Kind, q *raftpb.Message) (raftpb.Message, error) {
+	h := s.host
+	if to == h.Node {
+		return h.answer(to, id, kind, q)
+	}
+	answers, err := h.ask(to, wire.Append(h.sender.NewFrame(nil), id, kind, q), peerview.QueryTime)
+	if err != nil || len(answers) != 1 {
+		return raftpb.Message{}, cmp.Or(err, wire.ErrShortFrame)
+	}
+	return answers[0].Message, nil
 }

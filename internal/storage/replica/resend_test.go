@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -127,7 +128,7 @@ func TestAFollowersBacklogWaitsForItsTurnUntilItLeads(t *testing.T) {
 
 func TestOversizedEntriesAreResentOnlyAsThereIsRoom(t *testing.T) {
 	withLogOf(t, 64<<20, 3, 3, func(t *testing.T, r *rig) {
-		leader, long := r.leader("b", 1), strings.Repeat("x", hugeBytes)
+		leader, long := r.leader("b", 1), strings.Repeat("x", machinestore.HugeBytes)
 		r.isolate(3)
 		for _, key := range []string{"b", "c", "d"} {
 			r.check(propose(leader, key+" "+long))
@@ -138,7 +139,7 @@ func TestOversizedEntriesAreResentOnlyAsThereIsRoom(t *testing.T) {
 		must.Equal(t, "the bytes that node 3 was sent without room", len(value(r.host(3).Holding("b"), "b")), 0)
 
 		began := time.Now()
-		room.Release(hugeBytes + 1<<10)
+		room.Release(machinestore.HugeBytes + 1<<10)
 		r.awaitValue(3, "d", long)
 		must.Equal(t, "each gave its room back once it had arrived", time.Since(began) < resentTime, true)
 		must.Equal(t, "snapshots", r.installed, 0)
@@ -156,7 +157,7 @@ func TestAFollowerThatWritesComeToNeedWaitsForNoOtherResend(t *testing.T) {
 	withLogOf(t, 64<<20, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("b", 1)
 		r.isolate(3)
-		r.check(propose(leader, "b "+strings.Repeat("x", hugeBytes)))
+		r.check(propose(leader, "b "+strings.Repeat("x", machinestore.HugeBytes)))
 		for _, line := range []resendLine{{2, false}, {2, true}, {3, false}} {
 			fillLine(r, leader, line)
 		}

@@ -17,6 +17,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/mend"
+	"github.com/quarrytide/tidemark/internal/storage/replica/metarestore"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -90,7 +92,7 @@ func withRegister(t *testing.T, nodes base.NodeID, test func(registerRig)) {
 			d.Replicas = append(d.Replicas, base.Replica{ID: base.NewReplicaID(base.FirstGeneration, id+1)})
 		}
 		for id := nodes; id > 0; id-- {
-			none := recordsum.Of(r.host(id).Store.NewBuffer(), wholeSpace(statemachine.MetaSpace))
+			none := recordsum.Of(r.host(id).Store.NewBuffer(), record.WholeSpace(statemachine.MetaSpace))
 			r.host(id).Bootstrap(d, slices.Concat(statemachine.Encode(nil, &d), []byte(summedMark), must.Get(json.Marshal(none))))
 		}
 		for i := range registerRows {
@@ -145,7 +147,7 @@ func (r registerRig) startAll() {
 	for _, id := range r.damaged {
 		r.start(id)
 	}
-	time.Sleep(2 * holePause)
+	time.Sleep(2 * mend.UnreadablePause)
 }
 
 // records returns nil if the node cannot read them all.
@@ -170,7 +172,7 @@ func (r registerRig) goesOnWhole() {
 			}
 			r.restart(id)
 		}
-		time.Sleep(longestMendPause)
+		time.Sleep(mend.LongestPause)
 		r.apply("b010 .", "b020 .")
 		time.Sleep(time.Second)
 	}
@@ -196,7 +198,7 @@ func TestTheMetaGroupGoesOnWhileEachRecordCanBeReadSomewhere(t *testing.T) {
 					return m.Kind == wire.Hints || m.Kind == wire.OpenView || m.Kind == wire.Versions
 				})
 				r.start(1)
-				time.Sleep(longestMendPause)
+				time.Sleep(mend.LongestPause)
 				r.apply(c.commands...)
 				r.spoil(2, c.ahead...)
 				r.spoil(3, c.ahead...)
@@ -292,13 +294,13 @@ func TestNoEarlierVersionOfAMetaRecordTakesThePlaceOfOneThatIsGone(t *testing.T)
 		for _, id := range r.damaged {
 			r.start(id)
 		}
-		time.Sleep(2 * holePause)
+		time.Sleep(2 * mend.UnreadablePause)
 		for _, id := range []base.NodeID{2, 3} {
 			must.Equal(t, "records that can be read", len(r.records(id)), 0)
-			must.Equal(t, "the reason", r.host(id).Replica(base.MetaRange).Restore().Error(), errRecordGone.Error())
+			must.Equal(t, "the reason", r.host(id).Replica(base.MetaRange).Restore().Error(), metarestore.ErrRecordGone.Error())
 		}
 		r.heal()
-		time.Sleep(2 * holePause)
+		time.Sleep(2 * mend.UnreadablePause)
 		r.goesOnWhole()
 	})
 }

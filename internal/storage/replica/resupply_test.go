@@ -8,6 +8,9 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/mend"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/salvage"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -35,7 +38,7 @@ func TestTwoNodesSupplyEachOthersLostStates(t *testing.T) {
 		for id := range lost {
 			starts.Go(func() { r.start(id) })
 		}
-		time.Sleep(10 * longestMendPause)
+		time.Sleep(10 * mend.LongestPause)
 		if r.host(1) == nil || r.host(2) == nil {
 			r.heal()
 			r.start(3) // so that the starts end
@@ -74,7 +77,7 @@ func TestALoneVoterServesWhatItCanReadUntilItsLearnerReturns(t *testing.T) {
 		r.reads(r.leader("x", 1), "x", "12")
 		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
 		r.servesAfterRestarts(map[base.Key]string{"b": "1", "x": "12"})
-		must.Equal(r.t, "the mark of a salvage", string(r.host(1).Store.NewBuffer().Get(salvageKey)), "")
+		must.Equal(r.t, "the mark of a salvage", string(r.host(1).Store.NewBuffer().Get(salvage.UnfinishedKey)), "")
 		must.Equal(r.t, "restarts", r.restartsAsked.Load(), 0)
 	})
 }
@@ -117,12 +120,12 @@ func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
 		r.write("b", "keep "+stateText("b"))
 		r.loseState("b")
 		r.start(1)
-		tiles := 0
+		pages := 0
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
 			if m.Kind == wire.Page {
-				tiles++
+				pages++
 			}
-			return tiles > 1
+			return pages > 1
 		})
 		r.start(2)
 		first, _ := wideRow(0)
@@ -137,7 +140,7 @@ func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
 
 // leftovers returns the rows that a recovery would find on node 1.
 func (r *rig) leftovers() string {
-	left := must.Get(r.host(1).Leftovers(wholeSpace(statemachine.RowSpace)))
+	left := must.Get(r.host(1).Leftovers(record.WholeSpace(statemachine.RowSpace)))
 	return fmt.Sprintf("%s %s", left.Keys, left.Values)
 }
 

@@ -1,295 +1,121 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
-	"maps"
-	"math"
+	"encoding/binary"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/salvage"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
-	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
-// salvage begins before any replica runs, on a store with a bad block among the replicas' own records. Without it, a range
-// that has no other voter would be down for good. The log still says which replicas there are. Those whose records can be read stay.
-// Each other one takes an [offer] from which its log goes on, and then applies its log again. One that gets none is missing,
-// but its log and its vote are not, as after a crash in [Host.install]. The others start without it, and [Host.resupply] keeps asking.
-//
-// It commits as it goes. A replica's record is in the store only while all of its other records are, so it can begin again at any point.
-type salvage struct {
-	*Host
-	placed map[base.RangeID]snapshot.Snapshot // the replicas that have a record, without their states
-	// patient says to fail, and so be run again, if a peer that answers may soon supply more. That saves copying the rows that are here.
-	patient bool
-	resumed bool // no state has been lost since the last start
-	late    bool // the replicas are running
+func (h *Host) salvager() *salvage.Salvager {
+	return &salvage.Salvager{Host: salvageHost{services{h}}, Disk: h.disk(), Node: h.Node, Peers: h.Peers, Logger: h.Logger}
 }
 
-// salvageKey has a value until a salvage has ended. It comes before every replica's record.
-const salvageKey = statemachine.StateSpace + "\x00"
+// salvageHost implements [salvage.Host].
+type salvageHost struct{ services }
 
-// patientTries is how often a start is put off for a peer that answers.
-const patientTries = 3
+func (s salvageHost) Has(id base.RangeID) bool { return s.host.Replica(id) != nil }
 
-// replicaSpaces are the kinds of record that lie in the intervals of some machine.
-var replicaSpaces = []string{statemachine.RowSpace, statemachine.HistorySpace, statemachine.RepeatSpace, statemachine.MetaSpace, statemachine.PieceSpace}
-
-func wholeSpace(space string) statemachine.Interval {
-	return statemachine.Interval{Start: space, End: string(space[0] + 1)}
-}
-
-// salvageIfNeeded returns once the replicas' records can be read, and reports whether it had to salvage them.
-func (h *Host) salvageIfNeeded() (salvaged bool, _ error) {
-	view, all, unfinished := h.Store.View(), wholeSpace(statemachine.StateSpace), false
-	bad := view.TryScan(all.Start, all.End, func(key, _ []byte) bool {
-		unfinished = unfinished || string(key) == salvageKey
-		return h.Damaged
-	})
-	if view.Close(); bad == nil && !unfinished {
-		return false, nil
-	}
-	for try := 0; ; try++ {
-		err := (&salvage{Host: h, placed: map[base.RangeID]snapshot.Snapshot{}, patient: try < patientTries, resumed: bad == nil}).run()
-		if err == nil || errors.Is(err, errNoMetaState) {
-			return true, err
-		}
-		h.Logger.Error("the state of some replicas is in a bad block, and has yet to be restored", "error", err)
-		if err := wait.For(h.ctx, longestMendPause); err != nil {
-			return true, err
-		}
-	}
-}
-
-var errNoMetaState = errors.New("the meta group's state is in a bad block, and there is no peer to supply it. The store's files are kept as they were in its folder before-salvage")
-
-// run takes what the peers offer now. It waits for none that is silent, since that one may be waiting for this node.
-func (s *salvage) run() error {
-	offers, _, catchingUp := s.askPeers()
-	if !s.resumed {
-		if err := s.Store.MakeKeepsake(); err != nil {
-			return fmt.Errorf("keep the store as it was: %w", err)
-		}
-	}
-	if err := s.keepReadable(); err != nil {
-		return err
-	}
-	offers = append(offers, s.foundings()...) // no sooner, since opening a machine reads among the records
-	sortOffers(offers)
-	for _, o := range offers {
-		if err := s.take(o); err != nil && s.patient && !errors.Is(err, errUnreadable) {
-			return fmt.Errorf("range %d on node %d: %w", o.ID, o.peer, err)
-		} else if err != nil {
-			s.Logger.Warn("a peer cannot supply a range whose state is lost here", "range", o.ID, "node", o.peer, "error", err)
-		}
-	}
-	missing := s.missing()
-	if len(s.Peers) == 0 && slices.Contains(missing, base.MetaRange) {
-		return errNoMetaState
-	}
-	if len(missing) > 0 && catchingUp && s.patient {
-		return fmt.Errorf("a peer is still applying its log, and may then have the ranges %v", missing)
-	}
-	if len(missing) > 0 {
-		s.Logger.Warn("no peer has supplied some replicas, which stay missing until a peer, a split or a recovery brings them back", "ranges", missing)
-	} else {
-		s.Logger.Info("took the state that was lost from the peers")
-	}
-	s.deleteRest()
-	return nil
-}
-
-func (s *salvage) missing() []base.RangeID {
-	return s.disk().LogsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
-}
-
-// dropKeepsake deletes the files that a salvage has kept, once no replica is missing.
-func (h *Host) dropKeepsake() {
-	for len(h.disk().LogsWithout(func(id base.RangeID) bool { return h.Replica(id) != nil })) > 0 {
-		if wait.For(h.ctx, longestMendPause) != nil {
-			return
-		}
-	}
-	if err := h.Store.DropKeepsakes(); err != nil {
-		h.Logger.Warn("could not delete the store as it was before a salvage", "error", err)
-	}
-}
-
-// hasAll reports whether the salvage may end although some peers are silent. Those may have a range that has split off only there.
-// A voter sends that when it returns. A learner never would.
-func (s *salvage) hasAll(silent int) bool {
-	loneVoters := len(s.placed) == 0
-	for _, part := range s.placed {
-		loneVoters = loneVoters || part.Descriptor.Voters() == 1
-	}
-	return len(s.missing()) == 0 && (silent == 0 || silent <= len(s.Peers)/2 && !loneVoters)
-}
-
-// keepReadable replaces the replicas' records with those that can be read.
-func (s *salvage) keepReadable() error {
-	files := s.Store.NewImport()
-	defer files.Discard()
-	err := files.Set([]byte(salvageKey), []byte{1})
-	for _, id := range s.Log.Groups() {
-		found := s.lookUpRecord(id)
-		for _, key := range slices.Sorted(maps.Keys(found)) {
-			if err == nil {
-				err = files.Set([]byte(key), found[key])
-			}
-		}
-	}
-	if err := cmp.Or(err, files.Finish()); err != nil {
-		return err
-	}
-	files.ReplaceSpace(statemachine.StateSpace[0])
-	for id, rec := range s.disk().Records(0, math.MaxUint64) {
-		s.place(s.describe(id, rec))
-	}
-	return nil
-}
-
-// lookUpRecord returns all the values of a replica's record, or none. A scan would fail at an older version too, or at a neighbour.
-func (s *salvage) lookUpRecord(id base.RangeID) map[string][]byte {
-	stored, found, readable := s.Store.NewBuffer(), map[string][]byte{}, true
-	has := func(key string) bool {
-		value, err := stored.TryGet(key)
-		if err != nil && readable {
-			value, readable = s.Store.FindInFiles(key)
-		}
-		if value != nil {
-			found[key] = value
-		}
-		return value != nil
-	}
-	for part := 0; has(record.PartKey(id, part)); part++ {
-		continue
-	}
-	has(record.SettledKey(id))
-	has(record.ReleasedKey(id))
-	if !readable {
-		return nil
-	}
-	return found
-}
-
-func (s *salvage) describe(id base.RangeID, rec record.Record) snapshot.Snapshot {
-	m := s.open(id, rec).machine
+func (s salvageHost) Describe(id base.RangeID, rec record.Record) snapshot.Snapshot {
+	m := s.host.open(id, rec).machine
 	return snapshot.Snapshot{Descriptor: m.Descriptor(), Record: rec, Intervals: m.Intervals()}
 }
 
-func (s *salvage) place(part snapshot.Snapshot) {
-	part.Record.State, part.Scan = nil, nil
-	s.placed[part.Descriptor.ID] = part
+// Running needs no lifecycle lock. Without that, only a split changes the replicas, and it takes no new keys.
+func (s salvageHost) Running() map[base.RangeID]snapshot.Snapshot {
+	s.host.mu.RLock()
+	defer s.host.mu.RUnlock()
+	running := map[base.RangeID]snapshot.Snapshot{}
+	for id, r := range s.host.byID {
+		running[id] = snapshot.Snapshot{Descriptor: r.Descriptor(), Record: record.Record{ID: r.id}}
+	}
+	return running
 }
 
-// take puts an offer in the store, if it is of use.
-func (s *salvage) take(o offer) error {
-	if _, wanted := s.wants(o.Descriptor); !wanted {
+func (s salvageHost) Add(id base.RangeID, write func(running map[base.RangeID]snapshot.Snapshot) error) (added bool, _ error) {
+	h := s.host
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	running := s.Running()
+	for _, r := range h.Replicas() { // a split gives up its keys before it has saved
+		r.Inspect(func(statemachine.Machine) {})
+	}
+	h.Store.Flush() // a split that made room for this must not be replayed over it
+	if err := write(running); err != nil || h.Replica(id) != nil {
+		return false, err
+	}
+	h.Store.Flush() // before a log is made to go on from there
+	for _, rec := range h.disk().Records(id, id+1) {
+		h.add(id, rec).start(0)
+		added = true
+	}
+	return added, nil
+}
+
+// resupply goes on with a salvage beside the replicas that run.
+func (h *Host) resupply() {
+	if restart := h.salvager().Resupply(func(missing []base.RangeID) { h.stateless.Store(&missing) }); restart {
+		h.Restart()
+	}
+}
+
+// Stateless returns the ranges whose saved state this node has lost to a bad block, and which no peer has supplied when asked.
+func (h *Host) Stateless() []base.RangeID {
+	missing := h.stateless.Load()
+	if missing == nil {
 		return nil
 	}
-	member, _ := o.On(s.Node)
-	p := &patch{Replica: &Replica{host: s.Host, rangeID: o.ID, id: member.ID}, peer: o.peer, changes: s.Store.NewBuffer()}
-	defer p.changes.Discard()
-	if o.founding != nil {
-		part := s.describe(o.ID, *o.founding)
-		return s.replace(p, part, func(in statemachine.Interval) error { p.changes.DeleteRange(in.Start, in.End); return nil })
-	}
-	part, err := p.borrow("")
-	if err != nil {
-		return err
-	}
-	m := p.mosaicOf(part)
-	defer m.hold(o.peer)()
-	part.Scan = m.scan
-	return s.replace(p, part, func(in statemachine.Interval) error { return p.overwrite(m, in) })
+	return slices.DeleteFunc(slices.Clone(*missing), func(id base.RangeID) bool { return h.Replica(id) != nil })
 }
 
-// replace makes way for a replica, and has fill bring the records of each of its intervals.
-func (s *salvage) replace(p *patch, part snapshot.Snapshot, fill func(statemachine.Interval) error) error {
-	displaced, wanted := s.wants(part.Descriptor)
-	if !wanted || !p.isIn(part.Descriptor) || !s.disk().LogReaches(p.rangeID, part.Record) {
-		return nil
-	}
-	if len(displaced) > 0 && part.Scan != nil { // they must not go for a copy that has a hole
-		for _, in := range part.Intervals {
-			if err := part.Scan(in.Start, in.End, func(_, _ []byte) bool { return true }); err != nil {
-				return err
-			}
-		}
-	}
-	if len(displaced) > 0 && s.late {
-		return errInTheWay
-	}
-	for _, id := range displaced {
-		in := record.Interval(id)
-		p.changes.DeleteRange(in.Start, in.End)
-		delete(s.placed, id)
-	}
-	p.changes.Commit()
-	for _, in := range part.Intervals {
-		if err := fill(in); err != nil {
-			if s.late { // a snapshot may come before the next try
-				s.deleteRecords(part.Intervals)
-			}
-			return err
-		}
-	}
-	record.Set(p.changes, p.rangeID, part.Record)
-	p.changes.Commit()
-	s.place(part)
-	return nil
+// Leftovers returns the first of the records in an interval that this node had before a salvage which left some replica missing. There may be none.
+func (h *Host) Leftovers(in statemachine.Interval) (store.Page, error) {
+	return h.Store.KeepsakePage(in, wire.PageBytes)
 }
 
-// overwrite turns the records of an interval into the peer's, and commits the differences a tile at a time.
-func (p *patch) overwrite(m *mosaic, in statemachine.Interval) error {
-	for in.Start < in.End {
-		t, err := m.next(in.Start, in.End)
-		if err != nil {
-			return err
-		}
-		p.own = p.host.Store.View()
-		readable := p.compare(t.Entries, in.Start, string(t.Context), in.End)
-		if p.own.Close(); !readable {
-			p.changes.DeleteRange(in.Start, in.End)
-			p.setAll(t.Entries)
-		}
-		if in.Start = string(t.Context); !readable || p.changes.Bytes() > 0 {
-			p.changes.Commit()
+// memberships answers a node that has lost some state, with the descriptors of the replicas here that count it as a member.
+// Each entry of the question is where one of that node's logs has been cut, with the range as its data. Only a state from
+// there on is of use to it. So the answer is a rejection too while some replica has yet to apply such an entry that it has.
+func (h *Host) memberships(node base.NodeID, q *raftpb.Message) (answer raftpb.Message) {
+	if answer.Reject = !h.lifecycle.TryLock(); !answer.Reject { // a replica that is being replaced is absent for a moment
+		defer h.lifecycle.Unlock()
+	}
+	before := len(h.Replicas())
+	for _, e := range q.Entries {
+		if r := h.Replica(base.RangeID(binary.BigEndian.Uint64(e.Data))); r != nil && r.catchUpTo(raftlog.Position{Index: e.Index, Term: e.Term}) {
+			answer.Reject = true
 		}
 	}
-	return nil
+	replicas := h.Replicas()
+	answer.Reject = answer.Reject || len(replicas) != before // one has split meanwhile
+	for _, r := range replicas {
+		d := r.Descriptor()
+		if _, member := d.On(node); member && !r.Observes() {
+			answer.Entries = append(answer.Entries, raftpb.Entry{Data: statemachine.Encode(nil, &d)})
+		}
+	}
+	return answer
 }
 
-// deleteRest deletes the records that belong to no replica, since a snapshot would add its own to them.
-func (s *salvage) deleteRest() {
-	var all, owned []statemachine.Interval
-	for _, space := range replicaSpaces {
-		all = append(all, wholeSpace(space))
+// catchUpTo reports whether the replica has a committed entry in its log, and has yet to apply it.
+// It may not know of that commit, and have no leader to hear it from. It then starts again, with that knowledge.
+func (r *Replica) catchUpTo(committed raftlog.Position) bool {
+	log := r.host.Log.Group(r.rangeID)
+	term, err := log.Term(committed.Index)
+	if r.Progress() >= committed.Index || err != nil || term != committed.Term || log.Replica() != r.id || r.stopAt != 0 && r.stopAt <= committed.Index {
+		return false
 	}
-	for _, part := range s.placed {
-		owned = append(owned, part.Intervals...)
+	if log.HardState().Commit < committed.Index {
+		r.host.running.Go(func() { r.rewind(committed.Index, 0) })
 	}
-	s.deleteRecords(statemachine.Without(all, owned))
-	s.Store.Flush()
-	s.Store.NoteOwned(owned) // in one write, where each replica would make its own
-}
-
-func (s *salvage) deleteRecords(intervals []statemachine.Interval) {
-	changes := s.Store.NewBuffer()
-	for _, in := range intervals {
-		changes.DeleteRange(in.Start, in.End)
-	}
-	changes.Commit()
-}
-
-// end keeps later starts from taking the salvage up again.
-func (s *salvage) end() {
-	changes := s.Store.NewBuffer()
-	changes.Delete(salvageKey)
-	changes.Commit()
-	s.Store.Flush()
+	return true
 }

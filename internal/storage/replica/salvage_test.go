@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +14,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
-	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
+	"github.com/quarrytide/tidemark/internal/storage/replica/mend"
+	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -120,10 +122,10 @@ func TestALoneVoterOutlastsABitFlippedAnywhereInItsStore(t *testing.T) {
 			}
 			r.start(1)
 			for key, command := range map[base.Key]string{"b": "b 3", "x": "x 4"} {
-				time.Sleep(2 * longestMendPause)
+				time.Sleep(2 * mend.LongestPause)
 				_ = propose(r.leader(key, 1), command) // its answer is lost if the replica has to be mended
 			}
-			time.Sleep(2 * longestMendPause)
+			time.Sleep(2 * mend.LongestPause)
 			r.servesAfterRestarts(map[base.Key]string{"b": "123", "x": "1234"})
 		})
 	}
@@ -245,21 +247,23 @@ func TestASalvageThatIsCutShortIsTakenUpAgain(t *testing.T) {
 		r.write("b", "keep "+stateText("b"))
 		r.loseState("b")
 
-		tiles := 0
+		pages := 0
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
 			if m.Kind == wire.Page {
-				tiles++
+				pages++
 			}
-			return tiles > 2
+			return pages > 2
 		})
 		db, log := r.open(1, r.disks[1])
-		h := &Host{ctx: r.t.Context(), sender: wire.Sender{Node: 1, Seq: log.Seq}, Config: Config{
+		ctx, cancel := context.WithTimeout(r.t.Context(), peerview.QueryTime+mend.LongestPause/2) // between the first attempt and the second
+		defer cancel()
+		h := &Host{ctx: ctx, sender: wire.Sender{Node: 1, Seq: log.Seq}, Config: Config{
 			Node: 1, Log: log, Store: db, Network: port{r, 1}, Peers: r.peersOf(1), Open: openNotebook, Logger: r.host(2).Logger,
 		}}
-		if err := (&salvage{Host: h, placed: map[base.RangeID]snapshot.Snapshot{}, patient: true}).run(); err == nil {
+		if _, err := h.salvager().RunIfNeeded(true); err == nil {
 			r.t.Fatal("it ended without the last rows")
 		}
-		must.Equal(r.t, "whether two tiles are in the store", db.Written() > tileBytes*3/2, true)
+		must.Equal(r.t, "whether two pages are in the store", db.Written() > wire.PageBytes*3/2, true)
 		db.Flush()
 		r.disks[1] = r.disks[1].CrashClone(vfs.CrashCloneCfg{})
 		h.running.Wait()

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
@@ -93,7 +94,7 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 	h.running.Go(func() {
 		defer hurry()
 		index, err := g.shipInTurn(patience, to)
-		uncopyable := errors.Is(err, errHeld) || errors.Is(err, errUnreadable)
+		uncopyable := errors.Is(err, errHeld) || errors.Is(err, peerview.ErrUnreadable)
 		if g.uncopyable.Store(uncopyable); err != nil {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
@@ -204,7 +205,7 @@ func (r *Replica) TryCopy(without base.NodeID) error {
 	return err
 }
 
-// read gives use a snapshot, and returns its index. If that meets a bad block, it gives use a [mosaic].
+// read gives use a snapshot, and returns its index. If that meets a bad block, it gives use one from the members' views.
 //
 // A damaged node holds a goroutine that meets a bad block where it cannot do without it. So another one does the work,
 // and is left behind if it stalls. It may keep a view of the store, so the replica starts no further snapshot unless that one ends.
@@ -249,7 +250,7 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 			err = r.readOwn(try)
 		}
 		if without == h.Node || store.IsCorrupt(err) {
-			err = r.readMosaic(ctx, without, try)
+			err = r.readFromViews(ctx, without, try)
 		}
 	}()
 	select {

@@ -35,7 +35,7 @@ func withAbsence(t *testing.T, test func(*testing.T, *absence)) {
 		time.Sleep(2 * spillLinger)
 		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
 			if to == 3 && m.Type == raftpb.MsgApp {
-				a.resent += int(dataBytes(m.Entries))
+				a.resent += int(wire.DataBytes(m.Entries))
 			}
 			return false
 		})

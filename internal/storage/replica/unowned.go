@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -20,7 +21,7 @@ func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statem
 	if !slices.Equal(replicas, h.Replicas()) { // one has split meanwhile
 		return intervals
 	}
-	owned := []statemachine.Interval{wholeSpace(statemachine.StateSpace), wholeSpace(statemachine.TombstoneSpace)}
+	owned := []statemachine.Interval{record.WholeSpace(statemachine.StateSpace), record.WholeSpace(statemachine.TombstoneSpace)}
 	owned = slices.AppendSeq(owned, h.savedIntervals)
 	unowned, buffer := statemachine.Without(intervals, owned), h.Store.NewBuffer()
 	for _, in := range unowned {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
 )
 
 // Raft hands out at least one committed entry of a range, however large. A follower that is behind in many ranges would hold one
@@ -15,7 +17,7 @@ var standIn = []byte{0}
 
 // oversized reports whether an entry is so large that not every range could hold one like it.
 func (g *group) oversized(index uint64) bool {
-	return uint64(g.longLog().EntryBytes(index)) > min(g.stepper.applyShare(), hugeBytes)
+	return uint64(g.longLog().EntryBytes(index)) > min(g.stepper.applyShare(), machinestore.HugeBytes)
 }
 
 // readToApply returns some committed entries, from lo on. Only the first may be a stand-in.
@@ -39,7 +41,7 @@ func (r *Replica) inFull(e *raftpb.Entry) *raftpb.Entry {
 	if e.Type != raftpb.EntryNormal || len(e.Data) != len(standIn) {
 		return e
 	}
-	r.store.turn.takeFor(r.log.EntryBytes(e.Index))
+	r.store.AwaitTurn(r.log.EntryBytes(e.Index))
 	entries, err := r.entries(r.log, e.Index, e.Index+1, 0)
 	if err != nil {
 		r.host.Fail(fmt.Errorf("read entry %d of range %d: %w", e.Index, r.rangeID, err))

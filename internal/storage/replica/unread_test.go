@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
 func TestAFollowerLeavesAHugeEntryInItsLogUntilItsTurn(t *testing.T) {
 	withLogOf(t, 64<<20, 3, 3, func(t *testing.T, r *rig) {
-		leader, long := r.leader("k", 1), strings.Repeat("x", hugeBytes)
+		leader, long := r.leader("k", 1), strings.Repeat("x", machinestore.HugeBytes)
 		follower := r.host(3).Holding("k")
 		follower.inboxMu.Lock()
 		follower.scheduled = true // as if every worker were busy
@@ -22,7 +24,7 @@ func TestAFollowerLeavesAHugeEntryInItsLogUntilItsTurn(t *testing.T) {
 		synctest.Wait()
 
 		follower.inboxMu.Lock()
-		held := dataBytes(follower.committed)
+		held := wire.DataBytes(follower.committed)
 		follower.inboxMu.Unlock()
 		must.Equal(t, "it holds only a few bytes", 0 < held && held < 100, true)
 		follower.host.toApply.Push(follower)

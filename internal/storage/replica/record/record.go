@@ -109,3 +109,8 @@ func FinishImport(files *store.Import, id base.RangeID, rec Record) error {
 func SetTombstone(buffer *store.Buffer, id base.RangeID, replica base.ReplicaID) {
 	buffer.Set(rangeKey(statemachine.TombstoneSpace, id), binary.BigEndian.AppendUint64(nil, uint64(replica)))
 }
+
+// WholeSpace has all the keys of one kind of record.
+func WholeSpace(space string) statemachine.Interval {
+	return statemachine.Interval{Start: space, End: string(space[0] + 1)}
+}

@@ -22,6 +22,9 @@ const (
 // FullFrameBytes is the size at which a frame is sent without waiting for a flush.
 const FullFrameBytes = 1 << 20
 
+// PageBytes is about the most records that one answer has.
+const PageBytes = 1 << 20
+
 // Kind says what a message means.
 type Kind uint8
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -34,15 +36,15 @@ func withSurvivor(t *testing.T, test func(*rig, *Replica)) {
 	})
 }
 
-func allRows(m *Remains) string {
-	page := m.Page(wholeSpace(statemachine.RowSpace))
+func allRows(m *replay.Result) string {
+	page := m.Page(record.WholeSpace(statemachine.RowSpace))
 	return fmt.Sprintf("%s %s", page.Keys, page.Values)
 }
 
-func TestTheRemainsOfAReplicaHaveAllThatItHasLogged(t *testing.T) {
+func TestAReplayOfAReplicaHasAllThatItHasLogged(t *testing.T) {
 	withSurvivor(t, func(r *rig, survivor *Replica) {
 		for range 2 {
-			m := survivor.Remains()
+			m := survivor.Replay()
 			must.Equal(r.t, "the rows, the span and the states", []any{allRows(m), m.Descriptor.Span, len(m.States)}, []any{"[cb cx] [12 1]", base.Span{Start: "a", End: "z"}, 2})
 			r.crash(3)
 			r.start(3)
@@ -61,7 +63,7 @@ func TestARecoveredRangeTakesARetiredReplicasPlaceOnlyOnceItIsWhole(t *testing.T
 			})
 		}
 		must.Equal(r.t, "an interrupted try", errors.Is(found(errBusy), errBusy), true)
-		must.Equal(r.t, "the old rows", allRows(survivor.Remains()), "[cb cx] [12 1]")
+		must.Equal(r.t, "the old rows", allRows(survivor.Replay()), "[cb cx] [12 1]")
 		r.check(found(nil))
 		must.Equal(r.t, "a second try", found(nil), errChanged)
 		r.crash(3)

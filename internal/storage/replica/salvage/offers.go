@@ -1,4 +1,4 @@
-package replica
+package salvage
 
 import (
 	"cmp"
@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -27,46 +26,8 @@ func sortOffers(offers []offer) {
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Generation, a.Generation) })
 }
 
-// roster answers a node that has lost some state, with the descriptors of the replicas here that count it as a member.
-// Each entry of the question is where one of that node's logs has been cut, with the range as its data. Only a state from
-// there on is of use to it. So the answer is a rejection too while some replica has yet to apply such an entry that it has.
-func (h *Host) roster(node base.NodeID, q *raftpb.Message) (answer raftpb.Message) {
-	if answer.Reject = !h.lifecycle.TryLock(); !answer.Reject { // a replica that is being replaced is absent for a moment
-		defer h.lifecycle.Unlock()
-	}
-	before := len(h.Replicas())
-	for _, e := range q.Entries {
-		if r := h.Replica(base.RangeID(binary.BigEndian.Uint64(e.Data))); r != nil && r.catchUpTo(raftlog.Position{Index: e.Index, Term: e.Term}) {
-			answer.Reject = true
-		}
-	}
-	replicas := h.Replicas()
-	answer.Reject = answer.Reject || len(replicas) != before // one has split meanwhile
-	for _, r := range replicas {
-		d := r.Descriptor()
-		if _, member := d.On(node); member && !r.Observes() {
-			answer.Entries = append(answer.Entries, raftpb.Entry{Data: statemachine.Encode(nil, &d)})
-		}
-	}
-	return answer
-}
-
-// catchUpTo reports whether the replica has a committed entry in its log, and has yet to apply it.
-// It may not know of that commit, and have no leader to hear it from. It then starts again, with that knowledge.
-func (r *Replica) catchUpTo(committed raftlog.Position) bool {
-	log := r.host.Log.Group(r.rangeID)
-	term, err := log.Term(committed.Index)
-	if r.Progress() >= committed.Index || err != nil || term != committed.Term || log.Replica() != r.id || r.stopAt != 0 && r.stopAt <= committed.Index {
-		return false
-	}
-	if log.HardState().Commit < committed.Index {
-		r.host.running.Go(func() { r.rewind(committed.Index, 0) })
-	}
-	return true
-}
-
 // askPeers returns their offers, how many have not answered, and whether some will soon have more to offer.
-func (s *salvage) askPeers() (offers []offer, silent int, catchingUp bool) {
+func (s *attempt) askPeers() (offers []offer, silent int, catchingUp bool) {
 	var q raftpb.Message
 	for _, id := range s.Log.Groups() {
 		first, _ := s.Log.Group(id).FirstIndex()
@@ -90,40 +51,40 @@ func (s *salvage) askPeers() (offers []offer, silent int, catchingUp bool) {
 }
 
 // foundings returns the offers that need no peer.
-func (s *salvage) foundings() (offers []offer) {
+func (s *attempt) foundings() (offers []offer) {
 	for _, id := range s.Log.Groups() {
 		if encoded, _ := s.Store.NewBuffer().TryGet(record.FoundingKey(id)); encoded != nil { // it may be in a bad block too
 			rec := record.Decode(encoded)
-			offers = append(offers, offer{Descriptor: s.describe(id, rec).Descriptor, founding: &rec})
+			offers = append(offers, offer{Descriptor: s.Host.Describe(id, rec).Descriptor, founding: &rec})
 		}
 	}
 	return offers
 }
 
-func (s *salvage) offersOf(peer base.NodeID, q *raftpb.Message) (offers []offer, catchingUp bool, _ error) {
-	answers, err := s.ask(peer, wire.Append(s.sender.NewFrame(nil), 0, wire.Memberships, q), tileTime)
-	if err != nil || len(answers) != 1 {
-		return nil, false, cmp.Or(err, wire.ErrShortFrame)
+func (s *attempt) offersOf(peer base.NodeID, q *raftpb.Message) (offers []offer, catchingUp bool, _ error) {
+	answer, err := s.Host.Query(peer, 0, wire.Memberships, q)
+	if err != nil {
+		return nil, false, err
 	}
-	for _, e := range answers[0].Entries {
+	for _, e := range answer.Entries {
 		o := offer{peer: peer}
 		if _, err := o.UnmarshalMsg(e.Data); err != nil {
 			return nil, false, err
 		}
 		offers = append(offers, o)
 	}
-	return offers, answers[0].Reject, nil
+	return offers, answer.Reject, nil
 }
 
 // wants reports whether to take a state of a range, and which replicas would have to make way for it.
 //
 // A state from before a split displaces the parts, which the log then brings back. So each must have its log from its origin.
 // A replica that has a record goes back to such a state only for a part that has none, and that no other voter could send.
-func (s *salvage) wants(d base.Descriptor) (displaced []base.RangeID, wanted bool) {
+func (s *attempt) wants(d base.Descriptor) (displaced []base.RangeID, wanted bool) {
 	member, _ := d.On(s.Node)
 	logged := s.Log.Group(d.ID).Replica()
 	own, has := s.placed[d.ID]
-	if has && (own.Descriptor.Voters() > 1 || own.Descriptor.Span == d.Span) || logged > member.ID || s.disk().WasRemoved(d.ID, member.ID) {
+	if has && (own.Descriptor.Voters() > 1 || own.Descriptor.Span == d.Span) || logged > member.ID || s.WasRemoved(d.ID, member.ID) {
 		return nil, false
 	}
 	var held []statemachine.Interval
@@ -133,7 +94,7 @@ func (s *salvage) wants(d base.Descriptor) (displaced []base.RangeID, wanted boo
 			continue
 		}
 		follows := logged == member.ID && other.Record.ID == member.ID && other.Descriptor.Generation > d.Generation
-		if !follows || id != d.ID && !s.disk().LogReaches(id, record.Record{ID: member.ID, Applied: record.Origin}) {
+		if !follows || id != d.ID && !s.LogReaches(id, record.Record{ID: member.ID, Applied: record.Origin}) {
 			return nil, false
 		}
 		displaced, held = append(displaced, id), append(held, statemachine.Interval{Start: string(span.Start), End: string(span.End)})

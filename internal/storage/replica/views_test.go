@@ -15,11 +15,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
-// wideRows is enough for several tiles.
+// wideRows is enough for several pages.
 const wideRows = 300
 
 // wideRow returns a key, and a value that takes a block of its own, and is stored as it is. The last row is in the second range.
@@ -100,28 +101,28 @@ func TestARangeIsRebuiltFromTwoVotersThatEachHaveBadBlocks(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				for id := range rows {
-					must.Equal(t, "whether a view is left open", r.host(id).Holding("b").stillFor(0) != nil, false)
+					must.Equal(t, "whether a view is left open", r.host(id).Holding("b").views.Of(0) != nil, false)
 				}
 			})
 		})
 	}
 }
 
-func TestAStillThatNobodyDropsEndsInTimeForCleanup(t *testing.T) {
+func TestAViewThatNobodyDropsEndsInTimeForCleanup(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}, 3: {250}}, func(r *rig, leader *Replica) {
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.DropView })
 		r.check(leader.TryCopy(4))
 		time.Sleep(45 * time.Second)
 		for id := base.NodeID(1); id <= 3; id++ {
-			must.Equal(r.t, "whether a view is left open", r.host(id).Holding("b").stillFor(0) != nil, false)
+			must.Equal(r.t, "whether a view is left open", r.host(id).Holding("b").views.Of(0) != nil, false)
 		}
 	})
 }
 
-func TestStillsLastThroughASlowCopy(t *testing.T) {
+func TestViewsLastThroughASlowCopy(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}, 3: {250}}, func(r *rig, leader *Replica) {
-		r.check(leader.readMosaic(r.t.Context(), 0, func(s snapshot.Snapshot) error {
-			time.Sleep(3 * stillLife)
+		r.check(leader.readFromViews(r.t.Context(), 0, func(s snapshot.Snapshot) error {
+			time.Sleep(3 * peerview.Lifetime)
 			rows := 0
 			for _, in := range s.Intervals {
 				r.check(s.Scan(in.Start, in.End, func(_, _ []byte) bool { rows++; return true }))
@@ -135,7 +136,7 @@ func TestStillsLastThroughASlowCopy(t *testing.T) {
 func TestARowThatOnlyOneVoterCanReadNeedsThatVoter(t *testing.T) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {50}, 3: {150}}, func(r *rig, leader *Replica) {
 		r.check(errors.Join(leader.TryCopy(1), leader.TryCopy(2)))
-		must.Equal(t, "whether it is unreadable without node 3", errors.Is(leader.TryCopy(3), errUnreadable), true)
+		must.Equal(t, "whether it is unreadable without node 3", errors.Is(leader.TryCopy(3), peerview.ErrUnreadable), true)
 
 		r.crash(3)
 		leader = r.leader("b", 1, 2)

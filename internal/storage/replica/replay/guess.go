@@ -1,0 +1,77 @@
+package replay
+
+import (
+	"github.com/quarrytide/tidemark/internal/storage/recordsum"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+)
+
+// Guess returns all that the entries after a record write, up to the last, if whatever cannot be read is taken to be absent.
+// It also returns the machine that they lead to, or nil if that failed on the way.
+func (r Replayer) Guess(rec record.Record, last uint64, scratch *store.Buffer) (reached statemachine.Machine, written []recordsum.Clue) {
+	s := &guessingStore{Buffer: scratch}
+	_ = contain.Call(func() error { // a machine that misses a record may panic, and what it has written until then is still of use
+		machine, err := r.Open(r.Range, rec.State, s)
+		for e := range r.EntriesAfter(rec) {
+			if err != nil || e.Index > last {
+				break
+			}
+			if command := wire.Command(&e); command != nil {
+				machine.Apply(e.Term, command)
+			}
+		}
+		if err == nil {
+			reached = machine
+		}
+		return err
+	})
+	return reached, s.written
+}
+
+// FromFounding returns the replica's records as of an entry, if its log goes back to when it had none.
+func (r Replayer) FromFounding(last uint64) []recordsum.Clue {
+	scratch := r.Store.NewBuffer()
+	founding, _ := scratch.TryGet(record.FoundingKey(r.Range)) // it may be in a bad block too
+	if founding == nil {
+		return nil
+	}
+	scratch.DeleteRange("", "\xff")
+	_, written := r.Guess(record.Decode(founding), last, scratch)
+	for i, c := range written {
+		written[i] = recordsum.Clue{Key: c.Key, Value: scratch.Get(c.Key)}
+	}
+	return written
+}
+
+// guessingStore passes over bad blocks, and notes each write.
+type guessingStore struct {
+	*store.Buffer
+	written []recordsum.Clue
+}
+
+func (s *guessingStore) Get(key string) []byte {
+	value, _ := s.TryGet(key)
+	return value
+}
+
+func (s *guessingStore) Scan(start, end string, yield func(key, value []byte) bool) {
+	for start < end {
+		page := s.Page(statemachine.Interval{Start: start, End: end}, wire.PageBytes)
+		for i, key := range page.Keys {
+			if !yield([]byte(key), page.Values[i]) {
+				return
+			}
+		}
+		start = page.Next
+	}
+}
+
+func (s *guessingStore) Set(key string, value []byte) {
+	s.written = append(s.written, recordsum.Clue{Key: key, Value: value})
+	s.Buffer.Set(key, value)
+}
+
+func (s *guessingStore) Delete(key string) { s.Set(key, nil) }

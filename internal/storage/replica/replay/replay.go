@@ -1,0 +1,99 @@
+// Package replay applies a replica's log to its saved state in memory, committed or not, and leaves the replica as it is.
+// That shows what a recovery can still get from it, and which versions a record in a bad block may have had.
+package replay
+
+import (
+	"iter"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+)
+
+// Replayer replays the log of one replica.
+type Replayer struct {
+	Range base.RangeID
+	Store *store.Store
+	// Open restores a state machine.
+	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
+	// EntriesAfter yields the entries that follow a record, if the log goes on from there.
+	EntriesAfter func(record.Record) iter.Seq[raftpb.Entry]
+	// Fail is called when the node must not go on. It must not return.
+	Fail func(error)
+}
+
+// Result is a replica as it would be once it had applied all of its log. A follower hears of a commit late, so its last entries
+// are as likely as any to have been acknowledged. They are applied in memory, and the replica itself stays as it is.
+type Result struct {
+	Descriptor base.Descriptor // from before those entries
+	Reached    raftlog.Position
+	// Stuck says that the next entry needs a record in a bad block. Those after it may depend on it, so they are left out too.
+	Stuck bool
+	// States has the replica's, and those of the ranges that it splits off.
+	States [][]byte
+
+	unsaved *store.Buffer
+}
+
+// Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
+func (m *Result) Page(in statemachine.Interval) store.Page { return m.unsaved.Page(in, wire.PageBytes) }
+
+// All applies the log to a record, to its end or to the first entry that needs a bad block.
+func (r Replayer) All(rec record.Record) *Result {
+	m, blocked := r.until(rec, math.MaxUint64)
+	if blocked != 0 { // half of that entry has been applied
+		m, _ = r.until(rec, blocked)
+		m.Stuck = true
+	}
+	return m
+}
+
+// until applies the log to a record, up to the entry before stopAt. If a bad block is in the way, it returns only the index of that entry.
+func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked uint64) {
+	m = &Result{Reached: rec.Applied, unsaved: r.Store.NewBuffer()}
+	defer m.unsaved.Discard()
+	scratch := &machinestore.Store{Buffer: m.unsaved}
+	open := func(id base.RangeID, state []byte) statemachine.Machine {
+		machine, err := r.Open(id, state, scratch)
+		if err != nil {
+			r.Fail(err)
+		}
+		return machine
+	}
+	scratch.OnBadBlock = func(error) { m.Stuck = true }
+	machine := open(r.Range, rec.State)
+	if m.Descriptor, m.States = machine.Descriptor(), [][]byte{rec.State}; m.Stuck {
+		return m, 0
+	}
+
+	scratch.OnBadBlock = machinestore.Unwind
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case machinestore.BadBlock:
+			m, blocked = nil, m.Reached.Index+1
+		default:
+			panic(cause)
+		}
+	}()
+	for e := range r.EntriesAfter(rec) {
+		if e.Index >= stopAt {
+			break
+		}
+		if command := wire.Command(&e); command != nil {
+			if out := machine.Apply(e.Term, command); out.Child != nil {
+				m.States = append(m.States, out.Child.State)
+			}
+		}
+		m.Reached = raftlog.Position{Index: e.Index, Term: e.Term}
+	}
+	m.States[0] = machine.AppendState(nil)
+	return m, 0
+}
