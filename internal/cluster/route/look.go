@@ -61,7 +61,7 @@ func (r *Router) look(ctx context.Context, rep *replica.Replica, q ranges.Query)
 	defer cancel()
 	machine, look := rep.Machine().(*ranges.Range), &ranges.Look{Query: q}
 	for r.looking.Acquire(ctx, 1) == nil {
-		sight, err := r.tryLook(rep, look, func() bool { return rep.InOffice(term, c.Generation) })
+		sight, err := r.tryLook(rep, look, func() bool { return rep.ServesReads(term, c.Generation) })
 		if err != nil || sight.Status != ranges.Wait {
 			rep.Requests.Add(q.Span.Start, 1+int64(len(sight.Rows)/rowsPerRead))
 			return sight, err

@@ -128,10 +128,10 @@ func (b *Book) Alive(id base.NodeID) bool {
 // SetRevoked records the last version of the catalog that took a right away, as the meta leader has just named it.
 func (b *Book) SetRevoked(version meta.CatalogVersion) { b.revoked.Store(uint64(version)) }
 
-// Revoked implements [replica.Peers]. It is [UnknownRevoked] until it has been set.
+// Revoked implements [readindex.Peers]. It is [UnknownRevoked] until it has been set.
 func (b *Book) Revoked() uint64 { return b.revoked.Load() }
 
-// Question implements [replica.Peers].
+// Question implements [readindex.Peers].
 func (b *Book) Question(to base.NodeID, question []byte, timeout time.Duration, done func([]byte, error)) {
 	if addr := b.Addr(to); addr != "" {
 		b.Transport.Go(addr, MethodQuestion, question, timeout, done)

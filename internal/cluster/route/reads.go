@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/readindex"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/lanes"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -93,8 +94,8 @@ func (r *Router) fetch(key base.Key) (Reading, error) {
 	if !known || entry.Leader == 0 || entry.Leader == r.host.Node {
 		return r.askLeader(key, nil)
 	}
-	confirmed := make(chan replica.Confirmation, 1)
-	r.book.Confirmer.TryFor(r.host, entry.Descriptor, replica.Leadership{Node: entry.Leader, Term: entry.Term}, replica.Into(confirmed))
+	confirmed := make(chan readindex.Confirmation, 1)
+	r.book.Confirmer.TryFor(r.host, entry.Descriptor, replica.Leadership{Node: entry.Leader, Term: entry.Term}, readindex.Into(confirmed))
 	got, err := r.askLeader(key, newTenure(entry))
 	if !got.provisional {
 		return got, err

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/readindex"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
@@ -68,7 +69,7 @@ func newTenure(of meta.Range) tenure {
 }
 
 func (t tenure) isOf(rep *replica.Replica) bool {
-	return len(t) == 12 && rep.InOffice(binary.BigEndian.Uint64(t), t.generation())
+	return len(t) == 12 && rep.ServesReads(binary.BigEndian.Uint64(t), t.generation())
 }
 
 func (t tenure) generation() uint32 { return binary.BigEndian.Uint32(t[8:]) }
@@ -81,7 +82,7 @@ func glance(rep *replica.Replica, key base.Key) ranges.Glance {
 }
 
 // read takes a row from a replica that has been confirmed since the glance.
-func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.Glance, c replica.Confirmation, mayBlock bool) (Reading, error) {
+func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.Glance, c readindex.Confirmation, mayBlock bool) (Reading, error) {
 	got := Reading{Leader: r.host.Node, Revoked: UnknownRevoked, Era: base.Descriptor{Generation: c.Generation}.Era()}
 	// Revocations are checked against the voters in the map. The briefing that showed these there brought all earlier ones.
 	if rep.Mapped.Load() >= c.Generation {
@@ -111,7 +112,7 @@ func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.Glance, c rep
 	return got, unreadable
 }
 
-func (r *Router) confirm(rep *replica.Replica) (replica.Confirmation, bool) {
+func (r *Router) confirm(rep *replica.Replica) (readindex.Confirmation, bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmTime)
 	defer cancel()
 	c, err := r.book.Confirmer.Confirm(ctx, rep)
@@ -132,16 +133,16 @@ func (r *Router) ReadHere(key base.Key, done func(Reading, error)) bool {
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, asked tenure, done func(Reading, error)) {
 	g := glance(rep, key)
 	if !g.Logged() || !asked.isOf(rep) {
-		r.book.Confirmer.Try(rep, func(c replica.Confirmation, confirmed bool) { r.finishRead(rep, key, g, c, confirmed, done) })
+		r.book.Confirmer.Try(rep, func(c readindex.Confirmation, confirmed bool) { r.finishRead(rep, key, g, c, confirmed, done) })
 		return
 	}
-	r.finishRead(rep, key, g, replica.Confirmation{Generation: asked.generation()}, true, func(got Reading, err error) {
+	r.finishRead(rep, key, g, readindex.Confirmation{Generation: asked.generation()}, true, func(got Reading, err error) {
 		got.provisional = true
 		done(got, err)
 	})
 }
 
-func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance, c replica.Confirmation, confirmed bool, done func(Reading, error)) {
+func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance, c readindex.Confirmation, confirmed bool, done func(Reading, error)) {
 	if confirmed {
 		got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, false) })
 		if !errors.Is(err, errNotCached) && len(got.Row) <= inlineBytes {

@@ -23,6 +23,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -30,7 +31,7 @@ import (
 // member is the parts of a node that need an id.
 type member struct {
 	host        *replica.Host
-	feed        *replica.Feed // nil on a storage node
+	feed        *observer.Feed // nil on a storage node
 	router      *route.Router
 	coordinator *txn.Coordinator
 	writes      *admission.Writes

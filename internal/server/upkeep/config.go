@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
@@ -74,4 +75,4 @@ func (k *Keeper) Start(ctx context.Context) {
 }
 
 // Feed returns the feed of an export node's observers, or nil on a storage node.
-func (k *Keeper) Feed() *replica.Feed { return k.feed }
+func (k *Keeper) Feed() *observer.Feed { return k.feed }

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -40,11 +41,11 @@ type Keeper struct {
 	Config
 	ctx        context.Context // ends the loops and their tasks
 	began      time.Time
-	feed       *replica.Feed // nil on a storage node
+	feed       *observer.Feed // nil on a storage node
 	diskBudget diskBudget
 	busy       sync.Map // the tasks under way
 	unpins     *rate.Limiter
-	remains    sync.Map      // the *replica.Remains of each retired replica that has been read
+	replays    sync.Map      // the *replay.Result of each retired replica that has been read
 	founding   chan struct{} // held while making a recovered range
 
 	replicas   map[*replica.Replica]*replicaStats

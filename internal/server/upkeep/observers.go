@@ -10,12 +10,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 )
 
 // shedEvery gives the disk time to show what dropping an observer has freed.
 const shedEvery = 2 * time.Second
 
-// directory implements [replica.Directory] with an export node's cached range map.
+// directory implements [observer.Directory] with an export node's cached range map.
 type directory struct{ *Keeper }
 
 func (d directory) Voters(key base.Key) (voters []base.NodeID) {
@@ -34,15 +35,15 @@ func (d directory) Voters(key base.Key) (voters []base.NodeID) {
 
 func (d directory) Assigned() []base.Descriptor { return d.Ranges.ObservedBy(d.Host.Node) }
 
-func (d directory) Room() replica.Room {
+func (d directory) Room() observer.Room {
 	budget := d.diskBudget.budget()
 	switch pressure := control.PressureOf(d.diskLoad()); {
 	case pressure == control.Roomy && budget.History <= budget.Limit/2: // otherwise an observer that was dropped for its history would come straight back
-		return replica.RoomForSeeds
+		return observer.RoomForSeeds
 	case pressure < control.NoPins:
-		return replica.RoomForEntries
+		return observer.RoomForEntries
 	}
-	return replica.NoRoom
+	return observer.NoRoom
 }
 
 // shedObserver drops the largest observer of an export node that is short of room, unless one was dropped within a pause.

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -34,9 +35,9 @@ func (k *Keeper) retire(r *replica.Replica, by *meta.Recovery) {
 
 // tidyRecoveries frees what is left of the replicas that have gone.
 func (k *Keeper) tidyRecoveries(view *meta.View) {
-	k.remains.Range(func(r, _ any) bool {
+	k.replays.Range(func(r, _ any) bool {
 		if r.(*replica.Replica).Descriptor().Generation == 0 {
-			k.remains.Delete(r)
+			k.replays.Delete(r)
 		}
 		return true
 	})
@@ -66,7 +67,7 @@ func (k *Keeper) ServeRecovery(ctx context.Context, body []byte) ([]byte, error)
 func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recovery.Answer, err error) {
 	if q.For == 0 {
 		held := slices.DeleteFunc(k.Host.Replicas(), func(r *replica.Replica) bool { return !slices.ContainsFunc(q.Examine, r.Descriptor().Span.Overlaps) })
-		answer.Replicas, err = k.examine(ctx, held, (*replica.Replica).Remains)
+		answer.Replicas, err = k.examine(ctx, held, (*replica.Replica).Replay)
 		for i := range answer.Replicas {
 			answer.Replicas[i].States = nil
 		}
@@ -90,7 +91,7 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 	case q.Read != nil:
 		answer.Page, err = k.read(ctx, retired, q.Read)
 	default:
-		answer.Replicas, err = k.examine(ctx, retired, k.remainsOf)
+		answer.Replicas, err = k.examine(ctx, retired, k.replayOf)
 		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine), k.addLeftoverEpochs(answer.Replicas))
 	}
 	return answer, err
@@ -110,18 +111,18 @@ func (k *Keeper) retireFor(d base.Descriptor) ([]*replica.Replica, error) {
 	return held, nil
 }
 
-// remainsOf returns those of a retired replica, or nil.
-func (k *Keeper) remainsOf(r *replica.Replica) *replica.Remains {
-	m, known := k.remains.Load(r)
+// replayOf returns those of a retired replica, or nil.
+func (k *Keeper) replayOf(r *replica.Replica) *replay.Result {
+	m, known := k.replays.Load(r)
 	if !known {
-		m, _ = k.remains.LoadOrStore(r, r.Remains())
+		m, _ = k.replays.LoadOrStore(r, r.Replay())
 	}
-	return m.(*replica.Remains)
+	return m.(*replay.Result)
 }
 
-func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, remainsOf func(*replica.Replica) *replica.Remains) (replicas []recovery.Replica, _ error) {
+func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, replayOf func(*replica.Replica) *replay.Result) (replicas []recovery.Replica, _ error) {
 	for _, r := range held {
-		m := remainsOf(r)
+		m := replayOf(r)
 		if m == nil {
 			return nil, errAltered
 		}
@@ -175,7 +176,7 @@ func (k *Keeper) addLeftoverEpochs(replicas []recovery.Replica) error {
 
 // doubtsOf returns the spans in which bad blocks hide a replica's rows. A block's bounds
 // are no keys that an operator could read, so each span is widened to the rows around it.
-func (k *Keeper) doubtsOf(ctx context.Context, m *replica.Remains) (spans []base.Span, _ error) {
+func (k *Keeper) doubtsOf(ctx context.Context, m *replay.Result) (spans []base.Span, _ error) {
 	all := filedUnder(statemachine.RowSpace, m.Descriptor.Span)
 	var doubtful []statemachine.Interval
 	open := false // the last of those reaches beyond the last row so far
@@ -216,7 +217,7 @@ func (k *Keeper) read(ctx context.Context, retired []*replica.Replica, q *recove
 		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}, err
 	}
 	for _, r := range retired {
-		if m := k.remainsOf(r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
+		if m := k.replayOf(r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
 			page, err := k.page(ctx, m, in)
 			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
 				break
@@ -228,7 +229,7 @@ func (k *Keeper) read(ctx context.Context, retired []*replica.Replica, q *recove
 }
 
 // page reads at the pace of a repair.
-func (k *Keeper) page(ctx context.Context, m *replica.Remains, in statemachine.Interval) (store.Page, error) {
+func (k *Keeper) page(ctx context.Context, m *replay.Result, in statemachine.Interval) (store.Page, error) {
 	page, bytes := m.Page(in), 0
 	for _, value := range page.Values {
 		bytes += len(value)

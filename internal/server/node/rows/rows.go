@@ -10,7 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
-	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 )
 
 // Config is the parts of a member that a [Service] works with.
@@ -24,7 +24,7 @@ type Config struct {
 	Coordinator *txn.Coordinator
 	Writes      *admission.Writes
 	Governor    *governor.Governor
-	Feed        *replica.Feed // nil on a storage node
+	Feed        *observer.Feed // nil on a storage node
 }
 
 // Service is a member's [api.Rows].
