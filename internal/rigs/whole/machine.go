@@ -108,7 +108,7 @@ func (m *Machine) Start() {
 
 func (m *Machine) start() { m.startWith("") }
 
-func (m *Machine) startWith(will string) {
+func (m *Machine) startWith(carryover string) {
 	if m.process != nil {
 		return
 	}
@@ -139,13 +139,13 @@ func (m *Machine) startWith(will string) {
 		Dir: Dir, Listener: p.sockets, Addr: addrOf(m.name), URL: "http://" + addrOf(m.name), Join: c.join(), Role: new(m.Role), Zone: m.Zone, Secret: []byte(Secret),
 		Logger:     slog.New(processLog{book: c.log, who: m.label, level: c.LogLevel, ended: &p.ended}),
 		SplitBytes: 1 << 20, MaxExports: 256, DeadAfter: c.DeadAfter, Memory: must.Get(memory.NewPlan(memory.LeastLimit, memory.LeastLimit, 16<<20)),
-		Will: will, Die: func(restart bool, will string) {
+		Carryover: carryover, Die: func(restart bool, carryover string) {
 			if restart {
 				what := "the node starts itself again"
-				if will != "" {
-					what += ", with a will"
+				if carryover != "" {
+					what += ", with a carryover"
 				}
-				m.exit(p, what, func() { m.end(false); m.startWith(will) })
+				m.exit(p, what, func() { m.end(false); m.startWith(carryover) })
 			} else {
 				m.exited(p, errors.New("a fatal fault"))
 			}

@@ -188,7 +188,7 @@ func TestAVouchForTwoOldDisksGoesOnFromTheThirdCopy(t *testing.T) {
 }
 
 // Its copy has counted meanwhile, so what it had learnt about its disk no longer holds.
-func TestANodeThatYieldsToALaterRunLeavesNoWill(t *testing.T) {
+func TestANodeThatYieldsToALaterRunLeavesNoCarryover(t *testing.T) {
 	outcome := Run(t, Options{Storage: 3}, func(c *Cluster) {
 		original, twin := c.Storage[1], c.Add(meta.StorageNode)
 		twin.PutBack(original.Image())
@@ -206,8 +206,8 @@ func TestANodeThatYieldsToALaterRunLeavesNoWill(t *testing.T) {
 		c.Heal()
 		c.awaitLogged("starts itself again")
 	})
-	if outcome.Logged.Of("starting again") == 0 || outcome.Logged.Of("with a will") > 0 {
-		t.Error("the original did not yield, or left a will")
+	if outcome.Logged.Of("starting again") == 0 || outcome.Logged.Of("with a carryover") > 0 {
+		t.Error("the original did not yield, or left a carryover")
 	}
 }
 

@@ -86,9 +86,9 @@ type Config struct {
 	ExportDiskBytes int64
 
 	// Die ends the process at once, or starts it again. It is for faults that nothing can unwind from, and does not return.
-	// The next process gets the will as its Will. That must never be written to a disk.
-	Die  func(restart bool, will string)
-	Will string
+	// The next process gets the text as its Carryover. That must never be written to a disk.
+	Die       func(restart bool, text string)
+	Carryover string
 }
 
 // Node is one process.
@@ -198,21 +198,11 @@ func Run(ctx context.Context, cfg Config) error {
 		streams.Wait()
 	})
 	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
-	withoutWaitingPast(drainTime, func() {
+	wait.AtMost(drainTime, func() {
 		n.housekeeper.NoteReached()
 		m.host.Checkpoint()
 	})
 	return nil
-}
-
-// withoutWaitingPast leaves f running if it takes longer than limit.
-func withoutWaitingPast(limit time.Duration, f func()) {
-	done := make(chan struct{})
-	go func() { f(); close(done) }()
-	select {
-	case <-done:
-	case <-time.After(limit):
-	}
 }
 
 func within(limit time.Duration, f func(context.Context)) {

@@ -8,7 +8,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/node/carryover"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
@@ -24,7 +26,7 @@ func (n *Node) start(ctx context.Context) error {
 		n.directory.LiftRefusal()
 		return err
 	}
-	n.heritage = n.inherit(floor, served)
+	n.heritage = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
 	n.run, err = n.membership.BeginRun(floor)
 	return err
 }
@@ -70,7 +72,7 @@ func (n *Node) becomeMemberUnlessStopped(ctx context.Context) (*member, error) {
 	case r := <-done:
 		return r.member, r.err
 	case <-ctx.Done():
-		withoutWaitingPast(drainTime, func() { <-done })
+		wait.AtMost(drainTime, func() { <-done })
 		return nil, ctx.Err()
 	}
 }

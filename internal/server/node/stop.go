@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/server/node/carryover"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -28,11 +29,11 @@ func (n *Node) stillCountsLostNode(r *replica.Replica) bool {
 	})
 }
 
-// die is [damage.Config.Die]. Only a restart for a bad block leaves a will. After any other, a later run or another store may have taken this one's place.
+// die is [damage.Config.Die]. Only a restart for a bad block leaves a carryover. After any other, a later run or another store may have taken this one's place.
 func (n *Node) die(restart, badBlock bool) {
-	will := ""
-	if badBlock {
-		will = n.makeWill()
+	text := ""
+	if host := n.host(); badBlock && host != nil {
+		text = carryover.Make(host, n.folder.Identity().Token, n.directory.IsCurrent())
 	}
-	n.Die(restart, will)
+	n.Die(restart, text)
 }

@@ -39,7 +39,7 @@ type nodeFlags struct {
 
 func newNodeCommand() *cobra.Command {
 	f := nodeFlags{settings: newNodeSettings(ownMemory)}
-	cfg := node.Config{Die: die, Will: os.Getenv(willVariable)}
+	cfg := node.Config{Die: die, Carryover: os.Getenv(carryoverVariable)}
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node",
@@ -166,12 +166,12 @@ func (f *nodeFlags) clientTLS(ip net.IP) (*tls.Config, error) {
 	return f.cert.config(), nil
 }
 
-// willVariable carries a [node.Config.Will] from a process to the one that replaces it.
-const willVariable = "TIDEMARK_WILL"
+// carryoverVariable carries a [node.Config.Carryover] from a process to the one that replaces it.
+const carryoverVariable = "TIDEMARK_WILL"
 
 // die ends the process, or replaces it with a fresh one that has the same id and arguments.
-func die(restart bool, will string) {
-	if path, err := os.Executable(); restart && err == nil && os.Setenv(willVariable, will) == nil {
+func die(restart bool, carryover string) {
+	if path, err := os.Executable(); restart && err == nil && os.Setenv(carryoverVariable, carryover) == nil {
 		signal.Ignore(syscall.SIGHUP) // which lasts until the next program catches it
 		fmt.Fprintln(os.Stderr, "tidemark: could not start again:", syscall.Exec(path, os.Args, os.Environ()))
 	}
