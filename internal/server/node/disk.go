@@ -11,7 +11,7 @@ import (
 func logSegmentBytes(disk vfs.DiskUsage) uint64 { return min(max(disk.TotalBytes/256, 1<<20), 64<<20) }
 
 // settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
-func (n *Node) settleDiskLimits() error {
+func (n *node) settleDiskLimits() error {
 	disk, err := n.FS.GetDiskUsage(n.Dir)
 	total, free := int64(disk.TotalBytes), int64(disk.AvailBytes)
 	exports, cache := total/3, min(total/5, free/3)
@@ -29,7 +29,7 @@ func fitsNewStore(disk vfs.DiskUsage) bool {
 	return disk.AvailBytes >= segmentsToJoin*logSegmentBytes(disk)
 }
 
-func (n *Node) hasRoomToJoin() (bool, error) {
+func (n *node) hasRoomToJoin() (bool, error) {
 	disk, err := n.FS.GetDiskUsage(n.Dir)
 	return fitsNewStore(disk), err
 }

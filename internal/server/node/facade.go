@@ -17,25 +17,25 @@ import (
 
 // facade joins a node's parts into the [api.Cluster] and the [export.Source].
 type facade struct {
-	*Node
+	*node
 	*directory.Directory
 	*catalog.Client
 	*operator.Service
 }
 
-func (n *Node) cluster() *facade { return &facade{n, n.directory, n.catalog, n.operator} }
+func (n *node) facade() *facade { return &facade{n, n.directory, n.catalog, n.operator} }
 
 // Now implements [api.Cluster].
-func (n *Node) Now() base.Time { return n.clock.Now() }
+func (n *node) Now() base.Time { return n.clock.Now() }
 
 // Locate implements [export.Source].
-func (n *Node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
+func (n *node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
 
 // RangeCount implements [api.Cluster].
-func (n *Node) RangeCount(table base.TableID) int { return n.ranges.Count(table) }
+func (n *node) RangeCount(table base.TableID) int { return n.ranges.Count(table) }
 
 // Scan implements [export.Source].
-func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
+func (n *node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
 	if m := n.member.Load(); m != nil {
 		return m.rows.Scan(ts, span, read)
 	}
@@ -43,25 +43,25 @@ func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 }
 
 // Init implements [api.Cluster].
-func (n *Node) Init(ctx context.Context, admin meta.Key) error { return n.joiner.Init(ctx, admin) }
+func (n *node) Init(ctx context.Context, admin meta.Key) error { return n.joiner.Init(ctx, admin) }
 
 // The methods below are called only after a successful View, so the node is a member.
 
 // SplitTable implements [api.Cluster].
-func (n *Node) SplitTable(ctx context.Context, keys []base.Key) error {
+func (n *node) SplitTable(ctx context.Context, keys []base.Key) error {
 	return n.member.Load().splitter.SplitTable(ctx, keys)
 }
 
 // Ranges implements [api.Cluster].
-func (n *Node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
+func (n *node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
 
 // Pieces implements [export.Source].
-func (n *Node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
+func (n *node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
 	return n.member.Load().router.Pieces(ctx, ts, section)
 }
 
 // BeginPart implements [api.Cluster].
-func (n *Node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error) {
+func (n *node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error) {
 	if err := n.member.Load().splitter.CheckRoomAt(p.Span.Start); err != nil {
 		return "", err
 	}
@@ -69,41 +69,41 @@ func (n *Node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (
 }
 
 // AddRows implements [api.Cluster].
-func (n *Node) AddRows(ctx context.Context, load meta.LoadID, id ingest.UploadID, batch int64, rows []byte) error {
+func (n *node) AddRows(ctx context.Context, load meta.LoadID, id ingest.UploadID, batch int64, rows []byte) error {
 	return n.member.Load().ingest.AddRows(ctx, load, id, batch, rows)
 }
 
 // EndPart implements [api.Cluster].
-func (n *Node) EndPart(ctx context.Context, load meta.LoadID, id ingest.UploadID) (bool, error) {
+func (n *node) EndPart(ctx context.Context, load meta.LoadID, id ingest.UploadID) (bool, error) {
 	return n.member.Load().ingest.EndPart(ctx, load, id)
 }
 
 // Read implements [api.Cluster].
-func (n *Node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
+func (n *node) Read(ctx context.Context, key base.Key) (schema.Row, base.Timestamp, base.NodeID, error) {
 	return n.member.Load().rows.Read(ctx, key)
 }
 
 // TryRead implements [api.Cluster].
-func (n *Node) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
+func (n *node) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
 	return n.member.Load().rows.TryRead(key, done)
 }
 
 // ReadPage implements [api.Cluster].
-func (n *Node) ReadPage(ctx context.Context, q ranges.Query) (txn.Page, error) {
+func (n *node) ReadPage(ctx context.Context, q ranges.Query) (txn.Page, error) {
 	return n.member.Load().rows.ReadPage(ctx, q)
 }
 
 // ReadKeys implements [api.Cluster].
-func (n *Node) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (map[base.Key]ranges.Found, base.Timestamp, error) {
+func (n *node) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (map[base.Key]ranges.Found, base.Timestamp, error) {
 	return n.member.Load().rows.ReadKeys(ctx, keys, mostBytes)
 }
 
 // Stranded implements [api.Cluster].
-func (n *Node) Stranded(key base.Key) bool {
+func (n *node) Stranded(key base.Key) bool {
 	return n.member.Load().rows.Stranded(key)
 }
 
 // Commit implements [api.Cluster].
-func (n *Node) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
+func (n *node) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
 	return n.member.Load().rows.Commit(ctx, req)
 }

@@ -1,11 +1,8 @@
 package node
 
 import (
-	"math/rand/v2"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -14,7 +11,7 @@ import (
 )
 
 // handlePeers sets the handlers of all that other nodes may send.
-func (n *Node) handlePeers() {
+func (n *node) handlePeers() {
 	t := n.transport
 	t.Handle(route.MethodReport, n.peers.ServeReport)
 	t.Handle(route.MethodWitness, n.peers.ServeReport)
@@ -65,7 +62,7 @@ func (n *Node) handlePeers() {
 	})
 }
 
-func (n *Node) serveRange(body []byte, reply func([]byte, error)) {
+func (n *node) serveRange(body []byte, reply func([]byte, error)) {
 	if m := n.member.Load(); m != nil {
 		m.router.Serve(body, reply)
 	} else {
@@ -74,7 +71,7 @@ func (n *Node) serveRange(body []byte, reply func([]byte, error)) {
 }
 
 // metaGuess returns the address of the meta leader, as far as this node knows.
-func (n *Node) metaGuess() string {
+func (n *node) metaGuess() string {
 	if m := n.member.Load(); m != nil {
 		if r := m.host.Replica(base.MetaRange); r != nil && r.Leadership().Node != 0 {
 			return n.book.Addr(r.Leadership().Node)
@@ -84,20 +81,7 @@ func (n *Node) metaGuess() string {
 	return n.book.Addr(known.Leader)
 }
 
-// metaCandidates returns the meta group's members, and one other node in case those have all changed.
-func (n *Node) metaCandidates() []string {
-	all := n.peers.Addresses(meta.StorageNode.Among(n.peers.Roster().Members))
-	addrs := []string{all[rand.IntN(len(all))]}
-	known, _ := n.ranges.Find("")
-	for _, r := range known.Descriptor.Replicas {
-		if n.book.Alive(r.ID.Node()) {
-			addrs = append(addrs, n.book.Addr(r.ID.Node()))
-		}
-	}
-	return addrs
-}
-
-func (n *Node) serveRecovery(body []byte, reply func([]byte, error)) {
+func (n *node) serveRecovery(body []byte, reply func([]byte, error)) {
 	if m := n.member.Load(); m != nil {
 		go func() { reply(contain.Value(func() ([]byte, error) { return m.keeper.ServeRecovery(n.life, body) })) }()
 	} else {

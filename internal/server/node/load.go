@@ -7,7 +7,7 @@ import (
 )
 
 // load gathers what a member says of itself from all of its parts.
-func (n *Node) load() meta.Load {
+func (n *node) load() meta.Load {
 	m := n.member.Load()
 	load, room := m.keeper.Load(), n.governor.Report()
 	load.ReadP99, load.BaselineP99, load.Crowded = room.ReadP99, room.BaselineP99, room.Crowded
@@ -29,7 +29,7 @@ func (n *Node) load() meta.Load {
 }
 
 // certificateExpires returns when the certificate that clients are now shown expires, in Unix seconds, or zero if there is none.
-func (n *Node) certificateExpires() int64 {
+func (n *node) certificateExpires() int64 {
 	if n.TLS == nil || n.TLS.GetCertificate == nil {
 		return 0
 	}

@@ -30,24 +30,26 @@ import (
 
 // member is the parts of a node that need an id.
 type member struct {
-	host        *replica.Host
-	feed        *observer.Feed // nil on a storage node
-	router      *route.Router
+	host   *replica.Host
+	feed   *observer.Feed // nil on a storage node
+	router *route.Router
+
+	link        *txnlink.Link
 	coordinator *txn.Coordinator
 	writes      *admission.Writes
-	keeper      *upkeep.Keeper
-	ingest      *ingest.Service
-	scrubber    *scrub.Scrubber
-	syncs       *monitoring.Syncs
-	heartbeats  *heartbeat.Sender
-	footprint   *footprint.Watcher
 	rows        *rows.Service
 	splitter    *split.Splitter
-	link        *txnlink.Link
+	ingest      *ingest.Service
+
+	heartbeats *heartbeat.Sender
+	keeper     *upkeep.Keeper
+	scrubber   *scrub.Scrubber
+	footprint  *footprint.Watcher
+	syncs      *monitoring.Syncs
 }
 
 // startMember starts the replicas and the loops. They run until the node's life ends.
-func (n *Node) startMember(db *store.Store) (*member, error) {
+func (n *node) startMember(db *store.Store) (*member, error) {
 	id := n.folder.Identity()
 	n.book.Learn(id.Members)
 	n.clock.Resume(id.Boot)
@@ -133,14 +135,14 @@ func (n *Node) startMember(db *store.Store) (*member, error) {
 }
 
 // memberID returns the node's id, or zero until its replicas have started.
-func (n *Node) memberID() base.NodeID {
+func (n *node) memberID() base.NodeID {
 	if m := n.member.Load(); m != nil {
 		return m.host.Node
 	}
 	return 0
 }
 
-func (n *Node) startIngest(m *member) *ingest.Service {
+func (n *node) startIngest(m *member) *ingest.Service {
 	return ingest.Start(n.life, ingest.Config{
 		Host: m.host, Ranges: &n.ranges, Book: n.book, Cluster: m.link, Governor: n.governor, Logger: n.Logger,
 		View: n.directory.View, Refresh: n.directory.Refresh, HasRoom: m.keeper.HasRoom,
@@ -152,7 +154,7 @@ func (n *Node) startIngest(m *member) *ingest.Service {
 }
 
 // host returns the node's replicas, or nil until they have started.
-func (n *Node) host() *replica.Host {
+func (n *node) host() *replica.Host {
 	if m := n.member.Load(); m != nil {
 		return m.host
 	}

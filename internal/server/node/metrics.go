@@ -3,13 +3,12 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // registerMetrics adds the figures of the layers below the HTTP interface.
-func (n *Node) registerMetrics(m *member) {
+func (n *node) registerMetrics(m *member) {
 	n.metrics.MustRegister(monitoring.Machine(n.folder))
 	with := promauto.With(n.metrics)
 	counter := func(name, help string, value func() uint64) {

@@ -2,17 +2,49 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/server/api"
 	"github.com/quarrytide/tidemark/internal/server/node/carryover"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
+const (
+	handOverTime = 3 * time.Second
+	drainTime    = 2 * time.Second
+)
+
+// stop hands the node's work to others, within a bounded time.
+func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
+	n.Logger.Info("stopping")
+	within(handOverTime, func(ctx context.Context) { n.withdraw(ctx, m) })
+	// Downloads are cut off after this, and resume elsewhere.
+	within(drainTime, func(ctx context.Context) {
+		var streams sync.WaitGroup
+		streams.Go(func() { handler.CloseStreams(ctx) })
+		_ = server.Shutdown(ctx)
+		streams.Wait()
+	})
+	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
+	wait.AtMost(drainTime, func() {
+		n.housekeeper.NoteReached()
+		m.host.Checkpoint()
+	})
+}
+
+func within(limit time.Duration, f func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	f(ctx)
+}
+
 // withdraw hands over the node's leaderships, and then waits for the changes of voters that its ranges must finish before it may restart.
-func (n *Node) withdraw(ctx context.Context, m *member) {
+func (n *node) withdraw(ctx context.Context, m *member) {
 	n.directory.RequestHeartbeat() // the meta leader must stop counting on this node, and may just have given another up
 	m.host.Leave(ctx)
 	for slices.ContainsFunc(m.host.Replicas(), n.stillCountsLostNode) && wait.For(ctx, 20*time.Millisecond) == nil {
@@ -21,7 +53,7 @@ func (n *Node) withdraw(ctx context.Context, m *member) {
 }
 
 // stillCountsLostNode reports whether a range has yet to demote a node that was given up. Until then, no voter that restarts can be confirmed.
-func (n *Node) stillCountsLostNode(r *replica.Replica) bool {
+func (n *node) stillCountsLostNode(r *replica.Replica) bool {
 	view := n.directory.Last()
 	return view != nil && !r.Observes() && slices.ContainsFunc(r.Descriptor().Replicas, func(member base.Replica) bool {
 		node := view.Node(member.ID.Node())
@@ -30,7 +62,7 @@ func (n *Node) stillCountsLostNode(r *replica.Replica) bool {
 }
 
 // die is [damage.Config.Die]. Only a restart for a bad block leaves a carryover. After any other, a later run or another store may have taken this one's place.
-func (n *Node) die(restart, badBlock bool) {
+func (n *node) die(restart, badBlock bool) {
 	text := ""
 	if host := n.host(); badBlock && host != nil {
 		text = carryover.Make(host, n.folder.Identity().Token, n.directory.IsCurrent())

@@ -7,12 +7,12 @@ import (
 )
 
 // settleVersion has the folder and the transport agree, before the node acts as a member. The transport is ahead if the store has just been replaced.
-func (n *Node) settleVersion() error {
+func (n *node) settleVersion() error {
 	return errors.Join(n.folder.Raise(n.transport.Version()), n.transport.Raise(n.folder.Version()))
 }
 
 // saveVersion is what the transport does before it runs at a version.
-func (n *Node) saveVersion(to base.Version) error {
+func (n *node) saveVersion(to base.Version) error {
 	if n.folder.Version() < to {
 		n.Logger.Info("the folder takes a new format, which earlier releases cannot open", "version", to)
 	}

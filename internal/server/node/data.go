@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/server/upkeep"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/host"
+)
+
+// firstFormatWithOwnMarks is the first disk format whose nodes hear only their own cluster.
+const firstFormatWithOwnMarks = 3
+
+func (n *node) openData(ctx context.Context) (*store.Store, error) {
+	err := n.folder.Load()
+	if host.DiskIsFull(err) { // not even a new identity fits
+		if err = n.housekeeper.MakeRoomToJoin(ctx, n.hasRoomToJoin); err == nil {
+			err = n.folder.Load()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	id := n.folder.Identity()
+	switch {
+	case id.Removed:
+		return nil, n.errRemoved()
+	case n.folder.HasBadBlock():
+		if err := n.damage.MindBadBlock(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if id.Node == 0 {
+		if err := n.housekeeper.MakeRoomToJoin(ctx, n.hasRoomToJoin); err != nil {
+			return nil, err
+		}
+	}
+	var db *store.Store
+	if err = n.openLog(); err == nil {
+		err = n.start(ctx)
+	}
+	if err == nil {
+		db, err = store.Open(store.Config{
+			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0 && !n.emptied, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
+			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damage.Damaged(), Logger: n.Logger, Fail: n.damage.Fail,
+		})
+	}
+	if err != nil {
+		if log := n.log.Swap(nil); log != nil {
+			err = errors.Join(err, log.Close())
+		}
+		return nil, err
+	}
+	n.AtExit(n.log.Load())
+	n.AtExit(db)
+	return db, nil
+}
+
+// openLog opens the log, after which the node answers its peers' questions.
+func (n *node) openLog() error {
+	id := n.folder.Identity()
+	disk, err := n.FS.GetDiskUsage(n.Dir)
+	if err != nil {
+		return err
+	}
+	if !fitsNewStore(disk) { // the disk guard would drop it, but runs only once the store has had room to open
+		raftlog.RemoveSpill(n.FS, n.folder.Data("log"))
+	}
+	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+	switch {
+	case err != nil:
+		return err
+	case id.Node == 0: // before any peer is told its token
+		err = n.startAfresh(log)
+	case id.Format < firstFormatWithOwnMarks:
+		err = log.OutrunForeignMarks(id.Node)
+	}
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
+	log.Shrink(n.Memory.Scale)
+	n.log.Store(log)
+	return nil
+}
+
+// startAfresh gives a store that has no id a new token. The folder may be an image from before its node joined,
+// or one of many clones, and the cluster would give the old token an id that has voted.
+func (n *node) startAfresh(log *raftlog.Log) error {
+	if log.Seq() > 0 {
+		return fmt.Errorf("%w: its log is a member's, and its identity has no id", folder.ErrDamaged)
+	}
+	return n.folder.RenewToken()
+}
+
+// clearObservers gives an export node an empty log and store. After a crash meanwhile, it lacks one of them, and joins as a new member.
+func (n *node) clearObservers(roster identity.Roster) error {
+	if err := errors.Join(n.log.Swap(nil).Close(), n.FS.RemoveAll(n.folder.Data("store")), n.FS.RemoveAll(n.folder.Data("log"))); err != nil {
+		return err
+	}
+	n.emptied = true
+	return errors.Join(n.folder.Update(func(id *folder.Identity) { id.SetRoster(roster); id.Runs = nil }), n.openLog())
+}
+
+func (n *node) errRemoved() error {
+	return fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
+}
