@@ -8,7 +8,9 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // SetMaxWait shortens how long a client is kept waiting, from now on.
@@ -71,3 +73,16 @@ func (f *File) Prepare(ctx context.Context, offset int64, key meta.KeyID, column
 
 // Fillers returns how many callers are making the node's own pieces, or waiting their turn to.
 func (s *Service) Fillers() int { return s.supplier.Caches()[0].Fillers() }
+
+// HoldCores takes every slot for work on rows, until release is called.
+func (s *Service) HoldCores(ctx context.Context) (release func()) {
+	var held []func()
+	for range render.Slots(memory.Scale{}) {
+		held = append(held, must.Get(s.renderer.Cores().Enter(ctx)))
+	}
+	return func() {
+		for _, leave := range held {
+			leave()
+		}
+	}
+}

@@ -21,10 +21,11 @@ const quietRounds = 8
 
 // preparer has the measurements that a node leads.
 type preparer struct {
-	mu      sync.Mutex
-	running map[meta.PartsID]*preparing
-	changed chan struct{} // has a token if there is a new view
-	ended   sync.WaitGroup
+	mu       sync.Mutex
+	running  map[meta.PartsID]*preparing
+	changed  chan struct{}                 // has a token if there is a new view
+	nextView atomic.Pointer[chan struct{}] // is closed when there is one
+	ended    sync.WaitGroup
 }
 
 // preparing is the making of one list of parts or, without an encoder, one measurement.
@@ -34,6 +35,26 @@ type preparing struct {
 	exports []*meta.Export // that wait for it; guarded by the preparer's mu
 	percent atomic.Int32
 	window  atomic.Int32 // how many parts may be made at once
+}
+
+func (p *preparer) noteView() {
+	wait.Signal(p.changed)
+	close(*p.nextView.Swap(new(make(chan struct{}))))
+}
+
+// AwaitPrepared returns once the node's view no longer shows an export as preparing, or ctx has ended.
+func (s *Service) AwaitPrepared(ctx context.Context, id meta.ExportID) {
+	for {
+		next := *s.preparer.nextView.Load()
+		if v, err := s.source.View(); err != nil || v.Export(id) == nil || !v.Export(id).Preparing() {
+			return
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // keepPreparing follows the views, and the nodes that come and go between them.

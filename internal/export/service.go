@@ -137,6 +137,7 @@ func New(cfg Config) (*Service, error) {
 		views:       make(chan *meta.View, 1),
 		preparer:    preparer{changed: make(chan struct{}, 1)},
 	}
+	s.preparer.nextView.Store(new(make(chan struct{})))
 	s.makingAhead.SetLimit(mostPartsAhead)
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
@@ -175,7 +176,7 @@ func (s *Service) NoteUse(id meta.ExportID) { s.activity.note(id, 0) }
 // It should see every view, since it also notes when keys and exports appear.
 func (s *Service) Prune(v *meta.View) {
 	s.entitled.learn(v)
-	wait.Signal(s.preparer.changed)
+	s.preparer.noteView()
 	select {
 	case s.views <- v:
 	default: // the next sweep will see v, or a newer view

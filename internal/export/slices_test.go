@@ -197,3 +197,27 @@ func TestASmallSliceIsPreparedWhileManyOthersWaitForScans(t *testing.T) {
 	eventually(t, "they wait for the scan", func() bool { return c.Nodes[0].Fillers() >= 16 })
 	prepare(t, c, share(1, 20))
 }
+
+func TestRowsThatCompressToLittleStillWaitForACore(t *testing.T) {
+	t.Parallel()
+	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 50, RowsPerPiece: 20, CacheBytes: 1 << 30, LongMemos: true})
+	prepare(t, c, share(0, 2))
+	release := c.Nodes[0].HoldCores(t.Context())
+	large := c.Slice(base.NDJSON, share(0, 1))
+	prepare(t, c, between("balance", 0, 1))
+	prepare(t, c, between("balance", 1, 2))
+	must.Equal(t, "5 MB of rows were unpacked without a core", c.Prepared(large), false)
+	release()
+	eventually(t, "the large slice has been measured", func() bool { return c.Prepared(large) })
+}
+
+func TestAHomeSortsItsNextSectionsUnasked(t *testing.T) {
+	t.Parallel()
+	o := exporttest.Options{Nodes: 1, Replicas: 1, Rows: 60_000, RowsPerPiece: 4000, CacheBytes: 1 << 30}
+	c := exporttest.Start(t, o)
+	f := open(t, c.Nodes[0], prepare(t, c, share(0, 1)))
+	eventually(t, "the sorting has ended", func() bool { return c.Nodes[0].Fillers() == 0 })
+	c.Nodes[0].DropCache()
+	must.Get(read(t, f, 0, 1, false))
+	eventually(t, "the whole table has been sorted again", func() bool { return scanned(c) >= 2*o.Rows })
+}

@@ -16,7 +16,8 @@ import (
 // so that an instant costs the disk only what has changed.
 type cacheFile struct {
 	path string
-	held atomic.Pointer[[]byte] // its first bytes, if those are in memory and not on the disk
+	held atomic.Pointer[[]byte]  // its first bytes, if those are in memory and not on the disk
+	kept atomic.Pointer[os.File] // see [Cache.keepOpen]
 
 	// Guarded by the cache's mu.
 	bytes int64
@@ -77,6 +78,11 @@ func (c *cacheFile) readFrames(ctx context.Context, dst piece.Frames, layout pat
 
 // read appends some stretches of the file to dst.
 func (c *cacheFile) read(ctx context.Context, dst []byte, layout patch.Layout, d *disk) ([]byte, error) {
+	if kept := c.kept.Load(); kept != nil {
+		if longer, err := (openFile{file: kept}).read(ctx, dst, layout, d); !errors.Is(err, os.ErrClosed) {
+			return longer, err
+		}
+	}
 	f, err := c.open(layout)
 	if err != nil {
 		return dst, err
@@ -85,6 +91,10 @@ func (c *cacheFile) read(ctx context.Context, dst []byte, layout patch.Layout, d
 	if f.file != nil {
 		readNothingAhead(f.file)
 	}
+	return f.read(ctx, dst, layout, d)
+}
+
+func (f openFile) read(ctx context.Context, dst []byte, layout patch.Layout, d *disk) ([]byte, error) {
 	for _, s := range layout {
 		at := len(dst)
 		dst = slices.Grow(dst, int(s.Len()))[:at+int(s.Len())]

@@ -38,8 +38,9 @@ func (c *Cache) hold(file *cacheFile, b *piece.Buffer) bool {
 	return fits
 }
 
-// release frees a file's memory. The caller holds mu.
+// release frees a file's memory and its descriptor. The caller holds mu.
 func (c *Cache) release(file *cacheFile) {
+	file.closeKept()
 	if held := file.held.Swap(nil); held != nil {
 		c.heldBytes -= int64(len(*held))
 	}

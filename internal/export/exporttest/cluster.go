@@ -47,6 +47,7 @@ type Options struct {
 	Rows, RowsPerPiece int
 	CacheBytes         int64
 	SegmentBytes       int64 // only sets the length of parts
+	LongMemos          bool  // every row has the long, repetitive memo that otherwise only one has
 }
 
 // Cluster is some nodes that share a catalog.
@@ -135,7 +136,7 @@ func (c *Cluster) fill(o Options) {
 		memo := []string{
 			`null`, `""`, `"two\nlines, \"quoted\""`, fmt.Sprintf(`"%x %s"`, random.Uint64(), strings.Repeat("é", random.IntN(300))),
 		}[random.IntN(4)]
-		if i == 5 {
+		if i == 5 || o.LongMemos {
 			memo = `"` + strings.Repeat("longer than a frame ", 5000) + `"`
 		}
 		row := must.Get(c.Table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"balance":%d,"memo":%s}`, i, random.Int64(), memo)))

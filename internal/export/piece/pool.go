@@ -101,6 +101,9 @@ func (s *Spares) Grow(b []byte, bytes int64) []byte {
 			b = (*spare)[:0]
 		}
 	}
+	if len(b) == 0 && int64(cap(b)) < bytes {
+		b = nil // or all that it has room for would be copied
+	}
 	return slices.Grow(b, int(bytes))
 }
 

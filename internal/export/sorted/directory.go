@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
@@ -13,7 +14,9 @@ import (
 type Directory struct {
 	// Encoded is the directory as it is stored.
 	Encoded []byte
-	bins    []entry
+	// Tag has its length and its [piece.IndexSum].
+	Tag  piece.Tag
+	bins []entry
 }
 
 // entry is where one bin is: in the encoded directory, and among the frames.
@@ -21,7 +24,7 @@ type entry struct{ at, start uint32 }
 
 // ReadDirectory indexes a directory that has passed its check, and keeps it.
 func ReadDirectory(encoded []byte) Directory {
-	d := Directory{Encoded: encoded}
+	d := Directory{Encoded: encoded, Tag: piece.Tag{Bytes: int64(len(encoded)), Sum: piece.IndexSum(0, encoded)}}
 	for rest, start := encoded, uint32(0); len(rest) > 0; {
 		d.bins = append(d.bins, entry{uint32(len(encoded) - len(rest)), start})
 		_, rest = cut(rest)

@@ -132,26 +132,27 @@ func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error 
 	}
 	out.Frames = slices.Grow(out.Frames, cap(b.data)) // so that it need not grow again for a slightly longer batch
 	most := max(len(rows)/leastBins, 2*int(least))
-	bin, compress := b.bin, b.compresses()
-	defer func() { b.bin = bin }()
+	pack := b.appendRows
+	if b.compresses() {
+		pack = b.appendCompressed
+	}
 	for groups := b.groups; len(rows) > 0; {
 		key, n := b.key(groups[0]), groups[0].rows
 		for groups = groups[1:]; len(groups) > 0 && n < least && groups[0].rows < least; groups = groups[1:] {
 			n += groups[0].rows
 		}
 		for part := range slices.Chunk(rows[:n], most) { // only rows with one sort key can be so many
-			bin = bin[:0]
-			first, last := part[0].number, part[0].number
+			length, first, last := 0, part[0].number, part[0].number
 			for _, row := range part {
-				bin, first, last = append(bin, b.data[row.start:row.end]...), min(first, row.number), max(last, row.number)
+				length, first, last = length+int(row.end-row.start), min(first, row.number), max(last, row.number)
 			}
 			start := len(out.Frames)
-			out.Frames = out.Frames.Append(len(bin), func(dst []byte) []byte { return appendBin(dst, bin, compress) })
+			out.Frames = out.Frames.Append(length, func(dst []byte) []byte { return pack(dst, part) })
 			out.Index = append(binary.AppendUvarint(out.Index, uint64(len(key))), key...)
 			for _, word := range [entryWords]int32{int32(len(out.Frames) - start), first, last} {
 				out.Index = binary.LittleEndian.AppendUint32(out.Index, uint32(word))
 			}
-			if err := worked(len(bin)); err != nil {
+			if err := worked(length); err != nil {
 				return err
 			}
 		}
@@ -166,14 +167,20 @@ func (b *Builder) compresses() bool {
 	return 3*len(s2.Encode(nil, sample)) <= 2*len(sample)
 }
 
-func appendBin(dst, bin []byte, compress bool) []byte {
-	if compress {
-		dst = slices.Grow(dst, s2.MaxEncodedLen(len(bin)))
-		if n := len(s2.Encode(dst[len(dst):cap(dst)], bin)); n < len(bin) {
-			return dst[:len(dst)+n]
-		}
+func (b *Builder) appendRows(dst []byte, rows []placed) []byte {
+	for _, row := range rows {
+		dst = append(dst, b.data[row.start:row.end]...)
 	}
-	return append(dst, bin...)
+	return dst
+}
+
+func (b *Builder) appendCompressed(dst []byte, rows []placed) []byte {
+	b.bin = b.appendRows(b.bin[:0], rows)
+	dst = slices.Grow(dst, s2.MaxEncodedLen(len(b.bin)))
+	if n := len(s2.Encode(dst[len(dst):cap(dst)], b.bin)); n < len(b.bin) {
+		return dst[:len(dst)+n]
+	}
+	return append(dst, b.bin...)
 }
 
 // cut splits off the bytes that follow their length. It trusts b.

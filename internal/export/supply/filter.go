@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -73,8 +72,9 @@ func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *R
 	return errors.Join(changes.finishKey(nil), filtering.Finish(ctx))
 }
 
-// Filtering up to briefBytes takes about a millisecond. It goes on without a core after briefWait, since scans that wait for a slow disk may hold them all.
-const briefBytes, briefWait = 64 << 10, time.Second
+// Filtering up to briefBytes of bins takes about a millisecond, if they unpack to no more than briefRowBytes.
+// It goes on without a core after briefWait, since scans that wait for a slow disk may hold them all.
+const briefBytes, briefRowBytes, briefWait = 64 << 10, 256 << 10, time.Second
 
 // awaitCore waits for a core on which to filter some bins.
 func (s *Supplier) awaitCore(ctx context.Context, core *place, bins patch.Layout) error {
@@ -82,7 +82,7 @@ func (s *Supplier) awaitCore(ctx context.Context, core *place, bins patch.Layout
 	for _, some := range bins {
 		length += some.End - some.Start
 	}
-	if length > briefBytes {
+	if length > briefBytes || core.lane != nil {
 		return core.enter(ctx, s.renderer.Cores())
 	}
 	brief, cancel := context.WithTimeout(ctx, briefWait)
@@ -103,7 +103,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 	id := sortedID{req.TS, from.Span, recipe.orderName}
 	known, _ := s.directories.Get(id)
 	pick := func(directory []byte) (patch.Layout, error) {
-		if !bytes.Equal(directory, known.Encoded) {
+		if directory != nil {
 			if known = sorted.ReadDirectory(directory); len(directory) <= keptDirectoryBytes {
 				s.directories.Add(id, known)
 			}
@@ -112,8 +112,10 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		return bins, s.awaitCore(ctx, core, bins)
 	}
 	for made := false; !made; {
-		if found, err := s.cache.Select(ctx, id.request(), known.Encoded, b, pick); found || err != nil {
+		if found, err := s.cache.Select(ctx, id.request(), known.Tag, b, pick); err != nil || found && b.Frames.PlainLen() <= briefRowBytes {
 			return err
+		} else if found {
+			break
 		}
 		core.leave()
 		err := s.sort(ctx, req.TS, recipe, from, func(whole *piece.Buffer) { // which the cache may have no room for

@@ -81,7 +81,7 @@ func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buf
 	defer core.leave()
 	bins := new(piece.Buffer)
 	defer bins.Recycle()
-	found, err := s.cache.Select(ctx, at.request(), nil, bins, func(directory []byte) (patch.Layout, error) {
+	found, err := s.cache.Select(ctx, at.request(), piece.Tag{}, bins, func(directory []byte) (patch.Layout, error) {
 		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), core.enter(ctx, s.renderer.Cores())
 	})
 	if !found || err != nil {

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"hash/crc32"
 	"slices"
 	"strconv"
 	"sync"
@@ -137,7 +136,7 @@ func (t *Table) Measure(row Row) base.Totals {
 	lines := linePairs.Get().(*linePair)
 	json, csv := t.appendBoth(lines.json[:0], lines.csv[:0], row)
 	totals := base.Totals{Rows: 1, In: [2]base.Size{
-		base.NDJSON: {Bytes: int64(len(json)), Checksum: uint64(crc32.ChecksumIEEE(json))},
+		base.NDJSON: {Bytes: int64(len(json)), Checksum: uint64(LineCRC(json))},
 		base.CSV:    {Bytes: int64(len(csv)), Checksum: Checksum(csv)},
 	}}
 	lines.json, lines.csv = json, csv
