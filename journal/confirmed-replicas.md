@@ -155,6 +155,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | Case | It ends when |
 |---|---|
 | A voter restarts while another is down and not yet demoted, or in the moment in which that demotion or a swap is still joint | The other returns, or an operator vouches. |
+| A voter crashes after a damaged one was [given up](giving-up-a-copy.md#a-stop-at-the-same-moment), and before that is demoted | An operator vouches, since the damaged one never returns. |
 | A voter goes down while another, which has just restarted, is still catching up | The same. |
 | All of a range's nodes restart, and one stays down. In a group of five, two do. | The same. |
 | A voter restarts while another is far behind, slow to sync, or cut off from the leader | Writes go on if the third has caught up and the leader is confirmed, but otherwise wait for the slowest of the three. |
