@@ -48,6 +48,7 @@ type Config struct {
 	// RetryFor is how long a call goes on trying, or a download goes on without gaining a byte.
 	// No attempt starts later than that; use the context to cut one short.
 	// It also covers a link that is down from the start, and answers that come from a proxy and not from a node.
+	// It bounds a wait without progress for an export to be prepared or a load's parts to be stored too, but there its default is an hour.
 	RetryFor time.Duration
 	// OnRetry, if set, is told of each failed attempt and of the wait before the next.
 	// It may be called from several goroutines at once.
@@ -70,6 +71,7 @@ type Client struct {
 	closeIdle     func()
 	authorization []string
 	retryFor      time.Duration
+	workWait      time.Duration
 	onRetry       func(error, time.Duration)
 	onStall       func(error, time.Duration)
 	nodes         *nodeSet
@@ -93,6 +95,7 @@ func New(cfg Config) (*Client, error) {
 		transport: cfg.Transport,
 		closeIdle: func() {},
 		retryFor:  cmp.Or(cfg.RetryFor, DefaultRetryFor),
+		workWait:  cmp.Or(cfg.RetryFor, defaultWorkWait),
 		onRetry:   cfg.OnRetry,
 		onStall:   cfg.OnStall,
 		budget:    newBudget(),

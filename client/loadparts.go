@@ -58,14 +58,14 @@ func (c *Client) SendParts(ctx context.Context, load Load, parts []LoadPart, onS
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(partsPerNode*load.Nodes, leastPartsAtOnce), mostPartsAtOnce))
 	go c.KeepLoad(ctx, load)
-	window := uplink.NewWindow(partsPerNode)
+	window, still := uplink.NewWindow(partsPerNode), c.newStandstill()
 	dealer := c.nodes.pick(nil, nil) // each node deals parts out in its own turn, so several would deal unevenly
 	var reporting sync.Mutex
 	for i, part := range parts {
 		window.Enter()
 		group.Go(func() error {
 			defer window.Leave()
-			err := c.sendPart(ctx, load, part, dealer, window)
+			err := c.sendPart(ctx, load, part, dealer, window, still)
 			if err == nil && onStored != nil {
 				reporting.Lock()
 				defer reporting.Unlock()
@@ -90,14 +90,14 @@ type loadPartStatus struct {
 	ID, Node string
 }
 
-func (c *Client) sendPart(ctx context.Context, load Load, part LoadPart, dealer *node, window *uplink.Window) error {
+func (c *Client) sendPart(ctx context.Context, load Load, part LoadPart, dealer *node, window *uplink.Window, still *standstill) error {
 	for try := 1; ; try++ {
 		path := loadPath(cmp.Or(part.Load, load.ID)) + "/parts"
 		begun, err := exchange[loadPartStatus](ctx, c, call{method: http.MethodPost, path: path, prefer: dealer}, part)
 		if err != nil || begun.ID == "" {
 			return err
 		}
-		u := &upload{client: c, ctx: ctx, path: path + "/" + url.PathEscape(begun.ID), builder: c.nodes.learn(begun.Node), window: window}
+		u := &upload{client: c, ctx: ctx, path: path + "/" + url.PathEscape(begun.ID), builder: c.nodes.learn(begun.Node), window: window, still: still}
 		if err = part.Write(u); err == nil {
 			u.finish()
 		}
@@ -119,6 +119,7 @@ type upload struct {
 	path    string
 	builder *node
 	window  *uplink.Window
+	still   *standstill // of all the call's parts, since they wait for each other
 
 	unsent  []byte
 	batches int
@@ -153,16 +154,21 @@ func (u *upload) send(n int) {
 	began := time.Now()
 	_, u.err = u.client.do(u.ctx, &call{method: http.MethodPost, path: u.path + "/rows", query: fmt.Sprint("batch=", u.batches), body: u.unsent[:n], prefer: u.builder})
 	u.window.Note(time.Since(began))
+	u.still.noteProgress()
 	u.batches++
 	u.unsent = append(make([]byte, 0, loadBatchBytes), u.unsent[n:]...)
 }
 
 func (u *upload) finish() {
-	for u.send(len(u.unsent)); u.err == nil; {
+	u.send(len(u.unsent))
+	for u.still.noteProgress(); u.err == nil; {
 		var status loadPartStatus
 		status, u.err = exchange[loadPartStatus](u.ctx, u.client, call{method: http.MethodPost, path: u.path + "/finish", prefer: u.builder}, nil)
 		if status.Stored != nil && *status.Stored {
+			u.still.noteProgress()
 			return
+		} else if u.err == nil {
+			u.err = u.still.check(&Error{Code: Unavailable, Message: "the cluster has yet to store a part that it has been sent"})
 		}
 	}
 }

@@ -36,14 +36,21 @@ func (c *Client) PartsPage(ctx context.Context, id, after string) (PartsPage, er
 // While the export is preparing it waits for each to be made, and a part can be fetched as soon as it has been yielded.
 func (c *Client) Parts(ctx context.Context, id string) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
+		check := c.watchPreparing()
 		for after := ""; ; {
 			page, err := c.PartsPage(ctx, id, after)
-			if err != nil && c.mayBeMaking(ctx, id, err) {
-				continue
-			} else if err != nil {
+			if CodeOf(err) == Unavailable { // the next part may take longer than a call is retried for
+				if export, failed := c.Export(ctx, id); failed == nil && export.Preparing() {
+					if err = check(export); err == nil {
+						continue
+					}
+				}
+			}
+			if err != nil {
 				yield(Part{}, err)
 				return
 			}
+			check = c.watchPreparing()
 			listed := time.Now()
 			for i, p := range page.Parts {
 				if !yield(p, nil) {
@@ -59,13 +66,4 @@ func (c *Client) Parts(ctx context.Context, id string) iter.Seq2[Part, error] {
 			}
 		}
 	}
-}
-
-// mayBeMaking reports whether a listing may have failed only because its next part takes longer than a call is retried for.
-func (c *Client) mayBeMaking(ctx context.Context, id string, failure error) bool {
-	if CodeOf(failure) != Unavailable {
-		return false
-	}
-	export, err := c.Export(ctx, id)
-	return err == nil && export.Preparing()
 }

@@ -82,7 +82,7 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 		err = fmt.Errorf("%w; %w", err, ErrNoContact)
 	}
 	if elapsed := time.Since(r.since); elapsed+wait > r.client.retryFor && !stranger {
-		return fmt.Errorf("gave up after %s: %w", elapsed.Round(time.Millisecond), err)
+		return gaveUp(elapsed, err)
 	}
 	if r.client.onRetry != nil {
 		r.client.onRetry(err, wait)

@@ -24,10 +24,14 @@ const leastPollPause, mostPollPause = 50 * time.Millisecond, time.Second
 // Preparing reports whether the export's instant is fixed, but its size is not known yet.
 func (e Export) Preparing() bool { return e.State == "preparing" }
 
-// AwaitExport returns an export once it is no longer preparing. It waits until ctx or the lease ends. If the export ends first, the error is [SnapshotExpired].
+// AwaitExport returns an export once it is no longer preparing. It waits for as long as that makes progress. If the export ends first, the error is [SnapshotExpired].
 // onProgress, unless it is nil, is told the share that is done, from 0 to 1. With an error comes the export as it was last seen.
 func (c *Client) AwaitExport(ctx context.Context, export Export, onProgress func(done float64)) (Export, error) {
+	check := c.watchPreparing()
 	for began := time.Now(); export.Preparing(); {
+		if err := check(export); err != nil {
+			return export, err
+		}
 		if onProgress != nil && export.Progress != nil {
 			onProgress(*export.Progress)
 		}

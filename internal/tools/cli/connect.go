@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quarrytide/tidemark/client"
 )
@@ -25,9 +26,10 @@ type clientFlags struct {
 	retryFor time.Duration
 	json     bool
 
-	stderr  func() io.Writer
-	onRetry func(err error, wait time.Duration)    // optional
-	onStall func(err error, stalled time.Duration) // optional
+	retryFlag *pflag.Flag
+	stderr    func() io.Writer
+	onRetry   func(err error, wait time.Duration)    // optional
+	onStall   func(err error, stalled time.Duration) // optional
 }
 
 // addClientFlags gives the flags to cmd and its subcommands.
@@ -39,6 +41,7 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	flags.StringVar(&f.key, "key", "", "API `key` (or $TIDEMARK_KEY)")
 	flags.StringVar(&f.caFile, "ca-file", "", "PEM `file` of the certificate authorities to trust (or $TIDEMARK_CA_FILE)")
 	flags.DurationVar(&f.retryFor, "retry-for", client.DefaultRetryFor, "give up after this long without progress")
+	f.retryFlag = flags.Lookup("retry-for")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	return f
 }
@@ -105,6 +108,9 @@ func (f *clientFlags) config() (client.Config, error) {
 		RetryFor: f.retryFor,
 		OnRetry:  f.retryReporter(),
 		OnStall:  f.onStall,
+	}
+	if f.retryFor == client.DefaultRetryFor && !f.retryFlag.Changed {
+		cfg.RetryFor = 0 // the client's default is longer while the cluster is at work
 	}
 	for u := range strings.SplitSeq(cmp.Or(f.url, os.Getenv("TIDEMARK_URL")), ",") {
 		if u = strings.TrimSpace(u); u != "" {
