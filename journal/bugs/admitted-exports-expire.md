@@ -47,7 +47,7 @@ So any fix has to choose which exports to put at risk. We kept equal shares, and
 
 **Hot keys.** The same report had writes of hot keys that waited 41 s, past the Go client's 30 s. That was on [starved cores](../overload.md#hot-keys), and was not looked at again.
 
-**Test.** `control.TestAdmittedDownloadsFinishThoughThePaceFalls`, which is expected to fail.
+**Test.** `forecast.TestAdmittedDownloadsFinishThoughThePaceFalls`, which is expected to fail.
 
 ## What no rule can save
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control/forecast"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
@@ -56,14 +57,14 @@ func (l *Leader) admit(a application) *base.Error {
 		return refusal
 	}
 	if o.saturated {
-		wait := seconds(o.all.waitFor(o.newcomer))
+		wait := seconds(o.all.WaitFor(o.newcomer))
 		if wait == 0 {
 			return nil
 		}
 		refusal = base.Errorf(base.Busy, "the cluster is sending all that it can, and with another export some would not finish within their leases: "+
 			"there should be room in %v", wait.Round(time.Second))
 		refusal.RetryAfter = wait
-	} else if a.newcomer.lease >= leastLeaseToWait && len(o.unmeasured.downloads) > 0 && !o.unmeasured.isSafeWith(o.newcomer) {
+	} else if a.newcomer.lease >= leastLeaseToWait && len(o.unmeasured.Downloads) > 0 && !o.unmeasured.IsSafeWith(o.newcomer) {
 		refusal = base.Errorf(base.Busy, "many exports have just begun, and the cluster has yet to measure whether another would finish within its lease")
 		refusal.RetryAfter = measuringTime
 	}
@@ -74,18 +75,18 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // outlook is what the downloads that have been admitted can expect.
 type outlook struct {
-	all        forecast // at the rate that the cluster is sending now
-	unmeasured forecast // those that have only just begun, at the rate that they have shown or that is assumed
+	all        forecast.Forecast // at the rate that the cluster is sending now
+	unmeasured forecast.Forecast // those that have only just begun, at the rate that they have shown or that is assumed
 	// saturated says that the cluster can do no more. Only then does its present rate show its capacity.
 	saturated bool
-	newcomer  download
+	newcomer  forecast.Download
 }
 
 // addUnmeasured counts a download that has only just begun. A short lease is counted as leastLeaseToWait,
 // so that such an export neither waits for measurements nor makes others wait.
-func (o *outlook) addUnmeasured(d download) {
-	d.lease = max(d.lease, leastLeaseToWait.Seconds())
-	o.unmeasured.downloads = append(o.unmeasured.downloads, d)
+func (o *outlook) addUnmeasured(d forecast.Download) {
+	d.Lease = max(d.Lease, leastLeaseToWait.Seconds())
+	o.unmeasured.Downloads = append(o.unmeasured.Downloads, d)
 }
 
 // assess returns a refusal that needs no forecast, if there is one. Otherwise it returns the outlook.
@@ -95,7 +96,7 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 	storage := meta.StorageNode.Among(a.members)
 	o, waiting := l.forecast(a)
 	if refusal := l.shortOfDisk(storage); refusal != nil && a.fresh {
-		if next := slices.Min(append(o.all.finishes(), math.Inf(1))); !math.IsInf(next, 1) {
+		if next := slices.Min(append(o.all.Finishes(), math.Inf(1))); !math.IsInf(next, 1) {
 			refusal.RetryAfter = seconds(min(next, longestDiskWait.Seconds()))
 		}
 		return refusal, o
@@ -108,7 +109,7 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 	exporters := meta.Exporters(slices.DeleteFunc(a.members, func(n meta.Node) bool { return !l.up(n) }))
 	o.saturated = waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
 	assumed := assumedExportRate*float64(len(meta.ExportNode.Among(exporters))) + assumedStorageRate*float64(len(meta.StorageNode.Among(exporters)))
-	o.unmeasured.capacity = max(o.unmeasured.capacity, assumed)
+	o.unmeasured.Capacity = max(o.unmeasured.Capacity, assumed)
 	return nil, o
 }
 
@@ -144,43 +145,43 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	for _, e := range a.active {
 		s := lookup(l.exports, e.ID).speed
-		d := download{bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), lease: e.LeaseLeft(a.now, l.lastWalls).Seconds(), most: math.Inf(1)}
+		d := forecast.Download{Bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), Lease: e.LeaseLeft(a.now, l.lastWalls).Seconds(), Most: math.Inf(1)}
 		if e.Parts > 0 { // a forecast counts text, in which a newcomer's size is known
 			text := float64(e.TextBytes) / float64(e.Size.Bytes)
-			d.bytes, s.meanRate = text*d.bytes, text*s.meanRate
+			d.Bytes, s.meanRate = text*d.Bytes, text*s.meanRate
 		} else if e.Encoder != "" {
-			d.bytes = float64(e.TextBytes)
+			d.Bytes = float64(e.TextBytes)
 		}
 		switch young := a.now.Sub(e.Created) < samplesAveraged*sampleEvery; {
-		case !d.running() || s.samples == 0 && !young:
+		case !d.Running() || s.samples == 0 && !young:
 			continue
 		case s.samples < samplesAveraged:
 			o.addUnmeasured(d)
-			o.unmeasured.capacity += s.meanRate
+			o.unmeasured.Capacity += s.meanRate
 		case s.waitsForCluster():
 			waiting = true
 		default:
-			d.most = s.meanRate
+			d.Most = s.meanRate
 		}
-		o.all.downloads = append(o.all.downloads, d)
-		o.all.capacity += s.meanRate
+		o.all.Downloads = append(o.all.Downloads, d)
+		o.all.Capacity += s.meanRate
 	}
 	if a.newcomer != nil {
 		sizes := l.tableBytes()
-		expected := func(e applicant) download {
-			d := download{lease: e.lease.Seconds(), most: math.Inf(1)}
+		expected := func(e applicant) forecast.Download {
+			d := forecast.Download{Lease: e.lease.Seconds(), Most: math.Inf(1)}
 			for _, table := range e.tables {
-				d.bytes += float64(sizes[table])
+				d.Bytes += float64(sizes[table])
 			}
 			return d
 		}
 		for _, e := range a.admitted {
-			o.all.downloads = append(o.all.downloads, expected(e))
+			o.all.Downloads = append(o.all.Downloads, expected(e))
 			o.addUnmeasured(expected(e))
 		}
 		o.newcomer = expected(*a.newcomer)
 	}
-	return o, waiting && o.all.capacity > 0
+	return o, waiting && o.all.Capacity > 0
 }
 
 // tableBytes returns the size of each table as NDJSON, which is the longer format. The caller holds l.mu.

@@ -1,4 +1,4 @@
-package control
+package forecast
 
 import (
 	"math"
@@ -10,18 +10,18 @@ import (
 )
 
 func TestAdmittedDownloadsFinishThoughThePaceFalls(t *testing.T) {
-	f, newcomer := forecast{capacity: 1}, download{100, 1200, unlimited}
-	for f.waitFor(newcomer) == 0 {
+	f, newcomer := Forecast{Capacity: 1}, Download{100, 1200, unlimited}
+	for f.WaitFor(newcomer) == 0 {
 		f = f.with(newcomer)
 	}
 	expired := func() int {
-		return len(slices.DeleteFunc(f.finishes(), func(finish float64) bool { return !math.IsInf(finish, 1) }))
+		return len(slices.DeleteFunc(f.Finishes(), func(finish float64) bool { return !math.IsInf(finish, 1) }))
 	}
 	must.Equal(t, "downloads that expire at a steady pace", expired(), 0)
-	f.capacity /= 2
+	f.Capacity /= 2
 	known.Bug(t, "admitted-exports-expire", func() error {
 		if n := expired(); n > 0 {
-			return known.Broken("at half the pace, %d of %d admitted downloads expire", n, len(f.downloads))
+			return known.Broken("at half the pace, %d of %d admitted downloads expire", n, len(f.Downloads))
 		}
 		return nil
 	})
