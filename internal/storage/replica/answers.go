@@ -261,3 +261,6 @@ func (g *group) stepVoteRequest(m *wire.Message) {
 		g.votedFor = m.Commit
 	}
 }
+
+// heardTime outlasts the pause between a voter's tries to be elected, each of which the others hear.
+const heardTime = 4 * electionTicks * tick

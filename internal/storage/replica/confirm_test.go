@@ -234,7 +234,7 @@ func TestAParentAnswersForNoKeyThatASplitHasTakenElsewhere(t *testing.T) {
 		r.reads(old, "x", "")
 		resume := make(chan struct{})
 		defer close(resume)
-		r.host(1).writer.jobs.Push(logJob{alone: func() { <-resume }})
+		stallLog(r.host(1).writer, resume)
 		submit(old, "split m")
 
 		r.check(propose(r.leader("x", 2, 3), "x 1"))

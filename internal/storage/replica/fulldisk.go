@@ -51,18 +51,17 @@ func (g *group) declines(m *raftpb.Message) bool {
 }
 
 // yieldRoom drops the spill, or else cuts from the log all that the store has durably. Followers that needed it get snapshots.
-func (w *logWriter) yieldRoom() {
-	h := w.host
-	if h.Damaged || w.yieldedAt != 0 && h.now()-w.yieldedAt < yieldRoomEvery {
+func (h *Host) yieldRoom() {
+	if h.Damaged || h.yieldedAt != 0 && h.now()-h.yieldedAt < yieldRoomEvery {
 		return
 	}
-	if w.yieldedAt = h.now(); h.SpilledBytes() > 0 {
-		h.spill.Clear()
+	if h.yieldedAt = h.now(); h.SpilledBytes() > 0 {
+		h.retention.Spill().Clear()
 		return
 	}
 	before, durable := h.Log.Size(), h.disk().Durable()
-	if w.cut(func() error { return h.Log.Trim(0, durable.Of) }) {
-		w.yieldedFrom.Store(max(before, w.yieldedFrom.Load()))
+	if h.writer.Cut(func() error { return h.Log.Trim(0, durable.Of) }) {
+		h.yieldedFrom.Store(max(before, h.yieldedFrom.Load()))
 		h.Logger.Warn("the disk is full: the log has given up its old entries", "bytes", before-h.Log.Size())
 	}
 }
@@ -70,8 +69,8 @@ func (w *logWriter) yieldRoom() {
 // OwedBytes returns how much more of the disk the host needs even if it takes no more writes: for what
 // the store has yet to flush, and for what the log has given up, which is the room kept for the next time.
 func (h *Host) OwedBytes() int64 {
-	return h.Store.MemTableBytes() + max(h.writer.yieldedFrom.Load()-h.Log.Size(), 0)
+	return h.Store.MemTableBytes() + max(h.yieldedFrom.Load()-h.Log.Size(), 0)
 }
 
 // NoteRoom tells the host that its disk is not short.
-func (h *Host) NoteRoom() { h.writer.yieldedFrom.Store(0) }
+func (h *Host) NoteRoom() { h.yieldedFrom.Store(0) }

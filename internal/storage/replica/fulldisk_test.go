@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/logwriter"
 )
 
 // onLogWrites restarts a node, whose log then calls f before each write.
@@ -110,9 +111,9 @@ func TestADiskHangsOnlyIfItDoesNotAnswer(t *testing.T) {
 		for fault, hangs := range map[*atomic.Bool]bool{&full: false, &frozen: true} {
 			fault.Store(true)
 			answer := submit(leader, "k a")
-			time.Sleep(hangTime / 2)
+			time.Sleep(logwriter.HangTime / 2)
 			must.Equal(t, "it hangs at first", h.DiskHangs(), false)
-			time.Sleep(hangTime)
+			time.Sleep(logwriter.HangTime)
 			must.Equal(t, "it hangs", h.DiskHangs(), hangs)
 			fault.Store(false)
 			must.Do(<-answer)

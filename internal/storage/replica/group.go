@@ -291,8 +291,8 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		}
 		// A commit index alone is not worth a write: it goes with the next entries.
 		if mustSync || len(m.Responses) > 0 {
-			job := logJob{group: g, write: mustSync, hard: g.hard, entries: m.Entries, responses: m.Responses}
-			g.host.writer.unlogged.Add(wire.DataBytes(m.Entries))
+			job := logJob{Group: g, Write: mustSync, HardState: g.hard, Entries: m.Entries, Responses: m.Responses}
+			g.host.writer.Expect(wire.DataBytes(m.Entries))
 			g.stepper.appends = append(g.stepper.appends, job)
 		}
 	case raftpb.MsgStorageApply:
@@ -307,7 +307,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
-		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.stalled(g.stepper.now) || g.host.leaving.Load()
+		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.Stalled(g.stepper.now) || g.host.leaving.Load()
 		g.stepper.out.Add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(g.markSated(m)))
 	case raftpb.MsgHeartbeat:
 		k := wire.Plain

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -58,7 +59,7 @@ func withJointRig(t *testing.T, test func(*rig, *Replica)) {
 		r.start(2)
 		r.await("both learners", func() bool { return len(leader.CaughtUp()) == 3 })
 		d := leader.Descriptor()
-		r.check(leader.beginJoint(t.Context(), d, promotion(d.Replicas[1].ID), promotion(d.Replicas[2].ID)))
+		r.check(leader.beginJoint(t.Context(), d, confchange.Promotion(d.Replicas[1].ID), confchange.Promotion(d.Replicas[2].ID)))
 		r.check(propose(leader, "b 2"))
 		r.awaitValue(2, "b", "12")
 		r.awaitValue(3, "b", "12")

@@ -30,8 +30,10 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/logwriter"
 	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/retention"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -121,8 +123,8 @@ type Host struct {
 
 	steps           *workqueue.Queue[func()] // run by the Raft goroutine
 	raft            stepper                  // owned by the Raft goroutine
-	writer          logWriter
-	spill           spiller
+	writer          *logwriter.Writer[*group]
+	retention       *retention.Keeper
 	toApply         *workqueue.Shared[*Replica]
 	proposals       atomic.Uint64                      // the last proposal id
 	sendSlots       *snapshot.Slots                    // for snapshots of tables' ranges
@@ -144,6 +146,9 @@ type Host struct {
 	// disowned says that the host may have given up some keys without a flush, so a crash could bring back their records or their replica.
 	// Only damage leads to that: a split leaves every key with a replica, and a removal flushes.
 	disowned atomic.Bool
+
+	yieldedAt   time.Duration // when the log last tried to give room to a full disk; owned by the log's writer
+	yieldedFrom atomic.Int64  // its size before it did; zero once the disk has room again
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	arriving  sync.Map   // see [Host.isArriving]
@@ -170,18 +175,17 @@ func Start(cfg Config) (*Host, error) {
 		byID: map[base.RangeID]*Replica{},
 	}
 	var err error
-	if h.spill.Spill, err = raftlog.OpenSpill(cfg.Log); err != nil {
+	if h.retention, err = retention.Open(retentionHost{services{h}}, h.disk(), cfg.LogBytes, cfg.Logger); err != nil {
 		return nil, err
 	}
-	h.SetSpillBudget(h.SpilledBytes() + 2*cfg.LogBytes) // until someone has looked at the disk
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.proposals.Store(rand.Uint64()) // so that commands from before a restart match nothing
 	h.leaving.Store(cfg.Damaged)
 	h.raft.init(h)
-	h.writer.init(h)
+	h.writer = h.newLogWriter()
 
 	h.running.Go(h.raft.run)
-	h.running.Go(h.writer.run)
+	h.running.Go(h.writer.Run)
 	for range min(2*runtime.GOMAXPROCS(0), 16) {
 		h.running.Go(h.applyLoop)
 	}
@@ -189,7 +193,7 @@ func Start(cfg Config) (*Host, error) {
 		h.Close()
 		return nil, err
 	}
-	h.running.Go(h.upkeep)
+	h.running.Go(func() { h.retention.Run(h.ctx, saveEvery/10) })
 	return h, nil
 }
 
@@ -197,7 +201,7 @@ func Start(cfg Config) (*Host, error) {
 func (h *Host) Close() {
 	h.stop()
 	h.running.Wait()
-	h.spill.Close()
+	h.retention.Spill().Close()
 }
 
 func (h *Host) disk() record.Disk { return record.Disk{Log: h.Log, Store: h.Store} }

@@ -25,7 +25,7 @@ const (
 // hasRoomFor reports whether to take a message. To Raft, one that is not taken is lost, and the leader sends its entries again.
 func (g *group) hasRoomFor(m *raftpb.Message) bool {
 	return m.Type != raftpb.MsgApp || len(m.Entries) == 0 || g.rangeID == base.MetaRange ||
-		g.host.writer.unlogged.Load() < g.host.Memory.Bytes(mostUnloggedBytes) && !g.declines(m)
+		g.host.writer.Unlogged() < g.host.Memory.Bytes(mostUnloggedBytes) && !g.declines(m)
 }
 
 // applyShare returns how many bytes of committed entries a range may read at once. It reads no more until those are applied.

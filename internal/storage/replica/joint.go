@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 )
 
 // Every change of voters is a joint change, of two entries. After a simple one, a replica that had yet to apply it could share
@@ -50,18 +51,6 @@ func (r *Replica) partnerOf(learner base.Replica, d base.Descriptor, caughtUp []
 	return partner, found
 }
 
-func promotion(learner base.ReplicaID) raftpb.ConfChangeSingle {
-	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(learner)}
-}
-
-func demotion(voter base.ReplicaID) raftpb.ConfChangeSingle {
-	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(voter)}
-}
-
-func removal(voter base.ReplicaID) raftpb.ConfChangeSingle {
-	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(voter)}
-}
-
 func (r *Replica) beginJoint(ctx context.Context, d base.Descriptor, changes ...raftpb.ConfChangeSingle) error {
 	return r.proposeJoint(ctx, d, raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: changes})
 }
@@ -77,6 +66,6 @@ func (r *Replica) endJoint(ctx context.Context, d base.Descriptor) error {
 // proposeJoint adds the proposal's id to the context, since this kind of entry has no field for it.
 func (r *Replica) proposeJoint(ctx context.Context, d base.Descriptor, change raftpb.ConfChangeV2) error {
 	proposal := r.host.proposals.Add(1)
-	change.Context = binary.BigEndian.AppendUint64(changeContext(d, d.Observer), proposal)
+	change.Context = binary.BigEndian.AppendUint64(confchange.Context(d, d.Observer), proposal)
 	return r.proposeAs(ctx, proposal, change)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -17,12 +18,12 @@ func TestALeaverIsKeptUntilTheOthersKnowThatItHasLeft(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 4, 3, func(t *testing.T, r *rig) {
 				leader, leaver := r.leader("k", 1), r.host(3).Holding("k")
-				changes := []raftpb.ConfChangeSingle{removal(leaver.ID())}
+				changes := []raftpb.ConfChangeSingle{confchange.Removal(leaver.ID())}
 				if swap {
 					newcomer := base.NewReplicaID(base.FirstGeneration+1, 4)
 					r.check(leader.change(t.Context(), leader.Descriptor(), raftpb.ConfChangeAddLearnerNode, newcomer))
 					r.await("the copy", func() bool { return len(leader.CaughtUp()) == 4 })
-					changes = append(changes, promotion(newcomer))
+					changes = append(changes, confchange.Promotion(newcomer))
 				} else {
 					r.check(addVoter(leader, 4))
 				}

@@ -114,7 +114,7 @@ func (r *Replica) start(heir base.NodeID) {
 	h := r.host
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped || r.Observes() || h.writer.exclusively(func() { heir = r.alignLog(heir) }) != nil {
+	if r.stopped || r.Observes() || h.writer.Exclusively(func() { heir = r.alignLog(heir) }) != nil {
 		return
 	}
 	r.noteIfAlone()
@@ -179,7 +179,7 @@ func (r *Replica) alignLog(heir base.NodeID) base.NodeID {
 		hard = raftpb.HardState{Term: r.applied.Term}
 	}
 	hard.Commit = r.applied.Index
-	r.host.writer.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, Reset: &r.applied, HardState: hard}})
+	r.host.writer.Append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, Reset: &r.applied, HardState: hard}})
 	return heir
 }
 
@@ -251,12 +251,6 @@ func (h *Host) Remove(r *Replica) {
 	r.buffer.Delete(record.FoundingKey(r.rangeID))
 	r.erase()
 	h.dropLog(r.rangeID, r.id)
-}
-
-func (h *Host) dropLog(id base.RangeID, replica base.ReplicaID) {
-	_ = h.writer.exclusively(func() { // fails only when the host stops
-		h.writer.append([]raftlog.Write{{Range: id, Replica: replica, Drop: true}})
-	})
 }
 
 // halt takes a replica out of its group.

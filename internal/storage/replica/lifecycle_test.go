@@ -14,8 +14,8 @@ func TestARestartDropsTheLogOfARemovedReplica(t *testing.T) {
 		h := r.host(1)
 		removed := h.Replica(firstRange)
 		h.Remove(removed)
-		r.check(h.writer.exclusively(func() {
-			h.writer.append([]raftlog.Write{
+		r.check(h.writer.Exclusively(func() {
+			h.writer.Append([]raftlog.Write{
 				{Range: firstRange, Replica: removed.id, Reset: &record.Origin},  // as if the crash had come before the log was dropped
 				{Range: secondRange, Replica: removed.id, Reset: &record.Origin}, // as if it had come while a snapshot was installed
 			})

@@ -5,15 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -61,25 +60,25 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 		case !slices.Contains(caughtUp, member.ID):
 			err = wait.For(ctx, pollEvery)
 		case expelled != 0:
-			err = r.beginJoint(ctx, d, promotion(member.ID), removal(expelled))
+			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID), confchange.Removal(expelled))
 		case voters == 1 && r.host.Damaged, // the range needs the newcomer already, and that must be able to lead
 			voters == 1 && slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return m.Demoted }): // or its writes should be on two disks again
-			err = r.beginJoint(ctx, d, promotion(member.ID))
+			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID))
 		case voters == 1:
 			switch partner, found := r.partnerOf(member, d, caughtUp); {
 			case !found:
 				return nil
 			case slices.Contains(caughtUp, partner):
-				err = r.beginJoint(ctx, d, promotion(member.ID), promotion(partner))
+				err = r.beginJoint(ctx, d, confchange.Promotion(member.ID), confchange.Promotion(partner))
 			default: // it may never catch up, and other ranges wait for this move to end
 				return fmt.Errorf("the learner on node %d is behind", partner.Node())
 			}
 		case working > (voters+1)/2 && toLeave && !leaving.Learner: // in between, their zone would have two voters of four
-			err = r.beginJoint(ctx, d, promotion(member.ID), removal(leaving.ID))
+			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID), confchange.Removal(leaving.ID))
 		case working > (voters+1)/2:
-			err = r.beginJoint(ctx, d, promotion(member.ID))
+			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID))
 		case working > voters/2 && toLeave && !leaving.Learner && (!slices.Contains(caughtUp, leaving.ID) || waited >= changeTime && r.allAlive(d)):
-			err = r.beginJoint(ctx, d, promotion(member.ID), removal(leaving.ID))
+			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID), confchange.Removal(leaving.ID))
 		case waited < changeTime: // a voter that lags for a moment must not waste the copy
 			waited += pollEvery
 			err = wait.For(ctx, pollEvery)
@@ -140,11 +139,11 @@ func (r *Replica) takeVote(ctx context.Context, node base.NodeID, stays bool) er
 		case member.Learner:
 			err = r.change(ctx, d, raftpb.ConfChangeRemoveNode, member.ID)
 		case !stays:
-			err = r.beginJoint(ctx, d, removal(member.ID))
+			err = r.beginJoint(ctx, d, confchange.Removal(member.ID))
 		case voters < 2:
 			return errLastPair
 		default:
-			err = r.beginJoint(ctx, d, demotion(member.ID))
+			err = r.beginJoint(ctx, d, confchange.Demotion(member.ID))
 		}
 		if err != nil && !errors.Is(err, errChanged) {
 			return err
@@ -154,12 +153,7 @@ func (r *Replica) takeVote(ctx context.Context, node base.NodeID, stays bool) er
 
 // change adds or removes a learner, provided that the range is still as d describes it.
 func (r *Replica) change(ctx context.Context, d base.Descriptor, kind raftpb.ConfChangeType, id base.ReplicaID) error {
-	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: changeContext(d, d.Observer)})
-}
-
-// changeContext holds the generation that a change applies to (4 bytes), and the range's observer afterwards (4).
-func changeContext(d base.Descriptor, observer base.NodeID) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, d.Generation), uint32(observer))
+	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: confchange.Context(d, d.Observer)})
 }
 
 // propose proposes a change of one member.
@@ -199,7 +193,7 @@ func (r *Replica) appliedTerm() uint64 {
 // applyChange applies a change of members to the machine. It returns the change for Raft to make, or nil if that
 // has been overtaken, and a function that answers the proposer once Raft is ready for the next.
 func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, announce func()) {
-	decoded, proposal, err := decodeChange(e)
+	decoded, proposal, err := confchange.Decode(e)
 	if err != nil {
 		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
 	}
@@ -211,7 +205,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 		if len(decoded.Context) >= 8 { // release 0.1 wrote only the generation
 			d.Observer = base.NodeID(binary.BigEndian.Uint32(decoded.Context[4:]))
 		}
-		r.machine.SetMembers(membersAfter(d.Replicas, decoded), d.Observer)
+		r.machine.SetMembers(confchange.Apply(d.Replicas, decoded), d.Observer)
 		r.publish()
 		change, outcome = decoded, nil
 	}
@@ -225,135 +219,19 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 	}
 }
 
-func decodeChange(e *raftpb.Entry) (change raftpb.ConfChangeV2, proposal uint64, err error) {
-	if e.Type == raftpb.EntryConfChange {
-		var single raftpb.ConfChange
-		err = single.Unmarshal(e.Data)
-		return single.AsV2(), single.ID, err
-	}
-	if err = change.Unmarshal(e.Data); err != nil {
-		return change, 0, err
-	}
-	return change, binary.BigEndian.Uint64(change.Context[8:]), nil
-}
+const leaverAskTime = time.Second
 
-// membersAfter returns a new list. No change but the end of a joint one can come while that is under way.
-// Logs of disk formats up to 3 also change voters without one.
-func membersAfter(replicas []base.Replica, change raftpb.ConfChangeV2) []base.Replica {
-	replicas = slices.DeleteFunc(slices.Clone(replicas), func(m base.Replica) bool { return m.Leaving && !m.Demoted })
-	for i, m := range replicas {
-		replicas[i] = base.Replica{ID: m.ID, Learner: m.Learner || m.Demoted, Demoted: m.Demoted}
-	}
-	_, joint := change.EnterJoint()
-	for _, c := range change.Changes {
-		id, votes, learns := base.ReplicaID(c.NodeID), c.Type == raftpb.ConfChangeAddNode, c.Type == raftpb.ConfChangeAddLearnerNode
-		replicas = slices.DeleteFunc(replicas, func(m base.Replica) bool { return m.ID == id })
-		if joint {
-			replicas = append(replicas, base.Replica{ID: id, Joining: votes, Leaving: !votes, Demoted: learns})
-		} else if votes || learns {
-			replicas = append(replicas, base.Replica{ID: id, Learner: learns})
+// HaveReached reports whether a quorum of a range's members have applied a descriptor of it, or a later one.
+//
+// A member that has left must keep its replica until then. The others go by the old members until they hear that
+// the change is committed, so if they lost their leader first, they could elect no other without the leaver's vote.
+func (h *Host) HaveReached(d base.Descriptor) bool {
+	question := wire.Append(h.sender.NewFrame(nil), d.ID, wire.Tail, &raftpb.Message{Index: math.MaxUint64})
+	return d.HasQuorum(func(node base.NodeID) bool {
+		if node == h.Node || !h.Network.Alive(node) {
+			return false
 		}
-	}
-	return replicas
-}
-
-// recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
-// forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
-func (r *Replica) recordCommit(index uint64) {
-	w := &r.host.writer
-	_ = w.exclusively(func() { // fails only when the host stops
-		if hard := r.host.Log.Group(r.rangeID).HardState(); hard.Commit < index { // the replica may not have started
-			hard.Commit = index
-			w.append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, HardState: hard}})
-		}
-	})
-}
-
-// HandOver passes leadership to the replica on a node or, given zero, to the best one.
-func (r *Replica) HandOver(ctx context.Context, to base.NodeID) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*electionTicks*tick)
-	defer cancel()
-	for started := false; !started && r.Leads(); {
-		if err := r.withGroup(func(g *group) { started = g.leading && g.handOver(to) }); err != nil {
-			return err
-		}
-		if !started && wait.For(ctx, pollEvery) != nil {
-			return errors.New("no other replica is ready to lead")
-		}
-	}
-	for r.Leads() {
-		if err := wait.For(ctx, pollEvery); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (g *group) handOver(to base.NodeID) bool {
-	if g.raft.BasicStatus().LeadTransferee != raft.None {
-		return true
-	}
-	var best base.ReplicaID
-	var furthest uint64
-	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
-		if id != g.id && !p.IsLearner && g.ready[id] && (to == 0 || id.Node() == to) && p.Match > furthest {
-			best, furthest = id, p.Match
-		}
-	})
-	if g.wake(); best == 0 {
-		return false
-	}
-	g.proposeGathered()
-	g.raft.TransferLeader(uint64(best))
-	return true
-}
-
-// passToAnyVoter hands over even to a voter that would rather not lead. It is for a leader whose copy cannot be read whole:
-// another damaged node most likely has its bad block in another range. It runs on the Raft goroutine.
-func (r *Replica) passToAnyVoter() {
-	if g := r.group; g != nil && g.leading {
-		g.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { g.ready[id] = true })
-		g.handOver(0)
-	}
-}
-
-// Leave gives away every leadership, now and from now on.
-// It returns when the successors have been elected, or when ctx ends.
-func (h *Host) Leave(ctx context.Context) {
-	h.leaving.Store(true)
-	h.steps.Push(func() {
-		for _, g := range h.raft.groups {
-			g.declineToLead()
-		}
-	})
-	for handing := true; handing && wait.For(ctx, pollEvery) == nil; {
-		handing = false
-		err := h.inRaft(func() {
-			for _, g := range h.raft.groups {
-				if g.leading && g.hasLivePeer() {
-					g.handOver(0)
-					handing = true
-				} else if g.deposed != 0 && g.Leadership().Node == 0 {
-					handing = true // its successor may need its vote
-				}
-			}
-		})
-		if err != nil {
-			return
-		}
-	}
-}
-
-// declineToLead tells the leader now what the answer to its next heartbeat would. The planner is about to
-// find this node idle, and a handover that the follower ignores keeps the range from writing for an election's time.
-func (g *group) declineToLead() {
-	if status := g.raft.BasicStatus(); !g.leading && status.Lead != raft.None {
-		g.stepper.out.Add(g.rangeID, wire.Lagging, g.stamp(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term}))
-	}
-}
-
-func (g *group) hasLivePeer() bool {
-	return slices.ContainsFunc(g.Descriptor().Replicas, func(r base.Replica) bool {
-		return r.ID != g.id && !r.Learner && g.host.Network.Alive(r.ID.Node())
+		answers, _ := h.ask(node, question, leaverAskTime)
+		return len(answers) == 1 && answers[0].Index >= uint64(d.Generation)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -96,7 +97,7 @@ func TestALeaverThatLeadsDoesNotEndItsOwnJointChange(t *testing.T) {
 		newcomer := base.NewReplicaID(base.FirstGeneration+1, 4)
 		r.check(leader.change(t.Context(), leader.Descriptor(), raftpb.ConfChangeAddLearnerNode, newcomer))
 		r.await("the copy", func() bool { return len(leader.CaughtUp()) == 4 })
-		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(newcomer), removal(leader.ID())))
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), confchange.Promotion(newcomer), confchange.Removal(leader.ID())))
 		must.Equal(t, "whether it declines", errors.Is(leader.AddVoter(t.Context(), 4, 1), ErrNotLeader), true)
 		next := r.leader("k", 2, 3, 4)
 		r.check(propose(next, "k 1"))

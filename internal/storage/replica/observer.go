@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
@@ -94,7 +95,7 @@ func (r *Replica) SetObserver(ctx context.Context, node base.NodeID) error {
 			return nil
 		}
 		// Raft sees this change as the removal of a member that does not exist.
-		err := r.propose(ctx, raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, Context: changeContext(d, node)})
+		err := r.propose(ctx, raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, Context: confchange.Context(d, node)})
 		if err != nil && !errors.Is(err, errChanged) {
 			return err
 		}

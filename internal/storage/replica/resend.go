@@ -84,7 +84,7 @@ func (g *group) resendTo(to base.ReplicaID, sated bool) {
 		return
 	}
 	if g.longLog().IsSpilled(next) {
-		g.keepSpilling()
+		g.spilling.Prolong(g.host.now())
 	}
 	urgent := g.lacksMajorityWithout(to)
 	if sated && !urgent {
@@ -103,7 +103,7 @@ func (g *group) resendTo(to base.ReplicaID, sated bool) {
 // It could otherwise log gigabytes ahead of its store, and its log can drop none of those.
 func (g *group) markSated(m *raftpb.Message) *raftpb.Message {
 	answers := m.Type == raftpb.MsgAppResp || m.Type == raftpb.MsgHeartbeatResp
-	if answers && !g.leading && g.host.logIsLong() && uint64(g.log.BytesAfter(g.appliedIndex)) > g.stepper.applyShare() {
+	if answers && !g.leading && g.host.retention.IsLong() && uint64(g.log.BytesAfter(g.appliedIndex)) > g.stepper.applyShare() {
 		m.Commit = 1
 	}
 	return m

@@ -24,6 +24,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/logwriter"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -449,4 +450,11 @@ func (p port) Post(_ context.Context, to base.NodeID, body io.Reader) error {
 	defer p.mu.Unlock()
 	p.installed++
 	return nil
+}
+
+// stallLog keeps a log from any further write until a channel is closed.
+func stallLog(writer *logwriter.Writer[*group], until <-chan struct{}) {
+	stalled := make(chan struct{})
+	go func() { _ = writer.Exclusively(func() { close(stalled); <-until }) }() // fails only when the host stops
+	<-stalled
 }

@@ -75,10 +75,10 @@ func (r *rig) cutLog(id base.RangeID) {
 	h.Checkpoint()
 	rep := h.Replica(id)
 	r.check(rep.halt())
-	r.check(h.writer.exclusively(func() {
+	r.check(h.writer.Exclusively(func() {
 		hard := rep.log.HardState()
 		hard.Commit = rep.applied.Index
-		h.writer.append([]raftlog.Write{{Range: id, Replica: rep.id, Reset: &rep.applied, HardState: hard}})
+		h.writer.Append([]raftlog.Write{{Range: id, Replica: rep.id, Reset: &rep.applied, HardState: hard}})
 	}))
 }
 

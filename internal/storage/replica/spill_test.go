@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/retention"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -32,7 +33,7 @@ func withAbsence(t *testing.T, test func(*testing.T, *absence)) {
 		r.check(propose(left, "split m"))
 		r.outrun(r.leader("x", 1), "x")
 		r.outrun(left, "b")
-		time.Sleep(2 * spillLinger)
+		time.Sleep(2 * retention.SpillLinger)
 		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
 			if to == 3 && m.Type == raftpb.MsgApp {
 				a.resent += int(wire.DataBytes(m.Entries))
@@ -55,7 +56,7 @@ func (a *absence) ends(snapshots int) {
 		a.awaitValue(3, key, value(leader, key))
 		a.check(leader.AddVoter(a.t.Context(), 3, 0))
 	}
-	time.Sleep(spillLinger + time.Second)
+	time.Sleep(retention.SpillLinger + time.Second)
 	a.mu.Lock()
 	offered, resent := a.offered, a.resent
 	a.mu.Unlock()

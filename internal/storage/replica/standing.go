@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"maps"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -9,9 +12,8 @@ import (
 
 // Standing is how a range's members stand, as its leader sees them. It is empty on any other replica.
 type Standing struct {
-	CaughtUp    []base.ReplicaID // alive and confirmed, with nearly all of the log; the leader is one
-	Behind      []base.NodeID    // with a voter that is known to have much to get or to apply, or is not confirmed
-	Unconfirmed []base.NodeID    // with a member whose last message said so
+	CaughtUp []base.ReplicaID // alive and confirmed, with nearly all of the log; the leader is one
+	Behind   []base.NodeID    // with a voter that is known to have much to get or to apply, or is not confirmed
 }
 
 // CaughtUp returns, on a leader, the members that are alive, confirmed and close behind it, itself included.
@@ -25,7 +27,7 @@ func (h *Host) Standings(replicas []*Replica) []Standing {
 		for i, r := range replicas {
 			if r.group != nil && r.group.leading {
 				r.group.eachCaughtUp(func(id base.ReplicaID, _ tracker.Progress) { all[i].CaughtUp = append(all[i].CaughtUp, id) })
-				all[i].Behind, all[i].Unconfirmed = r.group.behind(), r.group.unconfirmed()
+				all[i].Behind = r.group.behind()
 			}
 		}
 		found <- all
@@ -53,15 +55,6 @@ func (g *group) saidUnconfirmed(id base.ReplicaID) bool {
 	return p != nil && p.run != 0 || id == g.id && !g.Confirmed()
 }
 
-func (g *group) unconfirmed() (nodes []base.NodeID) {
-	for _, member := range g.Descriptor().Replicas {
-		if g.saidUnconfirmed(member.ID) {
-			nodes = append(nodes, member.ID.Node())
-		}
-	}
-	return nodes
-}
-
 // behind gives a follower the benefit of the doubt while a new leader is finding its place.
 func (g *group) behind() (nodes []base.NodeID) {
 	g.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -79,4 +72,27 @@ func (g *group) behind() (nodes []base.NodeID) {
 		}
 	})
 	return nodes
+}
+
+// Needed lists the nodes that vote beside this one in a group with an unconfirmed voter, where a majority may not be a quorum.
+func (h *Host) Needed() []base.NodeID {
+	nodes := map[base.NodeID]bool{}
+	err := h.inRaft(func() {
+		for _, g := range h.raft.groups {
+			d := g.Descriptor()
+			if own, member := d.On(h.Node); !member || own.Learner ||
+				!slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return !m.Learner && g.saidUnconfirmed(m.ID) }) {
+				continue
+			}
+			for _, m := range d.Replicas {
+				if !m.Learner && m.ID != g.id {
+					nodes[m.ID.Node()] = true
+				}
+			}
+		}
+	})
+	if err != nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(nodes))
 }

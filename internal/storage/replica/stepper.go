@@ -123,7 +123,7 @@ func (s *stepper) round(withTick bool) {
 	s.holders.endRound(s.now)
 	s.host.toApply.Check()
 	if len(s.appends) > 0 {
-		s.host.writer.jobs.Push(s.appends...)
+		s.host.writer.Submit(s.appends...)
 		clear(s.appends)
 		s.appends = s.appends[:0]
 	}
@@ -134,7 +134,7 @@ func (s *stepper) tick() {
 	if s.ticks++; s.ticks%electionTicks == 0 {
 		maps.DeleteFunc(s.early, func(id base.RangeID, _ wire.Message) bool { return !s.host.isArriving(id) })
 	}
-	stalled := s.host.writer.stalled(s.now)
+	stalled := s.host.writer.Stalled(s.now)
 	for _, g := range s.groups {
 		g.tick(stalled || g.sitsOut())
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 )
 
 // storage is a replica's [raft.Storage].
@@ -24,24 +25,7 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	// a leader, because it sends no snapshot until then, and the range may need one to elect a leader.
 	last, _ := s.LastIndex()
 	hard.Commit = max(hard.Commit, s.start.Index, min(s.replica.releasedAt, last))
-	var conf raftpb.ConfState
-	d := s.replica.Descriptor()
-	for _, r := range d.Replicas {
-		id := uint64(r.ID)
-		if r.Learner {
-			conf.Learners = append(conf.Learners, id)
-			continue
-		}
-		if !r.Leaving {
-			conf.Voters = append(conf.Voters, id)
-		} else if r.Demoted {
-			conf.LearnersNext = append(conf.LearnersNext, id)
-		}
-		if !r.Joining && d.IsJoint() {
-			conf.VotersOutgoing = append(conf.VotersOutgoing, id)
-		}
-	}
-	return hard, conf, nil
+	return hard, confchange.State(s.replica.Descriptor()), nil
 }
 
 func (s storage) FirstIndex() (uint64, error)       { return s.replica.longLog().FirstIndex() }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -68,7 +69,7 @@ func TestAGroupOfFiveDemotesTwoSilentVoters(t *testing.T) {
 func TestALeaderEndsADemotionThatARestartBrokeOff(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader, third := r.leader("k", 1), base.NewReplicaID(base.FirstGeneration, 3)
-		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), demotion(third)))
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), confchange.Demotion(third)))
 		r.host(1).Checkpoint()
 		r.reboot(1, 2, 3)
 		r.await("the end of the change", func() bool {
@@ -127,7 +128,7 @@ func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
 		leader := r.leader("k", 1)
 		r.start(3)
 		r.await("node 3", func() bool { return len(leader.CaughtUp()) == 3 })
-		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), promotion(base.NewReplicaID(base.FirstGeneration, 3))))
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), confchange.Promotion(base.NewReplicaID(base.FirstGeneration, 3))))
 		time.Sleep(tick)
 		r.crash(1)
 		r.servesNothing(2, 3)
@@ -150,7 +151,7 @@ func TestAnExpelledPartnerThatReturnsIsNotSaidToHaveLostEntries(t *testing.T) {
 			return len(line), nil
 		}), nil))
 		r.crash(2)
-		_ = leader.beginJoint(t.Context(), leader.Descriptor(), promotion(base.NewReplicaID(base.FirstGeneration, 3))) // it cannot commit yet
+		_ = leader.beginJoint(t.Context(), leader.Descriptor(), confchange.Promotion(base.NewReplicaID(base.FirstGeneration, 3))) // it cannot commit yet
 		r.expel(2, 1, 3)
 		r.await("a write", func() bool { return propose(r.leader("k", 1), "k 2") == nil })
 		r.start(2)

@@ -66,7 +66,7 @@ func (r *rig) servesNothing(ids ...base.NodeID) {
 // waits describes what a node's ranges wait for.
 func (r *rig) waits(id base.NodeID) string {
 	var all []string
-	for _, w := range r.host(id).Waits() {
+	for _, w := range r.host(id).waits() {
 		all = append(all, fmt.Sprintf("range %d: unconfirmed %v, for %v, vouching %t", w.Descriptor.ID, slices.Sorted(slices.Values(w.Unconfirmed)), w.For, w.Vouching))
 	}
 	return strings.Join(all, "; ")
@@ -213,7 +213,15 @@ func TestAReplicaIsNotConfirmedUntilItHasCaughtUp(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		r.check(propose(leader, "k 1"))
 		must.Equal(t, "whether it is confirmed", r.host(2).Holding("k").Confirmed(), false)
-		must.Equal(t, "the unconfirmed nodes", fmt.Sprint(r.host(1).Standings([]*Replica{leader})[0].Unconfirmed), "[2]")
+		var unconfirmed []base.NodeID
+		r.check(leader.withGroup(func(g *group) {
+			for _, member := range g.Descriptor().Replicas {
+				if g.saidUnconfirmed(member.ID) {
+					unconfirmed = append(unconfirmed, member.ID.Node())
+				}
+			}
+		}))
+		must.Equal(t, "the unconfirmed nodes", unconfirmed, []base.NodeID{2})
 		r.heal()
 		r.awaitConfirmed(2)
 	})

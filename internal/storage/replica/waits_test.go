@@ -5,22 +5,19 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
 )
 
-// heardTime outlasts the pause between a voter's tries to be elected, each of which the others hear.
-const heardTime = 4 * electionTicks * tick
-
-// Wait is a range that has no leader and cannot elect one, as one of its voters sees it.
-type Wait struct {
+// waitingRange is a range that has no leader and cannot elect one, as one of its voters sees it.
+type waitingRange struct {
 	Descriptor  base.Descriptor
 	Unconfirmed []base.NodeID // the voters that answer, and are not confirmed
 	For         []base.NodeID // the voters that do not answer
 	Vouching    bool          // the wait would end if the unconfirmed ones were vouched for
 }
 
-// Waits returns the ranges here that are waiting for some node. It needs no leader. A range that has just lost its leader may be among them for a second.
-func (h *Host) Waits() []Wait {
-	found := make(chan []Wait, 1)
+// waits returns the ranges here that are waiting for some node. It needs no leader. A range that has just lost its leader may be among them for a second.
+func (h *Host) waits() []waitingRange {
+	found := make(chan []waitingRange, 1)
 	h.steps.Push(func() {
-		var waits []Wait
+		var waits []waitingRange
 		for _, g := range h.raft.groups {
 			if w, waiting := g.wait(); waiting {
 				waits = append(waits, w)
@@ -36,7 +33,7 @@ func (h *Host) Waits() []Wait {
 	}
 }
 
-func (g *group) wait() (w Wait, waiting bool) {
+func (g *group) wait() (w waitingRange, waiting bool) {
 	w.Descriptor = g.Descriptor()
 	if self, member := w.Descriptor.On(g.host.Node); !member || self.Learner || g.Leadership().Node != 0 || g.isQuorum(g.heardWithin(heardTime)) {
 		return w, false

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/logwriter"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+)
+
+type logJob = logwriter.Job[*group]
+
+func (h *Host) newLogWriter() *logwriter.Writer[*group] {
+	out := wire.NewOutbox(h.sender, h.Network)
+	return logwriter.New(h.ctx, logwriter.Config[*group]{
+		Log: h.Log, Now: h.now, Logger: h.Logger, Fail: h.Fail, Synced: h.Synced, StoreFull: h.Store.Full, YieldRoom: h.yieldRoom, Grown: h.retention.NoteGrowth,
+		Respond: func(jobs []logJob) { h.respond(&out, jobs) },
+	})
+}
+
+// DiskHangs reports whether a write to the log has had no answer for a long time. A full disk does answer.
+func (h *Host) DiskHangs() bool { return h.writer.Hangs() }
+
+// respond sends what was waiting for the jobs to be durable.
+func (h *Host) respond(out *wire.Outbox, jobs []logJob) {
+	type localResponses struct {
+		group    *group
+		messages []raftpb.Message
+	}
+	h.raft.plug.Hold()
+	defer h.raft.plug.Release()
+	local := make([]localResponses, len(jobs))
+	for i, job := range jobs {
+		local[i] = localResponses{job.Group, job.Responses}
+		for j := range job.Responses {
+			if m := &job.Responses[j]; m.To != uint64(job.Group.id) {
+				out.Add(job.Group.rangeID, wire.Plain, m)
+			}
+		}
+	}
+	out.Flush()
+	h.steps.Push(func() {
+		for _, l := range local {
+			for i := range l.messages {
+				if l.messages[i].To == uint64(l.group.id) {
+					l.group.step(l.messages[i])
+				}
+			}
+		}
+	})
+}
+
+// ScrubLog checks all of the log as it is on the disk. It calls pace before each read.
+func (h *Host) ScrubLog(pace func(bytes int) error) error {
+	found := make(chan []raftlog.Extent, 1)
+	if err := h.writer.Exclusively(func() { found <- h.Log.Extents() }); err != nil {
+		return err
+	}
+	for _, e := range <-found {
+		if err := h.Log.Scrub(e, pace); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) dropLog(id base.RangeID, replica base.ReplicaID) {
+	_ = h.writer.Exclusively(func() { // fails only when the host stops
+		h.writer.Append([]raftlog.Write{{Range: id, Replica: replica, Drop: true}})
+	})
+}
+
+// recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
+// forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
+func (r *Replica) recordCommit(index uint64) {
+	w := r.host.writer
+	_ = w.Exclusively(func() { // fails only when the host stops
+		if hard := r.host.Log.Group(r.rangeID).HardState(); hard.Commit < index { // the replica may not have started
+			hard.Commit = index
+			w.Append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, HardState: hard}})
+		}
+	})
+}

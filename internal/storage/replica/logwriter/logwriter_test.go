@@ -1,0 +1,56 @@
+package logwriter
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/replicatest"
+)
+
+type follower struct{}
+
+func (follower) ID() base.ReplicaID          { return replicatest.Pair().Replicas[1].ID }
+func (follower) Descriptor() base.Descriptor { return replicatest.Pair() }
+
+func appending(index uint64) Job[follower] {
+	return Job[follower]{Write: true, HardState: raftpb.HardState{Term: 1}, Entries: []raftpb.Entry{{Index: index, Term: 1}}}
+}
+
+// notingWriter notes, at each response, the number of its jobs and the end of the log.
+func notingWriter(ctx context.Context, t *testing.T) (*Writer[follower], *[][2]int) {
+	log, id, responses := replicatest.Log(t), replicatest.Pair().ID, new([][2]int)
+	must.Do(log.Append([]raftlog.Write{{Range: id, Replica: follower{}.ID(), Reset: &record.Origin}}, true))
+	return New(ctx, Config[follower]{
+		Log: log, Now: func() time.Duration { return time.Second }, Grown: func() {},
+		Respond: func(jobs []Job[follower]) {
+			*responses = append(*responses, [2]int{len(jobs), int(must.Get(log.Group(id).LastIndex()))})
+		},
+	}), responses
+}
+
+func TestJobsShareAWriteUpToOneThatNeedsTheLogToItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, responses := notingWriter(t.Context(), t)
+		w.Submit(appending(2), appending(3), Job[follower]{alone: func() {}}, appending(4))
+		go w.Run()
+		must.Do(w.Exclusively(func() {}))
+		must.Equal(t, "the responses", *responses, [][2]int{{2, 3}, {1, 4}})
+	})
+}
+
+func TestAHostThatStopsAcknowledgesNoEntryThatItHasNotWritten(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	w, responses := notingWriter(ctx, t)
+	stop()
+	w.runSome([]Job[follower]{appending(2)})
+	w.runSome([]Job[follower]{{}}) // it answers a repeat of the append, and so has nothing to write
+	must.Equal(t, "the acknowledgements", len(*responses), 0)
+}
