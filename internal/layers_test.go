@@ -5,6 +5,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 const prefix = "github.com/quarrytide/tidemark/internal/"
@@ -62,7 +65,9 @@ func expand(name string) (packages []string) {
 	}
 	paths, _ := filepath.Glob(name + "/*.go")
 	for _, path := range paths {
-		packages = append(packages, filepath.Dir(path))
+		if pkg := filepath.Dir(path); !helpsTests(pkg) {
+			packages = append(packages, pkg)
+		}
 	}
 	return slices.Compact(packages)
 }
@@ -143,4 +148,54 @@ func impurity(node ast.Node) string {
 		}
 	}
 	return ""
+}
+
+// helpsTests reports whether only tests may import a package.
+func helpsTests(pkg string) bool {
+	return strings.HasSuffix(pkg, "test") && !strings.HasPrefix(pkg, "rigs/")
+}
+
+// packagesUnder lists the packages in and below a folder, but for those that only help tests.
+func packagesUnder(root string) (all []string) {
+	must.Do(filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if pkg := filepath.Dir(path); strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") && !strings.Contains(pkg, "testdata") && !helpsTests(pkg) && !slices.Contains(all, pkg) {
+			all = append(all, pkg)
+		}
+		return err
+	}))
+	return all
+}
+
+func TestEveryPackageHasALayer(t *testing.T) {
+	all := layers(t)
+	for _, pkg := range packagesUnder(".") {
+		if !slices.ContainsFunc(all, func(l layer) bool { return slices.Contains(l.packages, pkg) }) {
+			t.Errorf("%s is not in the table of layers in docs/architecture.md", pkg)
+		}
+	}
+}
+
+func TestTheFoldersImportsRunOneWay(t *testing.T) {
+	stated := regexp.MustCompile("in this order: `(.*)`\\.").FindSubmatch(must.Get(os.ReadFile("../docs/architecture.md")))
+	if stated == nil {
+		t.Fatal("the order of the folders was not found")
+	}
+	rank := func(pkg string) int {
+		folder, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(pkg, "../"), "internal/"), "/")
+		i := slices.Index(strings.Split(string(stated[1]), "`, `"), folder)
+		if i < 0 {
+			t.Fatalf("the order lacks the folder %s", folder)
+		}
+		return i
+	}
+	for _, pkg := range slices.Concat(packagesUnder("."), packagesUnder("../client"), packagesUnder("../cmd")) {
+		eachFile(t, pkg, func(path string, _ *ast.File, imports []string) {
+			for _, imported := range imports {
+				name, ours := strings.CutPrefix(imported, strings.TrimSuffix(prefix, "internal/"))
+				if ours && (rank(name) > rank(pkg) || helpsTests(strings.TrimPrefix(name, "internal/"))) {
+					t.Errorf("%s imports %s, which is in a later folder or only for tests", path, name)
+				}
+			}
+		})
+	}
 }
