@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/where"
+	"github.com/spf13/cobra"
 )
 
 func newExportsCommand() *cobra.Command {
@@ -123,7 +123,7 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		lines = append(lines, []string{"Since", e.Since})
 	}
 	for _, c := range e.Where {
-		lines = append(lines, []string{"Where", describeCondition(c)})
+		lines = append(lines, []string{"Where", where.Describe(c)})
 	}
 	if e.Checksum != "" {
 		lines = append(lines, [][]string{{"Rows", count(e.Rows)}, {"Bytes", count(e.Bytes)}, {"Checksum", e.Checksum}, {"Held", size(e.HeldBytes)}, {"URL", e.URL}}...)

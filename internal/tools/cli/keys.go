@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/where"
+	"github.com/spf13/cobra"
 )
 
 func newKeysCommand() *cobra.Command {
@@ -144,7 +144,7 @@ func describeGrant(g client.Grant) string {
 		parts = append(parts, strings.Join(g.Columns, ","))
 	}
 	for _, c := range g.Where {
-		parts = append(parts, describeCondition(c))
+		parts = append(parts, where.Describe(c))
 	}
 	if len(parts) == 0 {
 		return g.Table

@@ -8,13 +8,13 @@ import (
 	"os"
 	"strings"
 
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/backup"
+	"github.com/quarrytide/tidemark/internal/tools/cli/where"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/tools/backup"
-	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 const bySignature evidence = "signature"
@@ -69,7 +69,7 @@ func describeSigned(m client.Manifest, shard client.Shard) string {
 	}
 	var conditions []string
 	for _, c := range m.Where {
-		conditions = append(conditions, describeCondition(c))
+		conditions = append(conditions, where.Describe(c))
 	}
 	if conditions != nil {
 		text += ", where " + strings.Join(conditions, " and ")

@@ -1,4 +1,4 @@
-package cli
+package where
 
 import (
 	"fmt"
@@ -50,7 +50,7 @@ func TestConditionsAreReadAsPeopleTypeThem(t *testing.T) {
 		`nope=1`:                          `unknown column "nope"`,
 		`kind is null and paid on<"2027"`: `unknown column`,
 	} {
-		c, err := parseCondition(table, text)
+		c, err := Parse(table, text)
 		got := fmt.Sprintf("%s|%s|%s", c.Column, c.Op, c.Value)
 		if err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %s, %v; want %s", text, got, err, want)

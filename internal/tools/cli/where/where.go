@@ -1,64 +1,15 @@
-package cli
+// Package where reads and writes the conditions of a slice as people type them, such as "bank=7" or "kind in card,wire".
+package where
 
 import (
-	"context"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
-
-// sliceFlags choose some of a table's columns and rows.
-type sliceFlags struct {
-	columns []string
-	where   []string
-}
-
-func (f *sliceFlags) addSliceFlags(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&f.columns, "columns", nil, "only these `columns`, which must include the key's")
-	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only rows that meet this `condition`, such as 'bank=7', 'amount>=100', 'kind in card,wire' or 'memo is null'; it may be repeated")
-}
-
-// check refuses what is wrong for any table. An unset variable must not mean all columns, or all rows.
-func (f *sliceFlags) check(cmd *cobra.Command) error {
-	if cmd.Flags().Changed("columns") && len(f.columns) == 0 {
-		return usageErrorf("--columns is empty")
-	}
-	for _, text := range f.where {
-		if _, _, _, err := splitCondition(text); err != nil {
-			return usageErrorf("--where %.200q: %v", text, err)
-		}
-	}
-	return nil
-}
-
-// conditions asks for a table's definition, since the type of a column says how its values are written in JSON.
-func (f *sliceFlags) conditions(ctx context.Context, c *client.Client, name string) (where []client.Condition, _ error) {
-	if len(f.where) == 0 {
-		return nil, nil
-	}
-	def, err := c.Table(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	table, err := schema.Compile(def)
-	if err != nil {
-		return nil, err
-	}
-	for _, text := range f.where {
-		condition, err := parseCondition(table, text)
-		if err != nil {
-			return nil, fmt.Errorf("--where %.200q: %w", text, err)
-		}
-		where = append(where, condition)
-	}
-	return where, nil
-}
 
 const quoted = `'(?:[^']|'')*'|"(?:[^"]|"")*"`
 
@@ -101,7 +52,14 @@ func unquote(text string) string {
 	return strings.ReplaceAll(text[1:len(text)-1], text[:1]+text[:1], text[:1])
 }
 
-func parseCondition(table *schema.Table, text string) (client.Condition, error) {
+// Check refuses a condition that is wrong for any table.
+func Check(text string) error {
+	_, _, _, err := splitCondition(text)
+	return err
+}
+
+// Parse reads a condition on one of a table's columns.
+func Parse(table *schema.Table, text string) (client.Condition, error) {
 	column, op, typed, err := splitCondition(text)
 	if err != nil {
 		return client.Condition{}, err
@@ -130,6 +88,7 @@ func parseCondition(table *schema.Table, text string) (client.Condition, error) 
 	return condition, nil
 }
 
-func describeCondition(c client.Condition) string {
+// Describe writes a condition for people to read.
+func Describe(c client.Condition) string {
 	return strings.TrimSpace(fmt.Sprintf("%s %s %s", c.Column, c.Op, c.Value))
 }
