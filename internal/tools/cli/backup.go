@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/backup"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/spf13/cobra"
 )
 
 // backupRetryFor outlasts a restart of the whole cluster.
@@ -33,13 +33,13 @@ func addBackupFlags(cmd *cobra.Command, leaseUsage string) *backupFlags {
 
 // run does a job under a progress bar.
 func (f *backupFlags) run(cmd *cobra.Command, dir string, do func(backup.Job) error) (err error) {
-	bar := newProgressBar(cmd.ErrOrStderr())
-	defer bar.close()
-	job := backup.Job{Dir: dir, Shard: f.shard, Notify: bar.println, Progress: bar.set}
+	bar := display.NewBar(cmd.ErrOrStderr())
+	defer bar.Close()
+	job := backup.Job{Dir: dir, Shard: f.shard, Notify: bar.Println, Progress: bar.Set}
 	if job.LeaseSeconds, err = optionalSeconds(cmd, "lease", f.lease); err != nil {
 		return err
 	}
-	f.onRetry = bar.waiting
+	f.onRetry = bar.Waiting
 	if job.Client, err = f.connect(); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func describeBackup(s backup.Summary) string {
 		return "a cluster without tables"
 	}
 	return fmt.Sprintf("%s as of %s: %s rows, %s in %s of files",
-		english.Plural(len(s.Tables), "table", ""), wallTime(s.SnapshotTime), count(s.Rows), size(s.Bytes), size(s.FileBytes))
+		english.Plural(len(s.Tables), "table", ""), display.WallTime(s.SnapshotTime), display.Count(s.Rows), display.Size(s.Bytes), display.Size(s.FileBytes))
 }
 
 func newBackupCommand() *cobra.Command {

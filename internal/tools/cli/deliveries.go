@@ -3,9 +3,9 @@ package cli
 import (
 	"cmp"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/spf13/cobra"
 )
 
 func newDeliveriesCommand() *cobra.Command {
@@ -47,7 +47,7 @@ func deliveryRow(d client.Delivery) []string {
 	}
 	rows, bytes, verified := "-", "-", "no"
 	if d.Rows != nil && d.Bytes != nil {
-		rows, bytes = count(*d.Rows), size(*d.Bytes)
+		rows, bytes = display.Count(*d.Rows), display.Size(*d.Bytes)
 	}
 	if d.Verified {
 		verified = "yes"
@@ -57,7 +57,7 @@ func deliveryRow(d client.Delivery) []string {
 		instant += " since " + d.Since
 	}
 	return []string{
-		wallTime(d.CreatedAt), d.Owner, describeGrant(taken), instant, rows, bytes, size(d.SentBytes), verified,
+		display.WallTime(d.CreatedAt), d.Owner, describeGrant(taken), instant, rows, bytes, display.Size(d.SentBytes), verified,
 		exportState(client.Export{State: d.State, Reason: d.Reason}), d.Export,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/cli/where"
 	"github.com/spf13/cobra"
 )
@@ -25,14 +26,14 @@ func newExportsCommand() *cobra.Command {
 		}
 		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT", "LIMITED BY"}
 		return printList(cmd, flags, "exports", exports, header, func(e client.Export) []string {
-			row := []string{e.ID, e.Table, e.Format, e.Owner, exportState(e), size(e.Bytes)}
+			row := []string{e.ID, e.Table, e.Format, e.Owner, exportState(e), display.Size(e.Bytes)}
 			if e.Checksum == "" {
 				row[len(row)-1] = "-"
 			}
 			if e.State != "active" {
 				return append(row, "-", "-", "-", "-", "-")
 			}
-			return append(row, size(e.SentBytes), size(e.BytesPerSecond)+"/s", size(e.HeldBytes), wholeSeconds(e.LeaseLeftSeconds), cmp.Or(e.LimitedBy, "-"))
+			return append(row, display.Size(e.SentBytes), display.Size(e.BytesPerSecond)+"/s", display.Size(e.HeldBytes), display.Seconds(e.LeaseLeftSeconds), cmp.Or(e.LimitedBy, "-"))
 		})
 	})
 
@@ -87,9 +88,9 @@ func newExportsCommand() *cobra.Command {
 
 // awaitExport shows an export's progress while it is preparing.
 func awaitExport(cmd *cobra.Command, c *client.Client, export client.Export) (client.Export, error) {
-	bar := newProgressBar(cmd.ErrOrStderr())
-	defer bar.close()
-	export, err := c.AwaitExport(cmd.Context(), export, bar.preparing)
+	bar := display.NewBar(cmd.ErrOrStderr())
+	defer bar.Close()
+	export, err := c.AwaitExport(cmd.Context(), export, bar.Preparing)
 	if err != nil {
 		return export, fmt.Errorf("while export %s was preparing: %w", export.ID, err)
 	}
@@ -116,8 +117,8 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Format", e.Format},
 		{"State", exportState(e)},
 		{"Snapshot", e.SnapshotTS.String()},
-		{"Taken", wallTime(e.SnapshotTime)},
-		{"Expires", wallTime(e.ExpiresAt)},
+		{"Taken", display.WallTime(e.SnapshotTime)},
+		{"Expires", display.WallTime(e.ExpiresAt)},
 	}
 	if e.Since != "" {
 		lines = append(lines, []string{"Since", e.Since})
@@ -126,7 +127,7 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		lines = append(lines, []string{"Where", where.Describe(c)})
 	}
 	if e.Checksum != "" {
-		lines = append(lines, [][]string{{"Rows", count(e.Rows)}, {"Bytes", count(e.Bytes)}, {"Checksum", e.Checksum}, {"Held", size(e.HeldBytes)}, {"URL", e.URL}}...)
+		lines = append(lines, [][]string{{"Rows", display.Count(e.Rows)}, {"Bytes", display.Count(e.Bytes)}, {"Checksum", e.Checksum}, {"Held", display.Size(e.HeldBytes)}, {"URL", e.URL}}...)
 	}
 	if s3 := e.S3; s3 != nil {
 		lines = append(lines, [][]string{

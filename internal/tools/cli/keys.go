@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/cli/where"
 	"github.com/spf13/cobra"
 )
@@ -26,7 +27,7 @@ func newKeysCommand() *cobra.Command {
 			return err
 		}
 		return printList(cmd, flags, "keys", keys, []string{"NAME", "ROLE", "TABLES", "MAX EXPORTS", "MAX LEASE", "EXPIRES"}, func(k client.Key) []string {
-			row := []string{k.Name, k.Role, "-", "-", "-", wallTime(k.ExpiresAt)}
+			row := []string{k.Name, k.Role, "-", "-", "-", display.WallTime(k.ExpiresAt)}
 			if k.Expired {
 				row[5] += " (expired)"
 			}
@@ -42,7 +43,7 @@ func newKeysCommand() *cobra.Command {
 				row[3] = strconv.Itoa(k.MaxExports)
 			}
 			if k.MaxLeaseSeconds != nil {
-				row[4] = wholeSeconds(*k.MaxLeaseSeconds)
+				row[4] = display.Seconds(*k.MaxLeaseSeconds)
 			}
 			return row
 		})

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"github.com/spf13/cobra"
-
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/load"
+	"github.com/spf13/cobra"
 )
 
 func printLoadJSON(w io.Writer, report load.Report, failure error, took time.Duration) error {
@@ -65,26 +65,26 @@ type loadProgress struct {
 }
 
 func newLoadProgress(w io.Writer) *loadProgress {
-	if _, ok := terminalOf(w); !ok {
+	if _, ok := display.TerminalOf(w); !ok {
 		w = io.Discard
 	}
 	return &loadProgress{terminal: w, shown: time.Now()}
 }
 
 func (p *loadProgress) show(now load.Progress) {
-	if time.Since(p.shown) < redrawEvery {
+	if time.Since(p.shown) < display.RedrawEvery {
 		return
 	}
 	p.shown = time.Now()
 	p.clear()
 	switch {
 	case now.Checking:
-		fmt.Fprintf(p.terminal, "Checked %s rows", count(now.Rows))
+		fmt.Fprintf(p.terminal, "Checked %s rows", display.Count(now.Rows))
 	case now.Total > 0:
-		fmt.Fprintf(p.terminal, "Loaded %s of %s rows (%d%%)", count(now.Rows), count(now.Total), 100*now.Rows/now.Total)
+		fmt.Fprintf(p.terminal, "Loaded %s of %s rows (%d%%)", display.Count(now.Rows), display.Count(now.Total), 100*now.Rows/now.Total)
 	default:
-		fmt.Fprintf(p.terminal, "Loaded %s rows", count(now.Rows))
+		fmt.Fprintf(p.terminal, "Loaded %s rows", display.Count(now.Rows))
 	}
 }
 
-func (p *loadProgress) clear() { fmt.Fprint(p.terminal, clearLine) }
+func (p *loadProgress) clear() { fmt.Fprint(p.terminal, display.ClearLine) }

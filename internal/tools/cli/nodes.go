@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/system/wait"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/spf13/cobra"
 )
 
 const (
@@ -54,7 +54,7 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 			state += ", oracle"
 		}
 		if n.CordonLeftSeconds > 0 {
-			state += fmt.Sprint(", cordoned for ", wholeSeconds(n.CordonLeftSeconds))
+			state += fmt.Sprint(", cordoned for ", display.Seconds(n.CordonLeftSeconds))
 		} else if n.Yielding != "" {
 			state += ", " + n.Yielding
 		}
@@ -65,7 +65,7 @@ func printNodes(cmd *cobra.Command, flags *clientFlags, nodes []client.Node) err
 		if n.State == "down" {
 			row = append(row, "-", "-", "-", "-", "-", "-")
 		} else {
-			row = append(row, size(n.DiskBytes), size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), size(n.ExportBytesPerSecond)+"/s")
+			row = append(row, display.Size(n.DiskBytes), display.Size(n.DiskFreeBytes), fmt.Sprintf("%.1f ms", n.ReadP99Millis), display.Size(n.ExportBytesPerSecond)+"/s")
 			row = append(row, fmt.Sprintf("%.1f ms", n.SyncP99Millis), describeLag(n))
 		}
 		if zoned {

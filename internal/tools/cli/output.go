@@ -8,10 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 	"unicode"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 )
 
@@ -61,20 +59,4 @@ func printDone(cmd *cobra.Command, flags *clientFlags, v any, format string, arg
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...)
 	return nil
-}
-
-func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
-
-func count(n int64) string { return humanize.Comma(n) }
-
-func wholeSeconds(seconds float64) string {
-	return time.Duration(max(seconds, 0) * float64(time.Second)).Round(time.Second).String()
-}
-
-// wallTime writes a time of day, or a dash for one that is not known.
-func wallTime(t time.Time) string {
-	if t.IsZero() {
-		return "-"
-	}
-	return t.Format(time.RFC3339)
 }

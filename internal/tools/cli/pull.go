@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
+	"github.com/spf13/cobra"
 )
 
 const (
@@ -119,13 +119,13 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
-	bar := newProgressBar(cmd.ErrOrStderr())
-	defer bar.close()
+	bar := display.NewBar(cmd.ErrOrStderr())
+	defer bar.Close()
 	if ending := strings.ToLower(filepath.Ext(p.output)); slices.Contains(foreignEndings, ending) {
-		bar.println(fmt.Sprintf("Note: %s will not be a %s file. Pull writes .ndjson and .csv, either with .zst, and .parquet.", p.output, ending))
+		bar.Println(fmt.Sprintf("Note: %s will not be a %s file. Pull writes .ndjson and .csv, either with .zst, and .parquet.", p.output, ending))
 	}
-	job.Notify, job.Progress, job.Preparing = bar.println, bar.set, bar.preparing
-	p.onRetry = bar.waiting
+	job.Notify, job.Progress, job.Preparing = bar.Println, bar.Set, bar.Preparing
+	p.onRetry = bar.Waiting
 	if job.Client, err = p.connect(); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	} else {
 		result, err = to.receive(cmd.Context(), job, cmd.OutOrStdout())
 	}
-	bar.close()
+	bar.Close()
 	if err != nil {
 		return pullError{err}
 	}
@@ -159,9 +159,9 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 		}
 		return nil
 	}
-	if bar.terminal {
-		bar.println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified, in %s",
-			result.Table, count(result.Rows), size(result.Bytes), result.SnapshotTS, took.Round(100*time.Millisecond)))
+	if bar.OnTerminal() {
+		bar.Println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified, in %s",
+			result.Table, display.Count(result.Rows), display.Size(result.Bytes), result.SnapshotTS, took.Round(100*time.Millisecond)))
 	}
 	return nil
 }

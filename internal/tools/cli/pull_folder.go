@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
+	"github.com/spf13/cobra"
 )
 
 // tableArgs requires the names of one or more tables.
@@ -30,9 +30,9 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 	if err != nil {
 		return err
 	}
-	bar := newProgressBar(cmd.ErrOrStderr())
-	defer bar.close()
-	model.Notify, p.onRetry = bar.println, bar.waiting
+	bar := display.NewBar(cmd.ErrOrStderr())
+	defer bar.Close()
+	model.Notify, p.onRetry = bar.Println, bar.Waiting
 	if model.Client, err = p.connect(); err != nil {
 		return err
 	}
@@ -42,8 +42,8 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 		job := model
 		job.Request.Table = table
 		job.Where = func(ctx context.Context) ([]client.Condition, error) { return p.conditions(ctx, job.Client, table) }
-		job.Progress = func(done, total int64) { bar.turnTo(table); bar.set(done, total) }
-		job.Preparing = func(done float64) { bar.turnTo(table); bar.preparing(done) }
+		job.Progress = func(done, total int64) { bar.TurnTo(table); bar.Set(done, total) }
+		job.Preparing = func(done float64) { bar.TurnTo(table); bar.Preparing(done) }
 		if job.Base != "" {
 			job.Base += "/" + job.FileName()
 		}
@@ -52,7 +52,7 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 
 	start := time.Now()
 	manifest, err := pull.ToFolder(cmd.Context(), p.output, jobs)
-	if bar.close(); err != nil {
+	if bar.Close(); err != nil {
 		return err
 	}
 	if p.json {
@@ -63,8 +63,8 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 		}{manifest, p.output, time.Since(start).Seconds()})
 	}
 	for _, t := range manifest.Tables {
-		if bar.terminal {
-			bar.println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified", t.Table, count(t.Rows), size(t.Bytes), t.SnapshotTS))
+		if bar.OnTerminal() {
+			bar.Println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified", t.Table, display.Count(t.Rows), display.Size(t.Bytes), t.SnapshotTS))
 		}
 	}
 	return nil

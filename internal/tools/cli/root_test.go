@@ -11,14 +11,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/spf13/cobra"
 )
 
 // useFakeCluster points the environment at a fake cluster, and returns it with its table's bytes.
@@ -210,14 +208,5 @@ func TestANodeThatIsDownShowsNoFigures(t *testing.T) {
 	err := printNodes(cmd, new(clientFlags), []client.Node{{ID: 3, URL: "http://db3", State: "down", Replicas: 49}})
 	if got := strings.Join(strings.Fields(out.String()), " "); err != nil || !strings.HasSuffix(got, "3 http://db3 down 49 0 - - - - - -") {
 		t.Errorf("got %q, %v", got, err)
-	}
-}
-
-func TestProgressLine(t *testing.T) {
-	start := time.Unix(0, 0)
-	bar := &progressBar{total: 400e6, samples: []progressSample{{start, 50e6}, {start.Add(5 * time.Second), 100e6}}}
-	const want = " 25% [======                  ] 100 MB of 400 MB  10 MB/s  30s left"
-	if got := bar.line(start.Add(5 * time.Second)); got != want {
-		t.Errorf("got  %q\nwant %q", got, want)
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/spf13/cobra"
 )
 
 func newSchedulesCommand() *cobra.Command {
@@ -27,7 +27,7 @@ so partners who start at different times of night all get the same instant.`,
 		}
 		header := []string{"NAME", "TABLES", "CRON", "TIME ZONE", "LEASE", "NEXT", "LAST SNAPSHOT"}
 		return printList(cmd, flags, "schedules", schedules, header, func(s client.Schedule) []string {
-			return []string{s.Name, strings.Join(s.Tables, ","), s.Cron, s.TimeZone, wholeSeconds(s.LeaseSeconds), wallTime(s.NextAt), cmp.Or(s.LastSnapshot, "-")}
+			return []string{s.Name, strings.Join(s.Tables, ","), s.Cron, s.TimeZone, display.Seconds(s.LeaseSeconds), display.WallTime(s.NextAt), cmp.Or(s.LastSnapshot, "-")}
 		})
 	})
 
@@ -50,7 +50,7 @@ so partners who start at different times of night all get the same instant.`,
 			if err != nil {
 				return err
 			}
-			return printDone(cmd, flags, s, "schedule %s takes its next snapshot at %s", s.Name, wallTime(s.NextAt))
+			return printDone(cmd, flags, s, "schedule %s takes its next snapshot at %s", s.Name, display.WallTime(s.NextAt))
 		}),
 	}
 	create.Flags().StringSliceVar(&req.Tables, "tables", nil, "the `tables` to pin together")

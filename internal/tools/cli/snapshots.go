@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/spf13/cobra"
 )
 
 func newSnapshotsCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func newSnapshotsCommand() *cobra.Command {
 		}
 		header := []string{"NAME", "TABLES", "TIMESTAMP", "EXPIRES", "TAKEN"}
 		return printList(cmd, flags, "snapshots", snapshots, header, func(s client.Snapshot) []string {
-			return []string{s.Name, strings.Join(s.Tables, ","), s.SnapshotTS.String(), wallTime(s.ExpiresAt), wallTime(s.SnapshotTime)}
+			return []string{s.Name, strings.Join(s.Tables, ","), s.SnapshotTS.String(), display.WallTime(s.ExpiresAt), display.WallTime(s.SnapshotTime)}
 		})
 	})
 
@@ -57,7 +57,7 @@ func newSnapshotsCommand() *cobra.Command {
 					return fmt.Errorf("snapshot %s exists already, without the table %s", s.Name, table)
 				}
 			}
-			return printDone(cmd, flags, s, "snapshot %s holds timestamp %s until %s", s.Name, s.SnapshotTS, wallTime(s.ExpiresAt))
+			return printDone(cmd, flags, s, "snapshot %s holds timestamp %s until %s", s.Name, s.SnapshotTS, display.WallTime(s.ExpiresAt))
 		}),
 	}
 	create.Flags().StringSliceVar(&tables, "tables", nil, "the `tables` to pin")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"golang.org/x/time/rate"
 )
 
@@ -22,8 +23,8 @@ func (f *clientFlags) explainStalls() {
 }
 
 func (f *clientFlags) explainWait(cause error) {
-	if _, isTerminal := terminalOf(f.stderr()); isTerminal {
-		fmt.Fprint(f.stderr(), clearLine) // a progress bar may be there
+	if _, isTerminal := display.TerminalOf(f.stderr()); isTerminal {
+		fmt.Fprint(f.stderr(), display.ClearLine) // a progress bar may be there
 	}
 	fmt.Fprintf(f.stderr(), "tidemark: %v. Trying for up to %s.\n", cause, f.retryFor)
 }

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/spf13/cobra"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -37,8 +37,8 @@ func newStatusCommand() *cobra.Command {
 		if !slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Table == "" }) { // only the meta group knows these
 			lines = append(lines, [][]string{
 				{"Pinned instants", strconv.Itoa(status.Snapshots)},
-				{"Old versions", size(status.HistoryBytes)},
-				{"Export cache", size(status.CacheBytes)},
+				{"Old versions", display.Size(status.HistoryBytes)},
+				{"Export cache", display.Size(status.CacheBytes)},
 			}...)
 		}
 		if err := printColumns(cmd.OutOrStdout(), append(lines, nil)); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 )
 
 // upkeepLines returns those of the lines on zones, repair, versions, secrets and certificates that have something to say.
@@ -43,14 +44,14 @@ func describeZones(nodes []client.Node) string {
 }
 
 func describeRepair(r client.Repair) string {
-	text := fmt.Sprintf("%d replicas to copy, with %s", r.Replicas, size(r.Bytes))
+	text := fmt.Sprintf("%d replicas to copy, with %s", r.Replicas, display.Size(r.Bytes))
 	switch {
 	case r.Replicas == 0:
 		return ""
 	case r.SecondsLeft == 0:
 		return text + "; none has been finished lately"
 	}
-	return fmt.Sprintf("%s; about %v to go, at %s/s", text, wholeSeconds(r.SecondsLeft), size(r.BytesPerSecond))
+	return fmt.Sprintf("%s; about %v to go, at %s/s", text, display.Seconds(r.SecondsLeft), display.Size(r.BytesPerSecond))
 }
 
 func describeVersion(status client.Status) string {

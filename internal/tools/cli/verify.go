@@ -9,10 +9,10 @@ import (
 	"io"
 	"os"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
+	"github.com/spf13/cobra"
 )
 
 type verifyCommand struct {
@@ -189,7 +189,7 @@ func (v *verifyCommand) report(cmd *cobra.Command, file string, got pull.Measure
 		err = printJSON(cmd.OutOrStdout(), result)
 	} else if result.OK {
 		also := map[evidence]string{byDigests: ", and the right digests", bySHA256: ", and the right SHA-256"}[result.CheckedBy]
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: OK, %s bytes with checksum %s%s\n", file, count(result.Bytes), result.Checksum, also)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: OK, %s bytes with checksum %s%s\n", file, display.Count(result.Bytes), result.Checksum, also)
 	}
 	if mismatch != nil {
 		return errors.Join(fmt.Errorf("%s is not the export: %w", file, mismatch), err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/backup"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/cli/where"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 	"github.com/spf13/cobra"
@@ -63,7 +64,7 @@ func describeSigned(m client.Manifest, shard client.Shard) string {
 		rows += p.Rows
 	}
 	text := fmt.Sprintf("%s: OK, %s rows in %d of %d parts at snapshot %s (%s), signed for the key %q",
-		m.Table, count(rows), len(parts), len(m.Parts), m.SnapshotTS, wallTime(m.SnapshotTime), m.Owner)
+		m.Table, display.Count(rows), len(parts), len(m.Parts), m.SnapshotTS, display.WallTime(m.SnapshotTime), m.Owner)
 	if m.Since != "" {
 		text += fmt.Sprintf(", with only the changes since %q", m.Since)
 	}

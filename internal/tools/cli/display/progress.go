@@ -1,4 +1,4 @@
-package cli
+package display
 
 import (
 	"fmt"
@@ -12,16 +12,18 @@ import (
 )
 
 const (
-	redrawEvery = 200 * time.Millisecond
+	// RedrawEvery is how often a line of progress is drawn.
+	RedrawEvery = 200 * time.Millisecond
 	rateWindow  = 30 * time.Second
 	barCells    = 24
-	clearLine   = "\r\x1b[K"
+	// ClearLine erases the line that a terminal's cursor is on.
+	ClearLine = "\r\x1b[K"
 	// quietFor is how long a download must stand still before the reason is shown.
 	quietFor = 2 * time.Second
 )
 
-// progressBar shows a download on a terminal. Anywhere else it prints only what println is given.
-type progressBar struct {
+// Bar shows a download on a terminal. Anywhere else it prints only what println is given.
+type Bar struct {
 	out      io.Writer
 	terminal bool
 	fd       int
@@ -40,8 +42,8 @@ type progressSample struct {
 	done int64
 }
 
-// terminalOf returns the descriptor of the terminal that w is, if it is one.
-func terminalOf(w io.Writer) (fd int, ok bool) {
+// TerminalOf returns the descriptor of the terminal that w is, if it is one.
+func TerminalOf(w io.Writer) (fd int, ok bool) {
 	f, ok := w.(*os.File)
 	if !ok {
 		return 0, false
@@ -49,18 +51,23 @@ func terminalOf(w io.Writer) (fd int, ok bool) {
 	return int(f.Fd()), term.IsTerminal(int(f.Fd()))
 }
 
-func newProgressBar(out io.Writer) *progressBar {
-	b := &progressBar{out: out}
-	if fd, ok := terminalOf(out); ok {
+// NewBar returns a bar that is drawn until it is closed.
+func NewBar(out io.Writer) *Bar {
+	b := &Bar{out: out}
+	if fd, ok := TerminalOf(out); ok {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.terminal, b.fd = true, fd
-		b.redraw = time.AfterFunc(redrawEvery, b.draw)
+		b.redraw = time.AfterFunc(RedrawEvery, b.draw)
 	}
 	return b
 }
 
-func (b *progressBar) set(done, total int64) {
+// OnTerminal reports whether the bar is drawn at all.
+func (b *Bar) OnTerminal() bool { return b.terminal }
+
+// Set takes how many bytes are done, and of how many.
+func (b *Bar) Set(done, total int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
@@ -74,8 +81,8 @@ func (b *progressBar) set(done, total int64) {
 	b.total, b.problem, b.prepared = total, nil, nil
 }
 
-// turnTo says which table the next figures are of.
-func (b *progressBar) turnTo(table string) {
+// TurnTo says which table the next figures are of.
+func (b *Bar) TurnTo(table string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.table != table {
@@ -83,39 +90,42 @@ func (b *progressBar) turnTo(table string) {
 	}
 }
 
-func (b *progressBar) preparing(done float64) {
+// Preparing takes the share of the export that has been measured.
+func (b *Bar) Preparing(done float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.prepared, b.samples, b.problem = &done, nil, nil
 }
 
-func (b *progressBar) waiting(err error, _ time.Duration) {
+// Waiting takes why the last attempt failed.
+func (b *Bar) Waiting(err error, _ time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.problem = err
 }
 
-func (b *progressBar) println(message string) {
+// Println prints a line above the bar.
+func (b *Bar) Println(message string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.redraw != nil {
-		fmt.Fprint(b.out, clearLine)
+		fmt.Fprint(b.out, ClearLine)
 	}
 	fmt.Fprintln(b.out, message)
 }
 
-// close takes the bar off the screen. It may be called again.
-func (b *progressBar) close() {
+// Close takes the bar off the screen. It may be called again.
+func (b *Bar) Close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.redraw != nil {
 		b.redraw.Stop()
 		b.redraw = nil
-		fmt.Fprint(b.out, clearLine)
+		fmt.Fprint(b.out, ClearLine)
 	}
 }
 
-func (b *progressBar) draw() {
+func (b *Bar) draw() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.redraw == nil {
@@ -128,11 +138,11 @@ func (b *progressBar) draw() {
 	if width, _, err := term.GetSize(b.fd); err == nil && width > 1 {
 		line = line[:min(len(line), width-1)] // a line that wraps cannot be redrawn
 	}
-	fmt.Fprint(b.out, clearLine+string(line))
-	b.redraw.Reset(redrawEvery)
+	fmt.Fprint(b.out, ClearLine+string(line))
+	b.redraw.Reset(RedrawEvery)
 }
 
-func (b *progressBar) line(now time.Time) string {
+func (b *Bar) line(now time.Time) string {
 	if len(b.samples) == 0 {
 		if b.problem != nil {
 			return fmt.Sprintf("waiting: %q", b.problem)
@@ -152,9 +162,9 @@ func (b *progressBar) line(now time.Time) string {
 	}
 	filled := int(share * barCells)
 	line := fmt.Sprintf("%3d%% [%s%s] %s of %s", int(100*share),
-		strings.Repeat("=", filled), strings.Repeat(" ", barCells-filled), size(last.done), size(b.total))
+		strings.Repeat("=", filled), strings.Repeat(" ", barCells-filled), Size(last.done), Size(b.total))
 	if rate := float64(last.done-first.done) / now.Sub(first.at).Seconds(); rate >= 1 {
-		line += fmt.Sprintf("  %s/s  %s left", size(int64(rate)), wholeSeconds(float64(b.total-last.done)/rate))
+		line += fmt.Sprintf("  %s/s  %s left", Size(int64(rate)), Seconds(float64(b.total-last.done)/rate))
 	}
 	return line
 }
