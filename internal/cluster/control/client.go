@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
-	"github.com/quarrytide/tidemark/internal/system/plug"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -22,12 +22,12 @@ const searchPause = 10 * time.Millisecond
 type Client struct {
 	// Clock may be set before the first call. The leader that [Client.Lead] runs has the same, through its host.
 	Clock boottime.Clock
-	// Crew may likewise be replaced. It sends batches, and answers peers.
-	Crew *wait.Crew
+	// Workers may likewise be replaced. It sends batches, and answers peers.
+	Workers *wait.Workers
 
 	transport  *transport.Transport
-	plug       *plug.Plug      // the transport's
-	candidates func() []string // addresses that may lead, or know who does
+	combiner   *combiner.Combiner // the transport's
+	candidates func() []string    // addresses that may lead, or know who does
 	local      atomic.Pointer[Leader]
 	leader     atomic.Pointer[string] // the address that last answered
 	turn       atomic.Uint32
@@ -46,9 +46,9 @@ type Client struct {
 
 // NewClient returns a client that searches among the given addresses, of which there is at least one.
 func NewClient(t *transport.Transport, candidates func() []string) *Client {
-	c := &Client{Crew: new(wait.Crew), transport: t, plug: new(plug.Plug), candidates: candidates}
+	c := &Client{Workers: new(wait.Workers), transport: t, combiner: new(combiner.Combiner), candidates: candidates}
 	if t != nil { // a client of a leader in its own process needs none
-		c.plug = t.Plug()
+		c.combiner = t.Combiner()
 	}
 	c.leader.Store(new(""))
 	return c
@@ -202,7 +202,7 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 			reply(statemachine.Encode(nil, &resp), nil)
 			return
 		}
-		c.Crew.Go(func() { // the caller may hold its replica's lock
+		c.Workers.Go(func() { // the caller may hold its replica's lock
 			resp.Leader = guess()
 			reply(statemachine.Encode(nil, &resp), nil)
 		})
@@ -210,6 +210,6 @@ func (c *Client) Serve(body []byte, reply func([]byte, error), guess func() stri
 	if l == nil {
 		respond(Response{Elsewhere: true})
 	} else if !l.tryLogVerdicts(&req, respond) {
-		c.Crew.Go(func() { respond(l.serve(l.ctx, &req)) })
+		c.Workers.Go(func() { respond(l.serve(l.ctx, &req)) })
 	}
 }

@@ -41,9 +41,9 @@ type sharedRequest struct {
 
 // share has add put a caller's part in a request that has yet to be sent, and returns the answer to all.
 func (c *Client) share(ctx context.Context, b *batcher, add func(*Request)) (*Response, error) {
-	c.plug.Hold()
+	c.combiner.Hold()
 	shared := c.join(b, add)
-	c.plug.Release()
+	c.combiner.Release()
 	return shared.await(ctx)
 }
 
@@ -88,8 +88,8 @@ func (c *Client) flush(b *batcher) {
 		if !b.timed {
 			b.timed = true
 			time.AfterFunc(early, func() {
-				c.plug.Hold()
-				defer c.plug.Release()
+				c.combiner.Hold()
+				defer c.combiner.Release()
 				then(func() { b.timed = false })
 			})
 		}
@@ -110,7 +110,7 @@ func (c *Client) flush(b *batcher) {
 func (c *Client) sendBatch(req *Request, done func(Response, error)) {
 	addr, began, patience := *c.leader.Load(), time.Now(), c.Patience()
 	goOn := func(call func(context.Context, *Request) (Response, error)) {
-		c.Crew.Go(func() {
+		c.Workers.Go(func() {
 			ctx, cancel := context.WithDeadline(context.Background(), began.Add(patience+searchTime))
 			defer cancel()
 			done(call(ctx, req))

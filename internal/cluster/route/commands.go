@@ -68,8 +68,8 @@ func (r *Router) Send(ctx context.Context, now base.Time, patience time.Duration
 	complete := make(chan struct{}) // so that the caller is woken once, and not for each answer
 	e := &fanOut{router: r, ctx: ctx, patience: patience, complete: func(*fanOut) { close(complete) }}
 	func() {
-		r.book.Transport.Plug().Hold()
-		defer r.book.Transport.Plug().Release()
+		r.book.Transport.Combiner().Hold()
+		defer r.book.Transport.Combiner().Release()
 		e.start(now, commands)
 	}()
 	select {

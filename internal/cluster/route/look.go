@@ -24,19 +24,19 @@ const (
 )
 
 // Look has a query answered by the leader of the range in which its span starts. Its timestamp must have been issued already.
-func (r *Router) Look(ctx context.Context, q ranges.Query) (sight ranges.Sight, err error) {
+func (r *Router) Look(ctx context.Context, q ranges.Query) (queryResult ranges.QueryResult, err error) {
 	entry, _ := r.Map.Find(q.Span.Start)
 	if rep := r.host.Holding(q.Span.Start); rep != nil && rep.Leads() && rep.Descriptor().Generation == entry.Descriptor.Generation {
-		if sight, err = r.look(ctx, rep, q); err == nil {
-			return sight, nil
+		if queryResult, err = r.look(ctx, rep, q); err == nil {
+			return queryResult, nil
 		}
 	}
 	body, err := r.do(ctx, newReadCall(actLook, q.Span.Start, statemachine.Encode(nil, &q)), readPatience)
 	if err != nil {
-		return sight, readFailure(err)
+		return queryResult, readFailure(err)
 	}
-	_, err = sight.UnmarshalMsg(body)
-	return sight, err
+	_, err = queryResult.UnmarshalMsg(body)
+	return queryResult, err
 }
 
 func (r *Router) serveLook(rep *replica.Replica, body []byte, done replica.Done) {
@@ -46,25 +46,25 @@ func (r *Router) serveLook(rep *replica.Replica, body []byte, done replica.Done)
 		return
 	}
 	go func() {
-		sight, err := contain.Value(func() (ranges.Sight, error) { return r.look(context.Background(), rep, q) })
-		done(statemachine.Encode(nil, &sight), err)
+		queryResult, err := contain.Value(func() (ranges.QueryResult, error) { return r.look(context.Background(), rep, q) })
+		done(statemachine.Encode(nil, &queryResult), err)
 	}()
 }
 
-func (r *Router) look(ctx context.Context, rep *replica.Replica, q ranges.Query) (ranges.Sight, error) {
+func (r *Router) look(ctx context.Context, rep *replica.Replica, q ranges.Query) (ranges.QueryResult, error) {
 	term := rep.Leadership().Term
 	c, confirmed := r.confirm(rep)
 	if !confirmed {
-		return ranges.Sight{}, replica.ErrNotLeader
+		return ranges.QueryResult{}, replica.ErrNotLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookTime)
 	defer cancel()
 	machine, look := rep.Machine().(*ranges.Range), &ranges.Look{Query: q}
 	for r.looking.Acquire(ctx, 1) == nil {
-		sight, err := r.tryLook(rep, look, func() bool { return rep.ServesReads(term, c.Generation) })
-		if err != nil || sight.Status != ranges.Wait {
-			rep.Requests.Add(q.Span.Start, 1+int64(len(sight.Rows)/rowsPerRead))
-			return sight, err
+		queryResult, err := r.tryLook(rep, look, func() bool { return rep.ServesReads(term, c.Generation) })
+		if err != nil || queryResult.Status != ranges.Wait {
+			rep.Requests.Add(q.Span.Start, 1+int64(len(queryResult.Rows)/rowsPerRead))
+			return queryResult, err
 		}
 		briefly, cancel := context.WithTimeout(ctx, holderTime)
 		if rep.Await(briefly, func() bool { return machine.Settled(look, false) }); errors.Is(briefly.Err(), context.DeadlineExceeded) {
@@ -72,11 +72,11 @@ func (r *Router) look(ctx context.Context, rep *replica.Replica, q ranges.Query)
 		}
 		cancel()
 	}
-	return ranges.Sight{Status: ranges.Wait}, nil
+	return ranges.QueryResult{Status: ranges.Wait}, nil
 }
 
 // tryLook gives back the caller's slot.
-func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, inOffice func() bool) (ranges.Sight, error) {
+func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, servesReads func() bool) (ranges.QueryResult, error) {
 	defer r.looking.Release(1)
 	var stored statemachine.Records
 	refusal, err := ranges.OK, replica.ErrNotLeader
@@ -87,7 +87,7 @@ func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, inOffice func(
 		if !kept {
 			ageLater(rep, machine)
 		}
-		if !inOffice() { // asked last, since a leader that leaves office loses track of its proposals
+		if !servesReads() { // asked last, since a leader that stops serving reads loses track of its proposals
 			return
 		}
 		if refusal, err = status, nil; status == ranges.OK {
@@ -95,7 +95,7 @@ func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, inOffice func(
 		}
 	})
 	if stored == nil {
-		return ranges.Sight{Status: refusal}, err
+		return ranges.QueryResult{Status: refusal}, err
 	}
 	return look.Finish(stored)
 }

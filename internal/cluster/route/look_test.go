@@ -25,6 +25,6 @@ func TestALookMissesNoWriteThatItsLeaderLosesTrackOf(t *testing.T) {
 
 	r := &Router{looking: semaphore.NewWeighted(1)}
 	must.Do(r.looking.Acquire(t.Context(), 1))
-	sight := must.Get(r.tryLook(rep, &ranges.Look{Query: ranges.Query{TS: 2, Span: d.Span, Rows: 1}}, func() bool { done(nil, nil); return true }))
-	must.Equal(t, "the status", sight.Status, ranges.Wait)
+	queryResult := must.Get(r.tryLook(rep, &ranges.Look{Query: ranges.Query{TS: 2, Span: d.Span, Rows: 1}}, func() bool { done(nil, nil); return true }))
+	must.Equal(t, "the status", queryResult.Status, ranges.Wait)
 }

@@ -76,7 +76,7 @@ func (r *Router) laneOf(key base.Key) uint64 {
 
 func (r *Router) readOnce(ctx context.Context, key base.Key) (Reading, error) {
 	if rep := r.host.Holding(key); rep != nil && rep.Leads() {
-		g := glance(rep, key)
+		g := pointRead(rep, key)
 		if c, confirmed := r.confirm(rep); confirmed {
 			if got, err := r.read(rep, key, g, c, true); !errors.Is(err, replica.ErrNotLeader) {
 				return got, err

@@ -31,8 +31,8 @@ const (
 type Router struct {
 	Map     *Map
 	Outages Outages
-	// Crew may be replaced before the first call. It runs the reads that have to wait, whose lookups need a deep stack.
-	Crew *wait.Crew
+	// Workers may be replaced before the first call. It runs the reads that have to wait, whose lookups need a deep stack.
+	Workers *wait.Workers
 	// OnRound, if set, is told how long a leader took to answer a transaction's first command, which waits for Raft and for no other transaction.
 	OnRound func(leader base.NodeID, of base.RangeID, took time.Duration)
 
@@ -54,7 +54,7 @@ type readLanes = lanes.Lanes[base.Key, Reading]
 func New(ranges *Map, host *replica.Host, book *Book) *Router {
 	waiting := host.Memory.Count(waitingPerRange)
 	return &Router{
-		Map: ranges, Crew: new(wait.Crew), host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
+		Map: ranges, Workers: new(wait.Workers), host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
 		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(lookSlots),
 		forwarded: readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: readsPerKey, Waiting: waiting, Patience: readPatience}},
 		doubtful:  readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: 1, Waiting: waiting, Patience: readPatience}},

@@ -77,12 +77,12 @@ func (t tenure) generation() uint32 { return binary.BigEndian.Uint32(t[8:]) }
 // errNotCached means that a row cannot be had without the disk.
 var errNotCached = errors.New("the row is not in memory")
 
-func glance(rep *replica.Replica, key base.Key) ranges.Glance {
-	return rep.Machine().(*ranges.Range).Glance(key)
+func pointRead(rep *replica.Replica, key base.Key) ranges.PointRead {
+	return rep.Machine().(*ranges.Range).PointRead(key)
 }
 
-// read takes a row from a replica that has been confirmed since the glance.
-func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.Glance, c readindex.Confirmation, mayBlock bool) (Reading, error) {
+// read takes a row from a replica that has been confirmed since the point read.
+func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.PointRead, c readindex.Confirmation, mayBlock bool) (Reading, error) {
 	got := Reading{Leader: r.host.Node, Revoked: UnknownRevoked, Era: base.Descriptor{Generation: c.Generation}.Era()}
 	// Revocations are checked against the voters in the map. The briefing that showed these there brought all earlier ones.
 	if rep.Mapped.Load() >= c.Generation {
@@ -131,7 +131,7 @@ func (r *Router) ReadHere(key base.Key, done func(Reading, error)) bool {
 
 // serveRead does not block, and done must not. It needs a goroutine only if the row is long or on the disk, or the range is in trouble.
 func (r *Router) serveRead(rep *replica.Replica, key base.Key, asked tenure, done func(Reading, error)) {
-	g := glance(rep, key)
+	g := pointRead(rep, key)
 	if !g.Logged() || !asked.isOf(rep) {
 		r.book.Confirmer.Try(rep, func(c readindex.Confirmation, confirmed bool) { r.finishRead(rep, key, g, c, confirmed, done) })
 		return
@@ -142,7 +142,7 @@ func (r *Router) serveRead(rep *replica.Replica, key base.Key, asked tenure, don
 	})
 }
 
-func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance, c readindex.Confirmation, confirmed bool, done func(Reading, error)) {
+func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.PointRead, c readindex.Confirmation, confirmed bool, done func(Reading, error)) {
 	if confirmed {
 		got, err := contain.Value(func() (Reading, error) { return r.read(rep, key, g, c, false) })
 		if !errors.Is(err, errNotCached) && len(got.Row) <= inlineBytes {
@@ -150,7 +150,7 @@ func (r *Router) finishRead(rep *replica.Replica, key base.Key, g ranges.Glance,
 			return
 		}
 	}
-	r.Crew.Go(func() {
+	r.Workers.Go(func() {
 		if !confirmed {
 			c, confirmed = r.confirm(rep)
 		}

@@ -175,11 +175,11 @@ func (c *cluster) apply(command ranges.Command) Reply {
 	return c.answer(r, r.Apply(1, statemachine.Encode(nil, &command)))
 }
 
-// answer asks once about the rivals of a commit that has to wait, as its range's leader would.
+// answer asks once about the blockers of a commit that has to wait, as its range's leader would.
 func (c *cluster) answer(r *ranges.Range, out statemachine.Outcome) Reply {
 	if out.Reply == nil {
 		out.Watch(func() {})
-		r.Apply(1, statemachine.Encode(nil, &ranges.Command{Key: r.Descriptor().Span.Start, Findings: new(c.meta.Inquire(r.Rivals()))}))
+		r.Apply(1, statemachine.Encode(nil, &ranges.Command{Key: r.Descriptor().Span.Start, Findings: new(c.meta.Inquire(r.Blockers()))}))
 		if out.Reply = out.Poll(); out.Reply == nil {
 			return Reply{Err: errLost}
 		}

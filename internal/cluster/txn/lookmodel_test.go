@@ -83,8 +83,8 @@ func (s *state) shown(o *office) (shown, open set) {
 	open = o.prepared &^ known
 	for txn := range transactions {
 		due := (known & s.committed).has(txn)
-		for rival := range transactions {
-			due = due && (!open.has(rival) || max(o.promised[rival], o.found[rival]) >= s.ts[txn])
+		for blocker := range transactions {
+			due = due && (!open.has(blocker) || max(o.promised[blocker], o.found[blocker]) >= s.ts[txn])
 		}
 		if due {
 			shown |= 1 << txn

@@ -27,7 +27,7 @@ type Leaders interface {
 	// LocateBefore is Locate for the last key of a span.
 	LocateBefore(base.Span) base.Span
 	// Look has each query answered, side by side, by the leader of the range in which its span starts: see [ranges.Look].
-	Look(ctx context.Context, queries ...ranges.Query) ([]ranges.Sight, error)
+	Look(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error)
 }
 
 // ErrTooManyBytes is how [ReadKeys] refuses rows that are too long together.
@@ -82,19 +82,19 @@ func walk(ctx context.Context, from Leaders, left ranges.Query) (rows []ranges.F
 			part.Span.End = min(part.Span.End, from.Locate(left.Span.Start).End)
 			beyond.Start = part.Span.End
 		}
-		sights, err := from.Look(ctx, part)
+		queryResults, err := from.Look(ctx, part)
 		if err != nil {
 			return nil, rest, err
 		}
-		switch sight := sights[0]; {
-		case sight.Status == ranges.Stale:
+		switch queryResult := queryResults[0]; {
+		case queryResult.Status == ranges.Stale:
 			return nil, rest, errStale
-		case sight.Full:
-			_, rest = left.Divide(sight.Rows[len(sight.Rows)-1].Key)
-			return append(rows, sight.Rows...), rest, nil
-		case sight.Status == ranges.OK:
-			rows, crossed = append(rows, sight.Rows...), crossed+1
-			left.Span, left.Rows, left.Bytes = beyond, left.Rows-len(sight.Rows), left.Bytes-bytesOf(sight.Rows)
+		case queryResult.Full:
+			_, rest = left.Divide(queryResult.Rows[len(queryResult.Rows)-1].Key)
+			return append(rows, queryResult.Rows...), rest, nil
+		case queryResult.Status == ranges.OK:
+			rows, crossed = append(rows, queryResult.Rows...), crossed+1
+			left.Span, left.Rows, left.Bytes = beyond, left.Rows-len(queryResult.Rows), left.Bytes-bytesOf(queryResult.Rows)
 		}
 	}
 	return rows, left.Span, nil
@@ -119,18 +119,18 @@ func ReadKeys(ctx context.Context, from Leaders, keys []base.Key, mostBytes int)
 			for i := range wave {
 				wave[i].TS, wave[i].Bytes = ts, min(room/len(wave), mostBytes/16)+1
 			}
-			sights, err := from.Look(ctx, wave...)
+			queryResults, err := from.Look(ctx, wave...)
 			if err != nil {
 				return err
 			}
-			for i, sight := range sights {
-				if sight.Status == ranges.Stale {
+			for i, queryResult := range queryResults {
+				if queryResult.Status == ranges.Stale {
 					stale = errStale // it goes on, so that every range is ready for the next timestamp
 				}
-				for _, row := range sight.Rows {
+				for _, row := range queryResult.Rows {
 					rows[row.Key] = row
 				}
-				left, room = append(left, queriesFor(from, unanswered(wave[i].Keys, sight))...), room-bytesOf(sight.Rows)
+				left, room = append(left, queriesFor(from, unanswered(wave[i].Keys, queryResult))...), room-bytesOf(queryResult.Rows)
 			}
 			if room < 0 {
 				return ErrTooManyBytes
@@ -142,12 +142,12 @@ func ReadKeys(ctx context.Context, from Leaders, keys []base.Key, mostBytes int)
 }
 
 // unanswered returns the keys that must be asked for again at the same timestamp.
-func unanswered(keys []base.Key, sight ranges.Sight) []base.Key {
+func unanswered(keys []base.Key, queryResult ranges.QueryResult) []base.Key {
 	switch {
-	case sight.Status == ranges.Moved || sight.Status == ranges.Wait:
+	case queryResult.Status == ranges.Moved || queryResult.Status == ranges.Wait:
 		return keys
-	case sight.Full:
-		return keys[slices.Index(keys, sight.Rows[len(sight.Rows)-1].Key)+1:]
+	case queryResult.Full:
+		return keys[slices.Index(keys, queryResult.Rows[len(queryResult.Rows)-1].Key)+1:]
 	}
 	return nil
 }

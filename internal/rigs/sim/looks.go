@@ -26,15 +26,15 @@ func (n *node) LocateBefore(span base.Span) base.Span {
 	return all[len(all)-1].Descriptor.Span
 }
 
-func (n *node) Look(_ context.Context, queries ...ranges.Query) ([]ranges.Sight, error) {
-	sights, waiting := slices.Repeat([]ranges.Sight{{Status: ranges.Wait}}, len(queries)), len(queries)
+func (n *node) Look(_ context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
+	queryResults, waiting := slices.Repeat([]ranges.QueryResult{{Status: ranges.Wait}}, len(queries)), len(queries)
 	if !n.await(func(done func()) {
 		for i, q := range queries {
 			n.persist(n.current.deadline, func(reply answer) { n.owner(q.Span.Start).look(q, reply) }, func(body []byte, err error) {
 				if err == nil {
-					must.Get(sights[i].UnmarshalMsg(body))
+					must.Get(queryResults[i].UnmarshalMsg(body))
 				}
-				if sights[i].Status == ranges.Moved {
+				if queryResults[i].Status == ranges.Moved {
 					n.learn(q.Span.Start)
 				}
 				if waiting--; waiting == 0 {
@@ -45,7 +45,7 @@ func (n *node) Look(_ context.Context, queries ...ranges.Query) ([]ranges.Sight,
 	}) {
 		return nil, context.DeadlineExceeded
 	}
-	return sights, nil
+	return queryResults, nil
 }
 
 // proposeOnePhase has the write pass its leader's marks.
@@ -81,15 +81,15 @@ func (r *replica) tryLook(look *ranges.Look, done answer) {
 		machine.AgeRecent()
 	}
 	wanted, status := machine.Begin(look)
-	sight := ranges.Sight{Status: status}
+	queryResult := ranges.QueryResult{Status: status}
 	if status == ranges.OK {
-		sight = must.Get(look.Finish(r.excerpt(wanted)))
+		queryResult = must.Get(look.Finish(r.excerpt(wanted)))
 	}
-	if r.mark("look: " + statusNames[sight.Status]); sight.Status != ranges.Wait {
-		if slices.ContainsFunc(sight.Rows, func(f ranges.Found) bool { return f.TS < ranges.Current(r.buffer.Get, f.Key).TS }) {
+	if r.mark("look: " + statusNames[queryResult.Status]); queryResult.Status != ranges.Wait {
+		if slices.ContainsFunc(queryResult.Rows, func(f ranges.Found) bool { return f.TS < ranges.Current(r.buffer.Get, f.Key).TS }) {
 			r.mark("a read undoes a write")
 		}
-		if done(statemachine.Encode(nil, &sight), nil); r.chance(r.weather.coups) {
+		if done(statemachine.Encode(nil, &queryResult), nil); r.chance(r.weather.coups) {
 			r.after(0, r.elect)
 		}
 		return
@@ -98,7 +98,7 @@ func (r *replica) tryLook(look *ranges.Look, done answer) {
 		if !machine.Settled(look, true) {
 			return nil
 		}
-		return &sight
+		return &queryResult
 	}}, func([]byte, error) { r.after(r.latency(), func() { r.retryLook(look, done) }) })
 	r.poll()
 }

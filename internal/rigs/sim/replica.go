@@ -185,21 +185,21 @@ func (r *replica) poll() {
 	r.inquire()
 }
 
-// inquire asks about the rivals of the commits that wait here. Any replica of the meta group may answer.
+// inquire asks about the blockers of the commits that wait here. Any replica of the meta group may answer.
 func (r *replica) inquire() {
 	if r.inquiring || r != r.leader || r.id == base.MetaRange {
 		return
 	}
-	rivals := r.asRange().Rivals()
-	if r.inquiring = len(rivals) > 0; !r.inquiring {
+	blockers := r.asRange().Blockers()
+	if r.inquiring = len(blockers) > 0; !r.inquiring {
 		return
 	}
-	slices.SortFunc(rivals, func(a, b ranges.TxnID) int { return cmp.Compare(a.Serial, b.Serial) })
+	slices.SortFunc(blockers, func(a, b ranges.TxnID) int { return cmp.Compare(a.Serial, b.Serial) })
 	again := func([]byte, error) { r.after(0, func() { r.inquiring = false; r.inquire() }) }
 	r.after(r.latency(), func() {
 		command := ranges.Command{Key: r.machine.Descriptor().Span.Start, Findings: &ranges.Findings{}}
 		if source, ok := pick(r.world, r.metaGroup().replicas[:]...).machine.(*meta.Machine); ok {
-			*command.Findings = source.Inquire(rivals)
+			*command.Findings = source.Inquire(blockers)
 		}
 		r.after(r.latency(), func() { r.preview(statemachine.Encode(nil, &command), again) })
 	})

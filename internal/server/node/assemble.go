@@ -41,7 +41,7 @@ func (n *node) assemble() (err error) {
 	}
 	n.book = route.NewBook(n.transport)
 	n.meta = control.NewClient(n.transport, n.metaCandidates)
-	n.meta.Clock, n.meta.Crew = n.Clock, wait.NewCrew(n.life)
+	n.meta.Clock, n.meta.Workers = n.Clock, wait.NewWorkers(n.life)
 	n.governor = governor.Start(n.life, governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})

@@ -66,10 +66,10 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		}
 	}
 	m.host, err = replica.Start(replica.Config{
-		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Plug: n.transport.Plug(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
+		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Combiner: n.transport.Combiner(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, Heritage: n.heritage, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
+		TrustDisks: n.TrustDisks, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    machines.Gate(n.Release, n.transport.Version),
 		Restart: n.damage.RestartForBadBlock,
@@ -81,7 +81,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	context.AfterFunc(n.life, m.host.Close)
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.writes = admission.NewWrites()
-	m.router.OnRound, m.router.Crew = m.writes.Answered, wait.NewCrew(n.life)
+	m.router.OnRound, m.router.Workers = m.writes.Answered, wait.NewWorkers(n.life)
 	m.link = txnlink.New(n.life, txnlink.Config{Router: m.router, Meta: n.meta, Catalog: n.catalog, Directory: n.directory, Clock: n.clock, Metrics: n.metrics})
 	m.coordinator = txn.NewCoordinator(id.Node, m.link)
 	m.keeper = upkeep.New(upkeep.Config{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -63,9 +64,9 @@ type node struct {
 	membership  *membership.Guard
 	housekeeper *housekeeping.Keeper
 
-	run      uint64           // the number of this process's run
-	heritage replica.Heritage // from the process that this one has replaced
-	emptied  bool             // it is a member, and has deleted its store on purpose
+	run            uint64            // the number of this process's run
+	inheritedTrust replica.DiskTrust // from the process that this one has replaced
+	emptied        bool              // it is a member, and has deleted its store on purpose
 
 	log      atomic.Pointer[raftlog.Log]
 	member   atomic.Pointer[member] // once it has joined

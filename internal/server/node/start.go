@@ -63,7 +63,7 @@ func (n *node) start(ctx context.Context) error {
 		n.directory.LiftRefusal()
 		return err
 	}
-	n.heritage = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
+	n.inheritedTrust = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
 	n.run, err = n.membership.BeginRun(floor)
 	return err
 }

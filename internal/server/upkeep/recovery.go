@@ -146,7 +146,7 @@ func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error 
 	for _, span := range spans {
 		held := slices.ContainsFunc(k.Host.Overlapping(span), func(r *replica.Replica) bool { return r.Descriptor().Span == span })
 		for in := filedUnder(statemachine.RowSpace, span); !held && in.Start < in.End; {
-			page, err := k.Host.Leftovers(in)
+			page, err := k.Host.ArchivePage(in)
 			if err != nil {
 				return err
 			}
@@ -167,7 +167,7 @@ func (k *Keeper) addLeftoverEpochs(replicas []recovery.Replica) error {
 		return nil
 	}
 	state, err := ranges.StateOfOutcomes(func(in statemachine.Interval) ([]string, string, error) {
-		page, err := k.Host.Leftovers(in)
+		page, err := k.Host.ArchivePage(in)
 		return page.Keys, page.Next, err
 	})
 	replicas[i].States = [][]byte{state}
@@ -213,7 +213,7 @@ func filedUnder(prefix string, span base.Span) statemachine.Interval {
 func (k *Keeper) read(ctx context.Context, retired []*replica.Replica, q *recovery.Read) (recovery.Page, error) {
 	in := statemachine.Interval{Start: q.Start, End: q.End}
 	if q.Range == 0 {
-		page, err := k.Host.Leftovers(in)
+		page, err := k.Host.ArchivePage(in)
 		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}, err
 	}
 	for _, r := range retired {

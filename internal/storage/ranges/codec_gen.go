@@ -2977,6 +2977,138 @@ func (z *Query) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *QueryResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0001 := range z.Rows {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Rows[za0001].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0001, "Key")
+			return
+		}
+		o, err = z.Rows[za0001].TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0001, "TS")
+			return
+		}
+		o = msgp.AppendBytes(o, z.Rows[za0001].Row)
+	}
+	o = msgp.AppendBool(o, z.Full)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QueryResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if cap(z.Rows) >= int(zb0003) {
+			z.Rows = (z.Rows)[:zb0003]
+		} else {
+			z.Rows = make([]Found, zb0003)
+		}
+		for za0001 := range z.Rows {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Rows[za0001].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Rows[za0001].TS.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "TS")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Rows[za0001].Row, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "Row")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Full, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Full")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *QueryResult) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Rows {
+		s += 1 + z.Rows[za0001].Key.Msgsize() + z.Rows[za0001].TS.Msgsize() + msgp.BytesPrefixSize + len(z.Rows[za0001].Row)
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Rebuild) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 0
@@ -3516,138 +3648,6 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Shelf) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Sight) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, uint8(z.Status))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
-	for za0001 := range z.Rows {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Rows[za0001].Key.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001, "Key")
-			return
-		}
-		o, err = z.Rows[za0001].TS.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001, "TS")
-			return
-		}
-		o = msgp.AppendBytes(o, z.Rows[za0001].Row)
-	}
-	o = msgp.AppendBool(o, z.Full)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Sight) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Status")
-				return
-			}
-			z.Status = Status(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rows")
-			return
-		}
-		if cap(z.Rows) >= int(zb0003) {
-			z.Rows = (z.Rows)[:zb0003]
-		} else {
-			z.Rows = make([]Found, zb0003)
-		}
-		for za0001 := range z.Rows {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rows", za0001)
-				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.Rows[za0001].Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rows", za0001, "Key")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Rows[za0001].TS.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rows", za0001, "TS")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Rows[za0001].Row, bts, err = msgp.ReadBytesZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rows", za0001, "Row")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Full, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Full")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Sight) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Rows {
-		s += 1 + z.Rows[za0001].Key.Msgsize() + z.Rows[za0001].TS.Msgsize() + msgp.BytesPrefixSize + len(z.Rows[za0001].Row)
-	}
-	s += msgp.BoolSize
 	return
 }
 

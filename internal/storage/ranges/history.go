@@ -96,8 +96,8 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
 	r.state.Buckets[i].Bytes += bytes
-	if r.holdings != nil {
-		r.holdings.add(first, end, bytes)
+	if r.bucketSums != nil {
+		r.bucketSums.add(first, end, bytes)
 	}
 	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
 }

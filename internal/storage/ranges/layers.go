@@ -43,7 +43,7 @@ func (r *Range) growingBuckets() (first, end int) {
 }
 
 // pinsChanged must follow the arming, readying or ending of a pin, and a split.
-func (r *Range) pinsChanged() { r.settled, r.holdings = false, nil }
+func (r *Range) pinsChanged() { r.settled, r.bucketSums = false, nil }
 
 func decodeState(encoded []byte) (s State, err error) {
 	rest, err := s.UnmarshalMsg(encoded)

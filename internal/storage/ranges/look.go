@@ -10,7 +10,7 @@ import (
 )
 
 //msgp:ignore Look
-//msgp:vartuple Query Sight Found
+//msgp:vartuple Query QueryResult Found
 
 // A read of several rows shows just the transactions at or below one timestamp. That is issued first, and each range's leader is confirmed after it. Then:
 //   - Later writes are undone, from the versions that they replaced; see [recent].
@@ -50,8 +50,8 @@ func (q *Query) Divide(last base.Key) (read, rest base.Span) {
 	return base.Span{Start: q.Span.Start, End: last.Next()}, base.Span{Start: last.Next(), End: q.Span.End}
 }
 
-// Sight answers a query.
-type Sight struct {
+// QueryResult answers a query.
+type QueryResult struct {
 	// Status is OK, Moved, Wait for a query that should be sent again, or Stale for one that needs a later timestamp.
 	Status Status
 	Rows   []Found
@@ -125,7 +125,7 @@ func (r *Range) locksIn(q *Query) iter.Seq2[base.Key, *lock] {
 const usualRows, blockBytes = 128, 4 << 10
 
 // Finish may run while commands are applied. After Wait, try again once [Range.Settled] says so.
-func (l *Look) Finish(stored statemachine.Records) (sight Sight, _ error) {
+func (l *Look) Finish(stored statemachine.Records) (queryResult QueryResult, _ error) {
 	changes := make([]statemachine.Record, 0, len(l.differing))
 	for _, key := range slices.Sorted(maps.Keys(l.differing)) {
 		change := statemachine.Record{Key: statemachine.RowSpace + string(key)}
@@ -138,29 +138,29 @@ func (l *Look) Finish(stored statemachine.Records) (sight Sight, _ error) {
 		slices.Reverse(changes)
 	}
 	size, read := 0, l.Span
-	sight.Rows = make([]Found, 0, min(l.Rows, usualRows))
+	queryResult.Rows = make([]Found, 0, min(l.Rows, usualRows))
 	var spare []byte
 	err := stored.Under(changes, l.Descending)(func(key, value []byte) bool {
 		v := decodeVersion(value)
 		if len(spare) < len(v.Row) {
-			spare = make([]byte, max(len(v.Row), min(len(v.Row)*(l.Rows-len(sight.Rows)), blockBytes)))
+			spare = make([]byte, max(len(v.Row), min(len(v.Row)*(l.Rows-len(queryResult.Rows)), blockBytes)))
 		}
 		n := copy(spare, v.Row)
-		sight.Rows, size, spare = append(sight.Rows, Found{base.Key(key[len(statemachine.RowSpace):]), v.TS, spare[:n:n]}), size+n, spare[n:]
-		sight.Full = len(sight.Rows) == l.Rows || size >= l.Bytes
-		return !sight.Full
+		queryResult.Rows, size, spare = append(queryResult.Rows, Found{base.Key(key[len(statemachine.RowSpace):]), v.TS, spare[:n:n]}), size+n, spare[n:]
+		queryResult.Full = len(queryResult.Rows) == l.Rows || size >= l.Bytes
+		return !queryResult.Full
 	})
-	if sight.Full {
-		read, _ = l.Divide(sight.Rows[len(sight.Rows)-1].Key)
+	if queryResult.Full {
+		read, _ = l.Divide(queryResult.Rows[len(queryResult.Rows)-1].Key)
 	}
 	if l.unsettled = filter(l.unsettled, read.Overlaps); len(l.unsettled) > 0 {
-		return Sight{Status: Wait}, err
+		return QueryResult{Status: Wait}, err
 	}
-	return sight, err
+	return queryResult, err
 }
 
 // Settled reports whether all is known that the last try had to wait for.
-// With inquire, the holders that it waits for count among the range's [Range.Rivals].
+// With inquire, the holders that it waits for count among the range's [Range.Blockers].
 func (r *Range) Settled(l *Look, inquire bool) bool {
 	l.unsettled = slices.DeleteFunc(l.unsettled, func(s base.Span) bool {
 		if !r.locks[s.Start].mayChange(l.TS, l.barrier) {

@@ -8,33 +8,33 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// wantSight reads the range's first two rows.
-func (r *rig) wantSight(ts base.Timestamp, status Status, want ...string) *Look {
+// wantResult reads the range's first two rows.
+func (r *rig) wantResult(ts base.Timestamp, status Status, want ...string) *Look {
 	r.t.Helper()
 	look := &Look{Query: Query{TS: ts, Span: r.span(), Rows: 2, Bytes: 1 << 20}}
 	records, refusal := r.Begin(look)
-	sight := Sight{Status: refusal}
+	queryResult := QueryResult{Status: refusal}
 	if refusal == OK {
-		sight = must.Get(look.Finish(r.buffer.Excerpt(records)))
+		queryResult = must.Get(look.Finish(r.buffer.Excerpt(records)))
 	}
 	var got []string
-	for _, found := range sight.Rows {
+	for _, found := range queryResult.Rows {
 		got = append(got, fmt.Sprint(show(found.Row), "@", found.TS))
 	}
-	must.Equal(r.t, "the sight at "+ts.String(), []any{sight.Status, got}, []any{status, want})
+	must.Equal(r.t, "the result at "+ts.String(), []any{queryResult.Status, got}, []any{status, want})
 	return look
 }
 
 func TestARangeKeepsVersionsOnlyWhileItIsRead(t *testing.T) {
 	r := newRig(t)
 	r.write(10, put(2, 1), put(3, 1))
-	r.wantSight(9, Stale)
+	r.wantResult(9, Stale)
 	r.write(20, put(1, 2), del(2), add(3, 1))
 	r.AgeRecent()
-	r.wantSight(11, OK, "2,1@10", "3,1@10")
+	r.wantResult(11, OK, "2,1@10", "3,1@10")
 	r.AgeRecent()
-	r.wantSight(11, Stale)
-	r.wantSight(21, OK, "1,2@20", "3,2@20")
+	r.wantResult(11, Stale)
+	r.wantResult(21, OK, "1,2@20", "3,2@20")
 	for range idleAges + 1 {
 		r.AgeRecent()
 	}
@@ -54,17 +54,17 @@ func TestAPageWaitsOnlyForTheHoldersWithinIt(t *testing.T) {
 	r := newRig(t)
 	r.write(10, put(2, 1), put(4, 1))
 	r.expect(OK, prepare(1, put(5, 1)))
-	r.wantSight(11, OK, "2,1@10", "4,1@10")
+	r.wantResult(11, OK, "2,1@10", "4,1@10")
 
 	insert := prepare(2, put(3, 1))
 	insert.Prepare.Joint, insert.Prepare.Judged = true, true
 	r.expect(OK, insert)
-	look := r.wantSight(12, Wait)
+	look := r.wantResult(12, Wait)
 	must.Equal(t, "it is settled", r.Settled(look, true), false)
-	must.Equal(t, "the attempts to ask about", r.Rivals(), []TxnID{attempt(2)})
+	must.Equal(t, "the attempts to ask about", r.Blockers(), []TxnID{attempt(2)})
 	r.previewFindings(&Findings{Verdicts: []Verdict{{Txn: attempt(2)}}, Highest: 13})
-	must.Equal(t, "it is settled, and attempts to ask about", []any{r.Settled(look, true), len(r.Rivals())}, []any{true, 0})
-	r.wantSight(12, OK, "2,1@10", "4,1@10")
+	must.Equal(t, "it is settled, and attempts to ask about", []any{r.Settled(look, true), len(r.Blockers())}, []any{true, 0})
+	r.wantResult(12, OK, "2,1@10", "4,1@10")
 }
 
 func TestAReadBarsOnlyTheWritesBeneathIt(t *testing.T) {

@@ -70,12 +70,12 @@ func TestAPreviewWaitsForEarlierSharersAndNotForLaterOnes(t *testing.T) {
 	r.expect(OK, prepare(2, add(1, 10)))
 
 	second, _ := r.preview(2, 9)
-	must.Equal(t, "answered before its rival is decided", second.Reply != nil, false)
+	must.Equal(t, "answered before its blocker is decided", second.Reply != nil, false)
 	r.wantLatest(1, "1,0@1")
 	r.expect(OK, prepare(3, add(1, 100)))
 
 	r.preview(1, 8)
-	must.Equal(t, "answered once its rival is decided", second.Poll() != nil, true)
+	must.Equal(t, "answered once its blocker is decided", second.Poll() != nil, true)
 	r.wantLatest(1, "1,11@9")
 	r.expect(OK, commit(1, 8))
 	r.wantLatest(1, "1,11@9")
@@ -158,13 +158,13 @@ func TestAReadTakesOnlyAPreviewFromBeforeItsConfirmation(t *testing.T) {
 	r := newRig(t)
 	r.write(1, put(1, 0))
 	r.expect(OK, prepare(1, add(1, 1)))
-	version := func(g Glance) base.Timestamp {
+	version := func(g PointRead) base.Timestamp {
 		v, _ := g.Version(r.buffer.Get)
 		return v.TS
 	}
-	before := r.Glance(key(1))
+	before := r.PointRead(key(1))
 	r.preview(1, 8)
-	after := r.Glance(key(1))
+	after := r.PointRead(key(1))
 	must.Equal(t, "the versions", []base.Timestamp{version(before), version(after)}, []base.Timestamp{1, 8})
 
 	r.NewTerm()

@@ -140,7 +140,7 @@ func (b *Rebuild) State() []byte {
 	s.Prepared = slices.SortedFunc(maps.Values(b.prepared), func(x, y *Prepared) int { return cmp.Compare(x.Serial, y.Serial) })
 	s.Prepares = uint64(len(s.Prepared))
 	for i, txn := range s.Prepared {
-		// The serials of different ranges cannot be compared. With the latest barrier, a commit merely waits for all of its undecided rivals.
+		// The serials of different ranges cannot be compared. With the latest barrier, a commit merely waits for all of its undecided blockers.
 		if txn.Serial = uint64(i + 1); txn.TS != 0 {
 			txn.Barrier = s.Prepares
 		} else {

@@ -29,15 +29,15 @@ type PinReport struct {
 
 // Report describes the range's size and pins.
 func (r *Range) Report() Report {
-	if r.holdings == nil {
-		r.holdings = r.countHoldings()
+	if r.bucketSums == nil {
+		r.bucketSums = r.sumBuckets()
 	}
 	unconverted, _ := r.unconverted()
 	return Report{
 		Bytes:        sumOf(r.state.Segments).In[base.NDJSON].Bytes,
 		Middle:       r.middle(),
-		HistoryBytes: r.holdings.bytes,
-		Pins:         slices.Clone(r.holdings.pins),
+		HistoryBytes: r.bucketSums.bytes,
+		Pins:         slices.Clone(r.bucketSums.pins),
 		InFlight:     len(r.prepared)+len(r.decisions) > 0,
 		Table:        r.span().Start.Table(),
 		Revision:     r.columns.Revision(),
@@ -53,14 +53,14 @@ func (r *Range) History() (buckets []Bucket, pins []base.Timestamp) {
 	return r.state.Buckets, pins
 }
 
-// holdings sums up the buckets. Writes keep it current, since a busy range is asked for its report several times a second.
-type holdings struct {
+// bucketSums sums up the buckets. Writes keep it current, since a busy range is asked for its report several times a second.
+type bucketSums struct {
 	bytes int64
 	pins  []PinReport
 }
 
 // add counts versions that the pins from first up to end can see.
-func (h *holdings) add(first, end int, bytes int64) {
+func (h *bucketSums) add(first, end int, bytes int64) {
 	h.bytes += bytes
 	for i := first; i < end; i++ {
 		h.pins[i].Held += bytes
@@ -70,8 +70,8 @@ func (h *holdings) add(first, end int, bytes int64) {
 	}
 }
 
-func (r *Range) countHoldings() *holdings {
-	h := &holdings{pins: make([]PinReport, len(r.state.Pins))}
+func (r *Range) sumBuckets() *bucketSums {
+	h := &bucketSums{pins: make([]PinReport, len(r.state.Pins))}
 	for i, p := range r.state.Pins {
 		h.pins[i].TS = p.TS
 	}

@@ -141,9 +141,9 @@ func (r *naiveRow) drain() {
 			return
 		}
 		next := slices.MinFunc(committed, func(a, b naiveHolder) int { return cmp.Compare(a.ts, b.ts) })
-		for _, rival := range r.holders {
-			sawCommit := slices.ContainsFunc(committed, func(h naiveHolder) bool { return h.decidedAt < rival.preparedAt })
-			if rival.ts == 0 && rival.above < next.ts && !sawCommit {
+		for _, blocker := range r.holders {
+			sawCommit := slices.ContainsFunc(committed, func(h naiveHolder) bool { return h.decidedAt < blocker.preparedAt })
+			if blocker.ts == 0 && blocker.above < next.ts && !sawCommit {
 				return
 			}
 		}
@@ -178,7 +178,7 @@ func TestLocksAgreeWithANaiveModel(t *testing.T) {
 			c.play(1000)
 		})
 	}
-	for _, rare := range []string{"overflow among sharers", "a put among adds", "commit behind a rival", "split while commits wait"} {
+	for _, rare := range []string{"overflow among sharers", "a put among adds", "commit behind a blocker", "split while commits wait"} {
 		if reached[rare] < 5 {
 			t.Errorf("%q was reached only %d times", rare, reached[rare])
 		}
@@ -296,7 +296,7 @@ func (c *contest) decide(commits bool) {
 	}
 	must.Equal(c.t, "the commit waits", waiting, c.held(func(h naiveHolder) bool { return h.naiveTxn == txn }))
 	if waiting {
-		c.reached["commit behind a rival"]++
+		c.reached["commit behind a blocker"]++
 	}
 }
 

@@ -19,11 +19,11 @@ import (
 
 // peer is what a replica knows of one member of its group, which may be itself.
 type peer struct {
-	id      base.ReplicaID
-	heard   bool
-	heardAt time.Duration
-	run     run           // that of its last message, or zero if it was confirmed by then
-	disowns []base.NodeID // see [group.disowned]; from its last answer while it was unconfirmed
+	id       base.ReplicaID
+	heard    bool
+	heardAt  time.Duration
+	run      run           // that of its last message, or zero if it was confirmed by then
+	excludes []base.NodeID // see [group.excludedPartners]; from its last answer while it was unconfirmed
 
 	// held is the last index that it has acknowledged in this term, or 1 if it has voted in this ballot.
 	// trusted is the same for the answers that it gave as a confirmed member, and told for those that Raft has heard.
@@ -137,7 +137,7 @@ func (g *group) release() {
 // Raft never commits an earlier term's entries by counting, so it may hear of those at any time.
 func (g *group) agreedIndex() (agreed uint64) {
 	if g.ballot.answer == raftpb.MsgAppResp && g.leading {
-		agreed = max(g.confirmations.termStart-1, g.hard.Commit)
+		agreed = max(g.readBarrier.termStart-1, g.hard.Commit)
 	}
 	for _, candidate := range g.peers {
 		for _, index := range [...]uint64{candidate.held, candidate.trusted} {

@@ -45,20 +45,20 @@ type group struct {
 	invitation *raftpb.Message
 	invitedAt  time.Duration
 
-	gathered      gathered
-	held          held
-	confirmations confirmations
-	promise       promise
-	sleep         sleep
-	backlog       backlog
-	resend        resend
-	throttled     []throttled                    // oldest first
-	pinched       map[base.ReplicaID]store.Pinch // the followers whose stores have no room for history
+	gathered    gathered
+	held        held
+	readBarrier readBarrier
+	promise     promise
+	sleep       sleep
+	backlog     backlog
+	resend      resend
+	throttled   []throttled                           // oldest first
+	limited     map[base.ReplicaID]store.Backpressure // the followers whose stores have no room for history
 	// ready says which followers could lead at once. One that has just restarted
 	// has the whole log well before it has applied it, and writes would wait for that.
 	ready      map[base.ReplicaID]bool
 	heavyUntil map[base.ReplicaID]uint64 // see [group.laneOf]
-	snapshots  map[base.ReplicaID]*shipment
+	snapshots  map[base.ReplicaID]*transfer
 }
 
 // touch has the group processed at the end of this round.
@@ -262,7 +262,7 @@ func (g *group) process() {
 			g.noteLeader()
 		}
 		if g.structural && len(rd.Entries) > 0 {
-			g.confirmations.structural = g.lastIndex
+			g.readBarrier.structural = g.lastIndex
 		}
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
@@ -274,9 +274,9 @@ func (g *group) process() {
 	}
 	g.scheduleHeld()
 	g.structural, g.probing = false, false
-	g.confirmations.grant(g.appliedIndex)
+	g.readBarrier.grant(g.appliedIndex)
 	confirming := g.leading && g.confirmMembers()
-	if awaits := confirming || g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.confirmations.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
+	if awaits := confirming || g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.readBarrier.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {
 		g.host.steps.Wake() // the news may be in the queue already
 	}
 }
@@ -286,7 +286,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgStorageAppend:
 		for i := range m.Responses {
 			if isAgreement(&m.Responses[i]) || m.Responses[i].Reject {
-				g.stamp(g.markSated(&m.Responses[i]))
+				g.stamp(g.markBacklogged(&m.Responses[i]))
 			}
 		}
 		// A commit index alone is not worth a write: it goes with the next entries.
@@ -300,7 +300,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
-		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.confirmations.structural {
+		if len(m.Entries) > 0 || g.probing || g.appliedIndex < g.readBarrier.structural {
 			g.trimProbe(m)
 			g.withholdCommit(m)
 			g.stepper.out.AddOn(g.laneOf(m), g.rangeID, wire.Plain, g.stamp(m))
@@ -308,7 +308,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
 		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.Stalled(g.stepper.now) || g.host.leaving.Load()
-		g.stepper.out.Add(g.rangeID, answerKind(lags, g.pinch()), g.stamp(g.markSated(m)))
+		g.stepper.out.Add(g.rangeID, answerKind(lags, g.backpressure()), g.stamp(g.markBacklogged(m)))
 	case raftpb.MsgHeartbeat:
 		k := wire.Plain
 		if g.needs(base.ReplicaID(m.To)) {
@@ -331,17 +331,17 @@ func (g *group) noteLeader() {
 	if g.leading = status.RaftState == raft.StateLeader; g.leading {
 		// A new leader's first act is to append an empty entry.
 		first := g.lastIndex
-		g.confirmations = confirmations{termStart: first, structural: first}
+		g.readBarrier = readBarrier{termStart: first, structural: first}
 		g.openBallot(ballotOf(status))
 		g.deposed, g.ticksWithoutQuorum = 0, 0
 		clear(g.ready)
-		g.pinched = nil
+		g.limited = nil
 		clear(g.heavyUntil)
 		g.host.Changed()
 	}
 	for _, p := range g.peers {
 		if p.due = 0; g.leading && p.run != 0 {
-			p.due = g.confirmations.termStart // its run began before this term did
+			p.due = g.readBarrier.termStart // its run began before this term did
 		}
 	}
 	g.leadership.Store(&Leadership{Node: base.ReplicaID(status.Lead).Node(), Term: status.Term})

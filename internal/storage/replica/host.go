@@ -38,8 +38,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/memory"
-	"github.com/quarrytide/tidemark/internal/system/plug"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
@@ -74,8 +74,8 @@ type Config struct {
 	Store   *store.Store
 	Network Network
 	Logger  *slog.Logger
-	// Plug, if set, lets whoever releases it run the Raft round that it has brought work for.
-	Plug *plug.Plug
+	// Combiner, if set, lets whoever releases it run the Raft round that it has brought work for.
+	Combiner *combiner.Combiner
 	// Clock times promises, pauses and retries. It must never go back. No answer depends on it.
 	Clock func() time.Duration
 	// LogBytes is how much log to keep for replicas that fall behind.
@@ -88,8 +88,8 @@ type Config struct {
 	TrustDisks bool
 	// Doubted, if it is set, says whether a range's replica counts as [quorum.Doubted] while it is unconfirmed. It must not block.
 	Doubted func(base.RangeID) bool
-	// Heritage is that of the host that this one replaces, if nothing can have happened to the disk in between.
-	Heritage Heritage
+	// InheritedTrust is that of the host that this one replaces, if nothing can have happened to the disk in between.
+	InheritedTrust DiskTrust
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.
 	Peers []base.NodeID
 	// Open restores a state machine.
@@ -142,10 +142,10 @@ type Host struct {
 	leaving         atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
 	full            atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
 	stateless       atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
-	briefing        atomic.Pointer[[]base.Expulsion] // the last that [Host.Brief] was given
-	// disowned says that the host may have given up some keys without a flush, so a crash could bring back their records or their replica.
+	lastExpulsions  atomic.Pointer[[]base.Expulsion] // the last that [Host.SetExpulsions] was given
+	// droppedKeys says that the host may have given up some keys without a flush, so a crash could bring back their records or their replica.
 	// Only damage leads to that: a split leaves every key with a replica, and a removal flushes.
-	disowned atomic.Bool
+	droppedKeys atomic.Bool
 
 	yieldedAt   time.Duration // when the log last tried to give room to a full disk; owned by the log's writer
 	yieldedFrom atomic.Int64  // its size before it did; zero once the disk has room again

@@ -23,7 +23,7 @@ func (h *Host) load() error {
 	if err != nil {
 		return err
 	}
-	h.disowned.Store(h.Damaged || salvaged)
+	h.droppedKeys.Store(h.Damaged || salvaged)
 	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
 	for id, rec := range h.disk().Records(0, math.MaxUint64) {
@@ -53,7 +53,7 @@ func (h *Host) load() error {
 		h.running.Go(h.keepMetaWhole)
 	}
 	if h.Damaged || salvaged {
-		h.running.Go(h.salvager().DropKeepsake)
+		h.running.Go(h.salvager().DropArchive)
 	}
 	return nil
 }
@@ -108,13 +108,13 @@ func (r *Replica) publish() {
 	r.descriptor.Store(&d)
 }
 
-// start joins a registered replica to its group. If the range is new, heir is the node
+// start joins a registered replica to its group. If the range is new, firstLeader is the node
 // that may be elected at once, since it led the range that this one came from.
-func (r *Replica) start(heir base.NodeID) {
+func (r *Replica) start(firstLeader base.NodeID) {
 	h := r.host
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped || r.Observes() || h.writer.Exclusively(func() { heir = r.alignLog(heir) }) != nil {
+	if r.stopped || r.Observes() || h.writer.Exclusively(func() { firstLeader = r.alignLog(firstLeader) }) != nil {
 		return
 	}
 	r.noteIfAlone()
@@ -142,20 +142,20 @@ func (r *Replica) start(heir base.NodeID) {
 	g := &group{
 		Replica: r, stepper: &h.raft, raft: node, appliedIndex: r.applied.Index,
 		hard: node.BasicStatus().HardState, ready: map[base.ReplicaID]bool{},
-		heavyUntil: map[base.ReplicaID]uint64{}, snapshots: map[base.ReplicaID]*shipment{},
+		heavyUntil: map[base.ReplicaID]uint64{}, snapshots: map[base.ReplicaID]*transfer{},
 	}
 	if r.stopAt != 0 {
 		h.running.Go(r.mend)
 	}
 	h.steps.Push(func() {
 		r.group, h.raft.groups[r.rangeID] = g, g
-		g.promise = promise{leader: heir, since: h.raft.now}
+		g.promise = promise{leader: firstLeader, since: h.raft.now}
 		g.peer(r.id)
 		if r.confirmed.Store(h.raft.trust.covers(r.Descriptor())); !r.Confirmed() {
 			g.announce()
 		}
 		g.touch()
-		if heir == h.Node || r.Descriptor().Voters() == 1 {
+		if firstLeader == h.Node || r.Descriptor().Voters() == 1 {
 			_ = node.Campaign() // a learner declines
 		} else if m, ok := h.raft.early[r.rangeID]; ok {
 			h.raft.deliver(&m)
@@ -165,13 +165,13 @@ func (r *Replica) start(heir base.NodeID) {
 
 // alignLog makes the log continue from the applied position. The two differ if the state
 // has just come from a split or a snapshot. The term and the vote are kept in any case.
-func (r *Replica) alignLog(heir base.NodeID) base.NodeID {
+func (r *Replica) alignLog(firstLeader base.NodeID) base.NodeID {
 	r.log = r.host.Log.Group(r.rangeID)
 	var hard raftpb.HardState
 	if r.log.Replica() == r.id {
-		heir = 0 // it has run before, and may have made promises
+		firstLeader = 0 // it has run before, and may have made promises
 		if term, err := r.log.Term(r.applied.Index); err == nil && term == r.applied.Term {
-			return heir
+			return firstLeader
 		}
 		hard = r.log.HardState()
 	}
@@ -180,7 +180,7 @@ func (r *Replica) alignLog(heir base.NodeID) base.NodeID {
 	}
 	hard.Commit = r.applied.Index
 	r.host.writer.Append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, Reset: &r.applied, HardState: hard}})
-	return heir
+	return firstLeader
 }
 
 // Bootstrap creates this node's replica of a new range, unless it has or has had one.
@@ -207,7 +207,7 @@ func (r *Replica) split(c *statemachine.Child) {
 	h := r.host
 	rec := record.Record{ID: r.id, Applied: record.Origin, State: c.State}
 	if !r.Observes() && h.hasOutgrown(c.Descriptor.ID, rec) {
-		h.disowned.Store(true)
+		h.droppedKeys.Store(true)
 		r.publish()
 		orphaned := h.open(c.Descriptor.ID, rec).machine.Intervals()
 		h.Store.NoteOrphaned(orphaned)

@@ -28,8 +28,8 @@ func (h *Host) respond(out *wire.Outbox, jobs []logJob) {
 		group    *group
 		messages []raftpb.Message
 	}
-	h.raft.plug.Hold()
-	defer h.raft.plug.Release()
+	h.raft.combiner.Hold()
+	defer h.raft.combiner.Release()
 	local := make([]localResponses, len(jobs))
 	for i, job := range jobs {
 		local[i] = localResponses{job.Group, job.Responses}

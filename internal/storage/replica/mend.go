@@ -145,7 +145,7 @@ func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statem
 	owned = slices.AppendSeq(owned, h.savedIntervals)
 	unowned, buffer := statemachine.Without(intervals, owned), h.Store.NewBuffer()
 	for _, in := range unowned {
-		h.disowned.Store(true)
+		h.droppedKeys.Store(true)
 		buffer.DeleteRange(in.Start, in.End)
 	}
 	buffer.Commit()

@@ -41,7 +41,7 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 				answer = wire.Append(answer, q.Range, kind, &m)
 			}
 		case wire.Delegate:
-			return nil, h.deputise(q.Range, &q.Message)
+			return nil, h.sendForLeader(q.Range, &q.Message)
 		case wire.RenewView, wire.DropView:
 			_, _ = h.answer(from, q.Range, q.Kind, &q.Message) // these have no answer, and cannot fail
 		default:
@@ -56,7 +56,7 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 func (h *Host) answer(from base.NodeID, id base.RangeID, kind wire.Kind, q *raftpb.Message) (none raftpb.Message, _ error) {
 	switch kind {
 	case wire.NeedsSnapshot:
-		return raftpb.Message{Reject: !h.hasVacancy(q)}, nil
+		return raftpb.Message{Reject: !h.lacksMember(q)}, nil
 	case wire.OpenView:
 		return h.openView(id, q)
 	case wire.Page:

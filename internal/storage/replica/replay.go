@@ -60,9 +60,9 @@ func (r *Replica) entriesAfter(rec record.Record) iter.Seq[raftpb.Entry] {
 	}
 }
 
-// Foresee calls f with the machine as it would be if all of the log were committed, which may never come true.
+// InspectUncommitted calls f with the machine as it would be if all of the log were committed, which may never come true.
 // It saves the replica and copies its state, so it is not for a node that is serving.
-func (r *Replica) Foresee(f func(statemachine.Machine)) {
+func (r *Replica) InspectUncommitted(f func(statemachine.Machine)) {
 	r.Inspect(func(m statemachine.Machine) {
 		if last, _ := r.host.Log.Group(r.rangeID).LastIndex(); last > r.applied.Index {
 			if r.saved < r.applied.Index {

@@ -75,7 +75,7 @@ func (r *resend) from(lo, hi uint64) []raftpb.Entry {
 
 // resendTo starts reading a follower's next slice, if it needs one and has room for it.
 // It is called for each of the follower's answers, so a slow follower is sent less.
-func (g *group) resendTo(to base.ReplicaID, sated bool) {
+func (g *group) resendTo(to base.ReplicaID, backlogged bool) {
 	if !g.leading || g.halted() || slices.Contains(g.resend.reading, to) {
 		return
 	}
@@ -87,7 +87,7 @@ func (g *group) resendTo(to base.ReplicaID, sated bool) {
 		g.spilling.Prolong(g.host.now())
 	}
 	urgent := g.lacksMajorityWithout(to)
-	if sated && !urgent {
+	if backlogged && !urgent {
 		return
 	}
 	g.resend.reading = append(g.resend.reading, to)
@@ -99,9 +99,9 @@ func (g *group) resendTo(to base.ReplicaID, sated bool) {
 	}
 }
 
-// markSated sets the Commit of a follower's answer if it wants no more old entries until it has applied some.
+// markBacklogged sets the Commit of a follower's answer if it wants no more old entries until it has applied some.
 // It could otherwise log gigabytes ahead of its store, and its log can drop none of those.
-func (g *group) markSated(m *raftpb.Message) *raftpb.Message {
+func (g *group) markBacklogged(m *raftpb.Message) *raftpb.Message {
 	answers := m.Type == raftpb.MsgAppResp || m.Type == raftpb.MsgHeartbeatResp
 	if answers && !g.leading && g.host.retention.IsLong() && uint64(g.log.BytesAfter(g.appliedIndex)) > g.stepper.applyShare() {
 		m.Commit = 1

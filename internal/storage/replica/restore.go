@@ -60,7 +60,7 @@ func (r *Replica) Restore() error {
 
 // versions answers a member that is restoring its records, even if the replica here has lost its state.
 func (h *Host) versions(id base.RangeID, q *raftpb.Message) (raftpb.Message, error) {
-	var logged []recordsum.Clue
+	var logged []recordsum.Candidate
 	if r := h.Replica(id); r != nil {
 		r.Inspect(func(statemachine.Machine) { // so that nothing is saved meanwhile
 			for _, saved := range h.disk().Records(id, id+1) {

@@ -58,7 +58,7 @@ func TestTwoNodesSupplyEachOthersLostStates(t *testing.T) {
 			r.awaitValue(1, key, "12")
 			r.awaitValue(2, key, "12")
 		}
-		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+		r.await("the old files to go", func() bool { return !r.hasArchive() })
 	})
 }
 
@@ -75,7 +75,7 @@ func TestALoneVoterServesWhatItCanReadUntilItsLearnerReturns(t *testing.T) {
 		must.Equal(r.t, "whether the range has a replica", r.host(1).Holding("x") != nil, false)
 		r.start(2)
 		r.reads(r.leader("x", 1), "x", "12")
-		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+		r.await("the old files to go", func() bool { return !r.hasArchive() })
 		r.servesAfterRestarts(map[base.Key]string{"b": "1", "x": "12"})
 		must.Equal(r.t, "the mark of a salvage", string(r.host(1).Store.NewBuffer().Get(salvage.UnfinishedKey)), "")
 		must.Equal(r.t, "restarts", r.restartsAsked.Load(), 0)
@@ -140,7 +140,7 @@ func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
 
 // leftovers returns the rows that a recovery would find on node 1.
 func (r *rig) leftovers() string {
-	left := must.Get(r.host(1).Leftovers(record.WholeSpace(statemachine.RowSpace)))
+	left := must.Get(r.host(1).ArchivePage(record.WholeSpace(statemachine.RowSpace)))
 	return fmt.Sprintf("%s %s", left.Keys, left.Values)
 }
 
@@ -169,7 +169,7 @@ func TestARecoveryFindsTheLatestRowsOfEachLostState(t *testing.T) {
 		for _, id := range r.host(1).Log.Groups() {
 			r.host(1).Abandon(id)
 		}
-		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+		r.await("the old files to go", func() bool { return !r.hasArchive() })
 	})
 }
 

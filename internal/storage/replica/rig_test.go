@@ -132,11 +132,11 @@ type rig struct {
 	logBytes   int64
 	spillBytes int64         // the budget of the nodes that start from now on
 	damaged    []base.NodeID // which start as such
-	// Unless unbriefed is set, a node hears at its start who is expelled.
-	expelled  []base.Expulsion
-	unbriefed bool
-	heritage  Heritage // for the nodes that start from now on
-	trusted   bool     // the disks, by the nodes that start from now on
+	// Unless noCatalog is set, a node hears at its start who is expelled.
+	expelled       []base.Expulsion
+	noCatalog      bool
+	inheritedTrust DiskTrust // for the nodes that start from now on
+	trusted        bool      // the disks, by the nodes that start from now on
 
 	restartsAsked atomic.Int32
 
@@ -214,15 +214,15 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	r.mu.Unlock()
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
-		LogBytes: r.logBytes, TrustDisks: r.trusted, Heritage: r.heritage, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
+		LogBytes: r.logBytes, TrustDisks: r.trusted, InheritedTrust: r.inheritedTrust, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
 		Restart: func() { r.restartsAsked.Add(1) },
 	})
 	r.check(err)
 	h.SetSpillBudget(r.spillBytes)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.hosts[id] = h; !r.unbriefed {
-		h.Brief(lastTable, r.expelled)
+	if r.hosts[id] = h; !r.noCatalog {
+		h.SetExpulsions(lastTable, r.expelled)
 	}
 	for _, send := range r.starting[id] {
 		send()

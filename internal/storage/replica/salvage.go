@@ -77,9 +77,9 @@ func (h *Host) Stateless() []base.RangeID {
 	return slices.DeleteFunc(slices.Clone(*missing), func(id base.RangeID) bool { return h.Replica(id) != nil })
 }
 
-// Leftovers returns the first of the records in an interval that this node had before a salvage which left some replica missing. There may be none.
-func (h *Host) Leftovers(in statemachine.Interval) (store.Page, error) {
-	return h.Store.KeepsakePage(in, wire.PageBytes)
+// ArchivePage returns the first of the records in an interval that this node had before a salvage which left some replica missing. There may be none.
+func (h *Host) ArchivePage(in statemachine.Interval) (store.Page, error) {
+	return h.Store.ArchivePage(in, wire.PageBytes)
 }
 
 // memberships answers a node that has lost some state, with the descriptors of the replicas here that count it as a member.

@@ -87,11 +87,11 @@ func TestALoneVoterTakesItsStateFromItsLearnerAndGoesOnFromItsLog(t *testing.T) 
 		r.write("b", "b 2", "erase c", "d 1")
 		r.loseState("b")
 		r.servesAfterRestarts(map[base.Key]string{"b": "12", "c": "", "d": "1", "x": "1"})
-		must.Equal(r.t, "whether the old files are kept", r.hasKeepsake(), false)
+		must.Equal(r.t, "whether the old files are kept", r.hasArchive(), false)
 	})
 }
 
-func (r *rig) hasKeepsake() bool {
+func (r *rig) hasArchive() bool {
 	_, err := r.disks[1].Stat("/store/before-salvage")
 	return err == nil
 }
@@ -104,7 +104,7 @@ func TestALoneVoterWithBadStateStartsBesideALearnerThatLacksASplit(t *testing.T)
 				r.write("x", "x 3", "erase y", "keep "+stateText("x"))
 				r.loseState(lost...)
 				r.servesAfterRestarts(map[base.Key]string{"b": "12", "x": "123", "y": ""})
-				r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+				r.await("the old files to go", func() bool { return !r.hasArchive() })
 			})
 		})
 	}
@@ -199,10 +199,10 @@ func TestAStateThatNoPeerHasHoldsUpNoOtherRangeAndLeavesItsRowsForARecovery(t *t
 		h := r.host(1)
 		must.Equal(r.t, "whether the range has a replica", h.Holding("x") != nil, false)
 		must.Equal(r.t, "a row that belongs to no replica", string(h.Store.NewBuffer().Get(statemachine.RowSpace+"x")), "")
-		left := must.Get(h.Leftovers(statemachine.Interval{Start: statemachine.RowSpace + "m", End: statemachine.RowSpace + "z"}))
+		left := must.Get(h.ArchivePage(statemachine.Interval{Start: statemachine.RowSpace + "m", End: statemachine.RowSpace + "z"}))
 		must.Equal(r.t, "what a recovery finds", fmt.Sprintf("%s %s", left.Keys, left.Values), "[cx] [12]")
 		h.Abandon(secondRange)
-		r.await("the old files to go", func() bool { return !r.hasKeepsake() })
+		r.await("the old files to go", func() bool { return !r.hasArchive() })
 	})
 }
 

@@ -19,13 +19,13 @@ import (
 
 // A snapshot for a repair is sent by whichever of the leader and a current follower is sending fewer, so that all of a dead node's peers share the work.
 const (
-	// deputyWait is how long a follower may take to apply what its leader had applied when it asked.
-	deputyWait = 500 * time.Millisecond
-	// deputyCheck is how often the leader asks whether the follower is still at work.
-	deputyCheck = 2 * time.Second
+	// delegateWait is how long a follower may take to apply what its leader had applied when it asked.
+	delegateWait = 500 * time.Millisecond
+	// delegateCheck is how often the leader asks whether the follower is still at work.
+	delegateCheck = 2 * time.Second
 )
 
-var errNoDeputy = errors.New("the leader is better placed to send it")
+var errDeclined = errors.New("the leader is better placed to send it")
 
 // repairs reports whether a member's snapshot makes up for a copy that its range lacks, rather than moving one.
 func (h *Host) repairs(d base.Descriptor, to base.ReplicaID) bool {
@@ -78,52 +78,52 @@ func (r *Replica) shipToMember(to base.ReplicaID) (uint64, error) {
 // delegate asks a follower to send a snapshot that has at least some entry, and reports whether the member has taken it.
 func (r *Replica) delegate(to base.ReplicaID, index uint64) bool {
 	h := r.host
-	deputies := slices.DeleteFunc(r.CaughtUp(), func(id base.ReplicaID) bool { return id == r.id || id == to })
-	if len(deputies) == 0 {
+	followers := slices.DeleteFunc(r.CaughtUp(), func(id base.ReplicaID) bool { return id == r.id || id == to })
+	if len(followers) == 0 {
 		return false
 	}
-	deputy := deputies[rand.IntN(len(deputies))]
-	question := &raftpb.Message{From: uint64(deputy), To: uint64(to), Index: index, Commit: h.sent.repairs.Rank(h.now())}
+	follower := followers[rand.IntN(len(followers))]
+	question := &raftpb.Message{From: uint64(follower), To: uint64(to), Index: index, Commit: h.sent.repairs.Rank(h.now())}
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	h.running.Go(func() {
 		defer cancel()
-		for wait.For(ctx, deputyCheck) == nil && r.isStillSending(deputy) {
+		for wait.For(ctx, delegateCheck) == nil && r.isStillSending(follower) {
 			continue
 		}
 	})
-	_, err := h.Network.Ask(ctx, deputy.Node(), wire.Append(h.sender.NewFrame(nil), r.rangeID, wire.Delegate, question))
+	_, err := h.Network.Ask(ctx, follower.Node(), wire.Append(h.sender.NewFrame(nil), r.rangeID, wire.Delegate, question))
 	return err == nil
 }
 
 // isStillSending asks a follower whether it is at work, since a copy may take minutes, and the request or its answer may have been lost.
-func (r *Replica) isStillSending(deputy base.ReplicaID) bool {
-	_, err := r.host.ask(deputy.Node(), wire.Append(r.host.sender.NewFrame(nil), r.rangeID, wire.Delegate, &raftpb.Message{From: uint64(deputy)}), deputyCheck)
+func (r *Replica) isStillSending(follower base.ReplicaID) bool {
+	_, err := r.host.ask(follower.Node(), wire.Append(r.host.sender.NewFrame(nil), r.rangeID, wire.Delegate, &raftpb.Message{From: uint64(follower)}), delegateCheck)
 	return err == nil
 }
 
-// deputise sends a snapshot in the leader's place. Given no addressee, it only fails unless it is doing so.
-func (h *Host) deputise(id base.RangeID, q *raftpb.Message) error {
+// sendForLeader sends a snapshot in the leader's place. Given no addressee, it only fails unless it is doing so.
+func (h *Host) sendForLeader(id base.RangeID, q *raftpb.Message) error {
 	r, to := h.Replica(id), base.ReplicaID(q.To)
 	if _, sending := h.sent.delegated.Load(id); sending && to == 0 {
 		return nil
 	}
 	if r == nil || to == 0 || r.id != base.ReplicaID(q.From) || h.leaving.Load() || h.sent.repairs.Rank(h.now()) >= q.Commit {
-		return errNoDeputy
+		return errDeclined
 	}
 	defer h.sent.repairs.Begin(h.now())()
 	h.sent.delegated.Store(id, nil)
 	defer h.sent.delegated.Delete(id)
-	ctx, cancel := context.WithTimeout(h.ctx, deputyWait)
+	ctx, cancel := context.WithTimeout(h.ctx, delegateWait)
 	defer cancel()
 	for r.Progress() < q.Index {
 		if wait.For(ctx, pollEvery) != nil {
-			return errNoDeputy
+			return errDeclined
 		}
 	}
 	release, err := h.sendSlots.Take(ctx, to.Node())
 	if err != nil {
-		return errNoDeputy
+		return errDeclined
 	}
 	defer release()
 	_, err = r.shipToMember(to)

@@ -82,8 +82,8 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	return h.install(d, rec, files)
 }
 
-// hasVacancy reports whether a member is missing here, and no split can still make it.
-func (h *Host) hasVacancy(q *raftpb.Message) bool {
+// lacksMember reports whether a member is missing here, and no split can still make it.
+func (h *Host) lacksMember(q *raftpb.Message) bool {
 	var d base.Descriptor
 	if _, err := d.UnmarshalMsg(q.Context); err != nil || h.overlapsOther(d) || h.isArriving(d.ID) { // first, since a split ends the overlap as it makes the member
 		return false
@@ -145,7 +145,7 @@ func (h *Host) makeWay(d base.Descriptor, rec record.Record) error {
 	}
 	old := h.Replica(d.ID)
 	if old == nil {
-		if h.disowned.Load() || d.ID == base.MetaRange {
+		if h.droppedKeys.Load() || d.ID == base.MetaRange {
 			h.Store.Flush() // what made room for this must not be undone, or replayed over it
 		}
 		return nil

@@ -28,12 +28,12 @@ const (
 	splitGrace = time.Second
 	// noticeTime is how long a member counts as missing after its node has said so. It outlasts the pause between a candidate's tries.
 	noticeTime    = (2*electionTicks + 1) * tick
-	vacancyTime   = 3 * time.Second
+	needCheckTime = 3 * time.Second
 	snapshotRetry = 300 * time.Millisecond
 )
 
-// shipment tracks a member that needs a snapshot.
-type shipment struct {
+// transfer tracks a member that needs a snapshot.
+type transfer struct {
 	sending      bool
 	hurry        context.CancelFunc // see [group.hurrySnapshots]
 	from         uint64             // once it has a slot, an index that the snapshot includes
@@ -41,9 +41,9 @@ type shipment struct {
 	lastNoticeAt time.Duration // when its node last said that it has no such replica; zero if it has answered since
 }
 
-func (g *group) shipmentTo(to base.ReplicaID) *shipment {
+func (g *group) transferTo(to base.ReplicaID) *transfer {
 	if g.snapshots[to] == nil {
-		g.snapshots[to] = &shipment{}
+		g.snapshots[to] = &transfer{}
 	}
 	return g.snapshots[to]
 }
@@ -73,7 +73,7 @@ func (g *group) missing(id base.ReplicaID) {
 		return
 	}
 	g.wake()
-	s := g.shipmentTo(id)
+	s := g.transferTo(id)
 	if justAdded := member.Learner && id.Generation() == d.Generation; !justAdded && !g.isMissing(id) {
 		s.notBefore = g.stepper.now + splitGrace
 	}
@@ -84,7 +84,7 @@ func (g *group) missing(id base.ReplicaID) {
 }
 
 func (g *group) sendSnapshot(to base.ReplicaID) {
-	s := g.shipmentTo(to)
+	s := g.transferTo(to)
 	if s.sending {
 		return
 	}
@@ -103,7 +103,7 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 			h.steps.Push(g.passToAnyVoter)
 		}
 		h.steps.Push(func() {
-			*s = shipment{notBefore: h.raft.now + snapshotRetry}
+			*s = transfer{notBefore: h.raft.now + snapshotRetry}
 			g.shipped(to, index, err)
 		})
 	})
@@ -156,19 +156,19 @@ func (g *group) confirmNeed(to base.ReplicaID) (uint64, error) {
 	err := g.host.inRaft(func() {
 		if missing.Store(g.isMissing(to)); !g.halted() && (missing.Load() || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
 			index.Store(g.appliedIndex)
-			g.shipmentTo(to).from = g.appliedIndex
+			g.transferTo(to).from = g.appliedIndex
 		}
 	})
-	if index.Load() == 0 || missing.Load() && !g.isVacant(to) {
+	if index.Load() == 0 || missing.Load() && !g.needsSnapshot(to) {
 		return 0, cmp.Or(err, errNotNeeded)
 	}
 	return index.Load(), nil
 }
 
-// isVacant asks a missing member's node whether it needs a snapshot. One that is catching up may take minutes to come to the split that makes the member.
-func (r *Replica) isVacant(member base.ReplicaID) bool {
+// needsSnapshot asks a missing member's node whether it needs a snapshot. One that is catching up may take minutes to come to the split that makes the member.
+func (r *Replica) needsSnapshot(member base.ReplicaID) bool {
 	question := &raftpb.Message{To: uint64(member), Context: statemachine.Encode(nil, new(r.Descriptor()))}
-	answers, _ := r.host.ask(member.Node(), wire.Append(r.host.sender.NewFrame(nil), r.rangeID, wire.NeedsSnapshot, question), vacancyTime)
+	answers, _ := r.host.ask(member.Node(), wire.Append(r.host.sender.NewFrame(nil), r.rangeID, wire.NeedsSnapshot, question), needCheckTime)
 	return len(answers) == 1 && !answers[0].Reject
 }
 

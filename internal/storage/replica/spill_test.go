@@ -151,7 +151,7 @@ func TestAFollowerIsNotSentFarMoreThanItCanApply(t *testing.T) {
 		a.start(3)
 		had := must.Get(a.host(3).Log.Group(firstRange).LastIndex())
 		time.Sleep(5 * time.Second)
-		must.Equal(t, "the last entry of a follower that is sated", must.Get(a.host(3).Log.Group(firstRange).LastIndex()), had)
+		must.Equal(t, "the last entry of a follower that is backlogged", must.Get(a.host(3).Log.Group(firstRange).LastIndex()), had)
 		a.heal()
 		a.ends(0)
 	})

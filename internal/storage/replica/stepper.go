@@ -13,27 +13,27 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
-	"github.com/quarrytide/tidemark/internal/system/plug"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 )
 
 // stepper owns every Raft state machine on the node. It never waits for a disk, so heartbeats stay on time when the disk is slow.
 //
-// It works in rounds. Whoever releases the node's plug runs one if there are steps to take, and is "the Raft goroutine" meanwhile.
+// It works in rounds. Whoever releases the node's combiner runs one if there are steps to take, and is "the Raft goroutine" meanwhile.
 // The stepper's own goroutine runs the rest, and the ticks.
 type stepper struct {
-	host    *Host
-	plug    *plug.Plug
-	baton   chan struct{} // has a token between rounds
-	steps   []func()
-	groups  map[base.RangeID]*group
-	touched []*group // may have work ready
-	out     wire.Outbox
-	appends []logJob
-	holders holders
-	now     time.Duration // when this round began
-	ticks   int
-	trust   trust
-	rulings rulings
+	host       *Host
+	combiner   *combiner.Combiner
+	roundLock  chan struct{} // has a token between rounds
+	steps      []func()
+	groups     map[base.RangeID]*group
+	touched    []*group // may have work ready
+	out        wire.Outbox
+	appends    []logJob
+	holders    holders
+	now        time.Duration // when this round began
+	ticks      int
+	trust      trust
+	expulsions expulsions
 
 	neighbours []neighbour
 
@@ -44,9 +44,9 @@ type stepper struct {
 
 func (s *stepper) init(h *Host) {
 	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: wire.NewOutbox(h.sender, h.Network), early: map[base.RangeID]wire.Message{}}
-	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.Heritage.Vouched, meta: h.Heritage.Meta, spans: h.Heritage.Spans}
-	s.plug, s.baton = cmp.Or(h.Plug, new(plug.Plug)), make(chan struct{}, 1)
-	h.steps.Intercept(func(signal func()) func() { return s.plug.Add(s.runInPassing, signal).Ask })
+	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.InheritedTrust.Vouched, meta: h.InheritedTrust.Meta, spans: h.InheritedTrust.Spans}
+	s.combiner, s.roundLock = cmp.Or(h.Combiner, new(combiner.Combiner)), make(chan struct{}, 1)
+	h.steps.Intercept(func(signal func()) func() { return s.combiner.Add(s.runInPassing, signal).Ask })
 }
 
 func (s *stepper) run() {
@@ -54,7 +54,7 @@ func (s *stepper) run() {
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
 	for {
-		s.passBaton()
+		s.unlockRounds()
 		due := false
 		select {
 		case <-s.host.ctx.Done():
@@ -62,20 +62,20 @@ func (s *stepper) run() {
 		case <-timer.C:
 			due = true
 		}
-		if _, intact := <-s.baton; !intact || s.host.ctx.Err() != nil {
+		if _, intact := <-s.roundLock; !intact || s.host.ctx.Err() != nil {
 			return
 		}
-		s.plug.Hold()
+		s.combiner.Hold()
 		if s.round(due); due {
 			timer.Reset(tick)
 		}
-		s.plug.Release()
+		s.combiner.Release()
 	}
 }
 
-// passBaton also has somebody come for the steps of those who found the baton taken.
-func (s *stepper) passBaton() {
-	s.baton <- struct{}{}
+// unlockRounds also has somebody come for the steps of those who found a round running.
+func (s *stepper) unlockRounds() {
+	s.roundLock <- struct{}{}
 	s.host.steps.WakeAgain()
 }
 
@@ -85,7 +85,7 @@ func (s *stepper) runInPassing() {
 		return
 	}
 	select {
-	case _, intact := <-s.baton:
+	case _, intact := <-s.roundLock:
 		if !intact {
 			return
 		}
@@ -95,10 +95,10 @@ func (s *stepper) runInPassing() {
 	finished := false
 	defer func() {
 		if finished {
-			s.passBaton()
+			s.unlockRounds()
 			return
 		}
-		close(s.baton)
+		close(s.roundLock)
 		if cause := recover(); cause != nil { // the caller may survive a panic, but Raft must not go on from half of a round
 			s.host.Fail(fmt.Errorf("panic in Raft: %v\n%s", cause, debug.Stack()))
 		}
@@ -138,7 +138,7 @@ func (s *stepper) tick() {
 	for _, g := range s.groups {
 		g.tick(stalled || g.sitsOut())
 	}
-	s.sayIfWell(stalled)
+	s.sendNodeHeartbeats(stalled)
 }
 
 // deliver gives a message to its group. The caller reuses m afterwards.
@@ -148,7 +148,7 @@ func (s *stepper) deliver(m *wire.Message) {
 		return // meant for the store that had this address before
 	}
 	if m.Kind == wire.NodeHeartbeat {
-		s.neighbour(base.ReplicaID(m.From).Node()).wellUntil = s.now + wellTime
+		s.neighbour(base.ReplicaID(m.From).Node()).healthyUntil = s.now + healthyTime
 		return
 	}
 	if g := s.groups[m.Range]; g != nil && g.id == to {

@@ -134,10 +134,10 @@ func (s *storm) changeMembers(id base.NodeID) {
 	for _, rep := range s.replicas() {
 		d, leaver, draw := rep.Descriptor(), s.anyNode(), s.random.IntN(4)
 		member, _ := d.On(id)
-		if ruling := (base.Expulsion{Range: d.ID, Replica: member.ID}); s.expels && draw == 0 && member.ID != 0 && quorum.HasPair(d) && !slices.ContainsFunc(s.expelled, func(e base.Expulsion) bool { return e.Range == d.ID }) {
-			s.expelled = append(s.expelled, ruling)
+		if expulsion := (base.Expulsion{Range: d.ID, Replica: member.ID}); s.expels && draw == 0 && member.ID != 0 && quorum.HasPair(d) && !slices.ContainsFunc(s.expelled, func(e base.Expulsion) bool { return e.Range == d.ID }) {
+			s.expelled = append(s.expelled, expulsion)
 		}
-		if rep.host.Brief(lastTable, s.expelled); !rep.Leads() || leaver == id {
+		if rep.host.SetExpulsions(lastTable, s.expelled); !rep.Leads() || leaver == id {
 			continue
 		}
 		s.calls.Go(func() {
@@ -218,7 +218,7 @@ func (s *storm) settle() bool {
 		if s.host(id) == nil {
 			s.start(id)
 		}
-		s.host(id).Brief(lastTable, s.expelled)
+		s.host(id).SetExpulsions(lastTable, s.expelled)
 	}
 	for try := range 100 {
 		if time.Sleep(time.Second); try == 20 && len(s.expelled) > 0 && !s.wentBack {

@@ -11,24 +11,24 @@ import (
 // The confirmed survivor of a pair has every committed entry, so it may go on once its partner can never count again.
 // It elects itself, and commits changes of members, but takes no command and confirms no read until its partner is no longer a voter.
 
-// everyNode stands for any partner in [group.disowned].
+// everyNode stands for any partner in [group.excludedPartners].
 const everyNode base.NodeID = 0
 
-// doubtedDisk is added to the nodes that an answer disowns, if its sender counts as [quorum.Doubted].
+// doubtedDisk is added to the nodes that an answer excludes as partners, if its sender counts as [quorum.Doubted].
 const doubtedDisk base.NodeID = math.MaxUint32
 
-// rulings is what a host has been told of the replicas that will never count again. It belongs to the stepper.
-type rulings struct {
-	briefed  bool
+// expulsions is what a host has been told of the replicas that will never count again. It belongs to the stepper.
+type expulsions struct {
+	known    bool
 	cleared  bool                              // see [Host.Clear]
-	expelled map[base.RangeID][]base.ReplicaID // in the order of the rulings
+	expelled map[base.RangeID][]base.ReplicaID // in the order of the expulsions
 	givenUp  []base.NodeID
 }
 
-// Brief passes on the catalog's last table and its expulsions, in their order. They must be those of some moment since the host started.
+// SetExpulsions passes on the catalog's last table and its expulsions, in their order. They must be those of some moment since the host started.
 // An expulsion must stay in the list for as long as its replica exists.
-func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
-	if last := h.briefing.Swap(new(slices.Clone(expelled))); last != nil && slices.Equal(*last, expelled) {
+func (h *Host) SetExpulsions(lastTable base.TableID, expelled []base.Expulsion) {
+	if last := h.lastExpulsions.Swap(new(slices.Clone(expelled))); last != nil && slices.Equal(*last, expelled) {
 		return
 	}
 	byRange := map[base.RangeID][]base.ReplicaID{}
@@ -37,10 +37,10 @@ func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
 	}
 	h.steps.Push(func() {
 		s := &h.raft
-		if !s.rulings.briefed {
+		if !s.expulsions.known {
 			s.trust.addTablesAfter(lastTable)
 		}
-		s.noteRulings(func(r *rulings) { r.briefed, r.expelled = true, byRange })
+		s.noteExpulsions(func(r *expulsions) { r.known, r.expelled = true, byRange })
 	})
 }
 
@@ -48,8 +48,8 @@ func (h *Host) Brief(lastTable base.TableID, expelled []base.Expulsion) {
 // here is confirmed, that goes on as a lone voter. The meta group can then find new partners for the other ranges' survivors.
 func (h *Host) GiveUp(node base.NodeID) {
 	_ = h.inRaft(func() { // fails only when the host stops
-		if node != h.Node && !slices.Contains(h.raft.rulings.givenUp, node) {
-			h.raft.noteRulings(func(r *rulings) { r.givenUp = append(r.givenUp, node) })
+		if node != h.Node && !slices.Contains(h.raft.expulsions.givenUp, node) {
+			h.raft.noteExpulsions(func(r *expulsions) { r.givenUp = append(r.givenUp, node) })
 		}
 	})
 }
@@ -57,14 +57,14 @@ func (h *Host) GiveUp(node base.NodeID) {
 // TakeBack undoes [Host.GiveUp], as a restart would. A change of members that has followed from it stands.
 func (h *Host) TakeBack(node base.NodeID) {
 	_ = h.inRaft(func() { // fails only when the host stops
-		h.raft.rulings.givenUp = slices.DeleteFunc(h.raft.rulings.givenUp, func(other base.NodeID) bool { return other == node })
+		h.raft.expulsions.givenUp = slices.DeleteFunc(h.raft.expulsions.givenUp, func(other base.NodeID) bool { return other == node })
 	})
 }
 
 // Clear says that no storage node has seen this one's log go further than it does, or will still hear an earlier run. So no survivor here
 // has had a new partner and forgotten that, and each may count beside its expelled one, which confirms it.
 func (h *Host) Clear() {
-	h.steps.Push(func() { h.raft.rulings.cleared = true })
+	h.steps.Push(func() { h.raft.expulsions.cleared = true })
 }
 
 // Holds reports whether this node still has a replica that was expelled.
@@ -73,16 +73,16 @@ func (h *Host) Holds(e base.Expulsion) bool {
 	return r != nil && r.id == e.Replica
 }
 
-// noteRulings wakes the replicas that have become survivors. One that leads steps down first, since it
+// noteExpulsions wakes the replicas that have become survivors. One that leads steps down first, since it
 // would otherwise acknowledge the commands under way, which only its own disk has.
-func (s *stepper) noteRulings(change func(*rulings)) {
+func (s *stepper) noteExpulsions(change func(*expulsions)) {
 	var others []*group
 	for _, g := range s.groups {
 		if !g.survives() {
 			others = append(others, g)
 		}
 	}
-	change(&s.rulings)
+	change(&s.expulsions)
 	for _, g := range slices.DeleteFunc(others, func(g *group) bool { return !g.survives() }) {
 		if g.leading {
 			g.stepDown()
@@ -96,15 +96,15 @@ func (s *stepper) noteRulings(change func(*rulings)) {
 // isOut reports whether a member will never count again.
 func (g *group) isOut(id base.ReplicaID) bool {
 	if g.rangeID == base.MetaRange {
-		return slices.Contains(g.stepper.rulings.givenUp, id.Node())
+		return slices.Contains(g.stepper.expulsions.givenUp, id.Node())
 	}
-	return slices.Contains(g.stepper.rulings.expelled[g.rangeID], id)
+	return slices.Contains(g.stepper.expulsions.expelled[g.rangeID], id)
 }
 
 // pair returns the pair of which this replica is the survivor, and its partner, or nil.
-// It takes no advantage of a ruling that follows its own expulsion, since its partner may have gone on without it.
+// It takes no advantage of an expulsion that follows its own, since its partner may have gone on without it.
 func (g *group) pair() (quorum.Pair, *peer) {
-	r := &g.stepper.rulings
+	r := &g.stepper.expulsions
 	out := r.expelled[g.rangeID]
 	if len(out) == 0 && (g.rangeID != base.MetaRange || len(r.givenUp) == 0) {
 		return quorum.Pair{}, nil
@@ -121,7 +121,7 @@ func (g *group) pair() (quorum.Pair, *peer) {
 
 // ignoredPartner returns the partner that a survivor does not hear, and answers for, or nil. It hears one that can confirm it.
 func (g *group) ignoredPartner() *peer {
-	if _, partner := g.pair(); partner != nil && (!g.stepper.rulings.cleared || g.Confirmed()) {
+	if _, partner := g.pair(); partner != nil && (!g.stepper.expulsions.cleared || g.Confirmed()) {
 		return partner
 	}
 	return nil
@@ -148,14 +148,14 @@ func (r *Replica) expelledPartner() base.ReplicaID {
 	}
 }
 
-// disowned returns the nodes with which this replica must not count as a pair while it is unconfirmed. It may have gone on
+// excludedPartners returns the nodes with which this replica must not count as a pair while it is unconfirmed. It may have gone on
 // without an expelled partner and forgotten that, and only the meta group would know. The meta group's own members are never expelled.
-func (g *group) disowned() (nodes []base.NodeID) {
-	r := &g.stepper.rulings
+func (g *group) excludedPartners() (nodes []base.NodeID) {
+	r := &g.stepper.expulsions
 	if g.host.Doubted != nil && g.host.Doubted(g.rangeID) {
 		nodes = append(nodes, doubtedDisk)
 	}
-	if !r.briefed && g.rangeID != base.MetaRange {
+	if !r.known && g.rangeID != base.MetaRange {
 		return append(nodes, everyNode)
 	}
 	if r.cleared {
@@ -172,16 +172,16 @@ func (g *group) disowned() (nodes []base.NodeID) {
 
 // whileUnconfirmed returns how an unconfirmed member's answer counts.
 func (g *group) whileUnconfirmed(p *peer) quorum.State {
-	d, disowns := g.Descriptor(), p.disowns
+	d, excludes := g.Descriptor(), p.excludes
 	if p.id == g.id {
-		disowns = g.disowned()
+		excludes = g.excludedPartners()
 	}
-	for _, node := range disowns {
+	for _, node := range excludes {
 		if node == everyNode && quorum.HasPair(d) || (quorum.Pair{Survivor: p.id.Node(), Expelled: node}).Votes(d) {
 			return quorum.Silent
 		}
 	}
-	if slices.Contains(disowns, doubtedDisk) {
+	if slices.Contains(excludes, doubtedDisk) {
 		return quorum.Doubted
 	}
 	return quorum.Unconfirmed

@@ -28,11 +28,11 @@ func withDemotedVoter(t *testing.T, test func(*testing.T, *rig)) {
 	})
 }
 
-// expel adds a ruling against a node's first replica, and tells some nodes.
+// expel adds an expulsion against a node's first replica, and tells some nodes.
 func (r *rig) expel(id base.NodeID, told ...base.NodeID) {
 	r.expelled = append(r.expelled, base.Expulsion{Range: firstRange, Replica: base.NewReplicaID(base.FirstGeneration, id)})
 	for _, id := range told {
-		r.host(id).Brief(lastTable, r.expelled)
+		r.host(id).SetExpulsions(lastTable, r.expelled)
 	}
 }
 
@@ -234,7 +234,7 @@ func TestOnlyOneOfAPairGoesOnIfBothAreExpelled(t *testing.T) {
 
 // Node 2 goes on with node 4, and then back to an image from when it was paired with node 1.
 func TestASurvivorOnAnOldImageDoesNotPairWithItsExpelledPartner(t *testing.T) {
-	for name, unbriefed := range map[string]bool{"once it has heard of the ruling": false, "before it has heard": true} {
+	for name, noCatalog := range map[string]bool{"once it has heard of the expulsion": false, "before it has heard": true} {
 		t.Run(name, func(t *testing.T) {
 			withDemotedVoter(t, func(t *testing.T, r *rig) {
 				image := r.image(2)
@@ -245,13 +245,13 @@ func TestASurvivorOnAnOldImageDoesNotPairWithItsExpelledPartner(t *testing.T) {
 				defer cancel()
 				r.check(errors.Join(survivor.AddVoter(ctx, 4, 1), propose(survivor, "k 2")))
 				r.crash(4)
-				r.unbriefed = unbriefed
+				r.noCatalog = noCatalog
 				r.putBack(2, image)
 				r.heal()
 				r.servesNothing(1, 2)
 
-				r.unbriefed = false
-				r.host(2).Brief(lastTable, r.expelled)
+				r.noCatalog = false
+				r.host(2).SetExpulsions(lastTable, r.expelled)
 				r.start(4)
 				r.reads(r.leader("k", 2, 4), "k", "12")
 			})

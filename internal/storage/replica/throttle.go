@@ -13,7 +13,7 @@ import (
 // A range that then splits has no majority, and takes no writes, until they come to the split. So while no majority
 // applies promptly, a leader keeps each command of bulkBytes or more waiting, for throttleTime at most.
 // It does the same while its own store or a follower's has no room for history, since such commands can outrun the ending of an instant.
-// A flood of small commands can too, so they wait while a store is choked, unless they are structural, as the end of an instant is.
+// A flood of small commands can too, so they wait while a store is at its hard limit, unless they are structural, as the end of an instant is.
 const (
 	bulkBytes    = 64 << 10
 	throttleTime = 2 * time.Second
@@ -31,20 +31,20 @@ func (g *group) throttles(large bool) bool {
 	if !g.leading {
 		return false
 	}
-	worst := g.pinch()
-	for id, pinch := range g.pinched {
-		if pinch > worst && g.follows(id) {
-			worst = pinch
+	worst := g.backpressure()
+	for id, backpressure := range g.limited {
+		if backpressure > worst && g.follows(id) {
+			worst = backpressure
 		}
 	}
-	return worst == store.Choked || large && (worst == store.Pinched || g.outrunsFollowers())
+	return worst == store.HardLimit || large && (worst == store.SoftLimit || g.outrunsFollowers())
 }
 
-func (g *group) pinch() store.Pinch {
+func (g *group) backpressure() store.Backpressure {
 	if g.rangeID == base.MetaRange {
-		return store.Easy
+		return store.NoBackpressure
 	}
-	return g.host.Store.Pinch()
+	return g.host.Store.Backpressure()
 }
 
 // follows reports whether a replica is still a member, and on a node that answers.
@@ -53,28 +53,28 @@ func (g *group) follows(id base.ReplicaID) bool {
 		slices.ContainsFunc(g.Descriptor().Replicas, func(member base.Replica) bool { return member.ID == id })
 }
 
-// The kinds of a follower's answer to a heartbeat, by its store's pinch.
+// The kinds of a follower's answer to a heartbeat, by its store's backpressure.
 var (
-	promptAnswers  = []wire.Kind{store.Easy: wire.Plain, store.Pinched: wire.SoftLimit, store.Choked: wire.HardLimit}
-	laggingAnswers = []wire.Kind{store.Easy: wire.Lagging, store.Pinched: wire.SoftLimitLagging, store.Choked: wire.HardLimitLagging}
+	promptAnswers  = []wire.Kind{store.NoBackpressure: wire.Plain, store.SoftLimit: wire.SoftLimit, store.HardLimit: wire.HardLimit}
+	laggingAnswers = []wire.Kind{store.NoBackpressure: wire.Lagging, store.SoftLimit: wire.SoftLimitLagging, store.HardLimit: wire.HardLimitLagging}
 )
 
-func answerKind(lags bool, pinch store.Pinch) wire.Kind {
+func answerKind(lags bool, backpressure store.Backpressure) wire.Kind {
 	if lags {
-		return laggingAnswers[pinch]
+		return laggingAnswers[backpressure]
 	}
-	return promptAnswers[pinch]
+	return promptAnswers[backpressure]
 }
 
 // noteCondition takes the kind of a follower's answer to a heartbeat.
 func (g *group) noteCondition(id base.ReplicaID, k wire.Kind) {
 	g.ready[id] = !slices.Contains(laggingAnswers, k)
-	if pinch := max(slices.Index(promptAnswers, k), slices.Index(laggingAnswers, k)); pinch <= int(store.Easy) {
-		delete(g.pinched, id)
-	} else if g.pinched == nil {
-		g.pinched = map[base.ReplicaID]store.Pinch{id: store.Pinch(pinch)}
+	if backpressure := max(slices.Index(promptAnswers, k), slices.Index(laggingAnswers, k)); backpressure <= int(store.NoBackpressure) {
+		delete(g.limited, id)
+	} else if g.limited == nil {
+		g.limited = map[base.ReplicaID]store.Backpressure{id: store.Backpressure(backpressure)}
 	} else {
-		g.pinched[id] = store.Pinch(pinch)
+		g.limited[id] = store.Backpressure(backpressure)
 	}
 }
 

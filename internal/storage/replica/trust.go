@@ -124,7 +124,7 @@ func (g *group) stamp(m *raftpb.Message) *raftpb.Message {
 	}
 	if !g.Confirmed() {
 		if m.Vote = g.stepper.trust.run; isAgreement(m) {
-			for _, node := range g.disowned() {
+			for _, node := range g.excludedPartners() {
 				m.Context = binary.BigEndian.AppendUint32(m.Context, uint32(node))
 			}
 		}
@@ -148,9 +148,9 @@ func (g *group) hear(m *wire.Message) {
 		p.due = g.lastIndex + 1
 	}
 	if p.asks = true; isAgreement(&m.Message) {
-		p.disowns = p.disowns[:0]
+		p.excludes = p.excludes[:0]
 		for node := range slices.Chunk(m.Context[:len(m.Context)/4*4], 4) {
-			p.disowns = append(p.disowns, base.NodeID(binary.BigEndian.Uint32(node)))
+			p.excludes = append(p.excludes, base.NodeID(binary.BigEndian.Uint32(node)))
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (g *group) proposeForConfirmation() {
 // confirmMembers confirms the leader, and those members that hold their entries. It reports whether one waits for the leader to apply.
 func (g *group) confirmMembers() (awaits bool) {
 	if !g.Confirmed() {
-		if awaits = g.appliedIndex < g.confirmations.termStart; !awaits {
+		if awaits = g.appliedIndex < g.readBarrier.termStart; !awaits {
 			g.stepper.trust.add(g.Descriptor())
 			g.becomeConfirmed()
 		}

@@ -114,7 +114,7 @@ func (b *Buffer) Set(key string, value []byte) {
 	if isHeld(key) {
 		b.history += int64(len(key) + len(value))
 		b.store.unflushed.bytes.Add(int64(len(key) + len(value)))
-		b.store.overdraft.kept.Add(int64(len(key) + len(value)))
+		b.store.overshoot.kept.Add(int64(len(key) + len(value)))
 	}
 }
 

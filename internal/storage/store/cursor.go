@@ -52,7 +52,7 @@ func (c *cursor) open() {
 	var err error
 	c.iter, err = s.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	s.check(err)
-	turned := s.turnover.done()
+	turned := s.rotation.done()
 	s.background.Go(func() {
 		select {
 		case <-time.After(cursorLife):

@@ -93,7 +93,7 @@ func (fs patientFS) checkFit(file string) error {
 	if !fs.pacer.shortage.cramped() {
 		return nil
 	}
-	needs := fs.pacer.lineup.needs(file)
+	needs := fs.pacer.compactionGate.needs(file)
 	if disk, err := fs.GetDiskUsage(fs.dir); err == nil && needs > disk.AvailBytes {
 		return pauseIfFull(fmt.Errorf("a compaction of %d bytes has to wait: %w", needs, syscall.ENOSPC))
 	}

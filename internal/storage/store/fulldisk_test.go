@@ -91,9 +91,9 @@ func TestAStoreWhoseUnfinishedFilesFillItsDiskOpens(t *testing.T) {
 	must.Equal(t, "a part of each file was excised", s.exciseIfEmpty(statemachine.Interval{Start: "ra0100", End: "ra0500"}), true)
 	want := countRecords(s.Store)
 	must.Do(s.Close())
-	stray := must.Get(disk.Create("store/000999.sst", compactionWrites))
-	must.Get(stray.Write(make([]byte, 1<<20)))
-	must.Do(stray.Close())
+	orphan := must.Get(disk.Create("store/000999.sst", compactionWrites))
+	must.Get(orphan.Write(make([]byte, 1<<20)))
+	must.Do(orphan.Close())
 	disk.Size.Store(disk.Used())
 
 	must.Do(MakeRoom(disk, "store", slog.New(slog.DiscardHandler)))

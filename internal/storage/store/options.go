@@ -53,14 +53,14 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 		LBaseMaxBytes:               4 * unit,
 		MaxOpenFiles:                8192,
 		FlushDelayDeleteRange:       10 * time.Minute, // the reclaimer flushes sooner, if anything is to be gained
-		CompactionConcurrencyRange:  pacer.lineup.concurrency,
+		CompactionConcurrencyRange:  pacer.compactionGate.concurrency,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  cfg.noteCorruption,
 			BackgroundError: cfg.backgroundError,
-			CompactionBegin: pacer.lineup.begin,
-			TableCreated:    pacer.lineup.noteFile,
+			CompactionBegin: pacer.compactionGate.begin,
+			TableCreated:    pacer.compactionGate.noteFile,
 			CompactionEnd: func(info pebble.CompactionInfo) {
-				pacer.lineup.end(info)
+				pacer.compactionGate.end(info)
 				cfg.checkJob(info.Err)
 				cfg.Logger.Debug("compacted", "what", info)
 			},

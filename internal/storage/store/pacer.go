@@ -30,15 +30,15 @@ const (
 // pacer slows flushes and compactions while there are requests to make way for, and nothing is pressing.
 // At full speed each takes a whole core for seconds, and on a busy node the requests queue for the rest.
 type pacer struct {
-	asked   atomic.Bool  // a record has been read since the last check
-	waiters atomic.Int32 // how many callers wait for a flush or a compaction to end
-	rest    atomic.Int64 // a time.Duration
-	careful atomic.Bool  // with the disk
-	short   atomic.Bool  // the disk is
-	tight   atomic.Bool  // see [Store.SetTight]
-	overdue atomic.Bool  // giving back deleted records is
-	deep    atomic.Bool  // level 0 is, so commits wait
-	lineup  lineup
+	asked          atomic.Bool  // a record has been read since the last check
+	waiters        atomic.Int32 // how many callers wait for a flush or a compaction to end
+	rest           atomic.Int64 // a time.Duration
+	careful        atomic.Bool  // with the disk
+	short          atomic.Bool  // the disk is
+	tight          atomic.Bool  // see [Store.SetTight]
+	overdue        atomic.Bool  // giving back deleted records is
+	deep           atomic.Bool  // level 0 is, so commits wait
+	compactionGate compactionGate
 
 	shortage shortage
 }
@@ -73,7 +73,7 @@ func (p *pacer) noteRequest() {
 	}
 }
 
-// hurrying calls f, which waits for a flush or for the compactions that the lineup favors. Those take no rests meanwhile.
+// hurrying calls f, which waits for a flush or for the compactions that the gate favors. Those take no rests meanwhile.
 func (p *pacer) hurrying(f func()) {
 	p.waiters.Add(1)
 	defer p.waiters.Add(-1)
@@ -98,7 +98,7 @@ func (p *pacer) pressing(awaited bool) bool {
 // Compactions that rest go one at a time, so that the pace is the same however many have begun.
 func (p *pacer) awaitPlace(file string) (awaited bool) {
 	for ; ; time.Sleep(lookEvery) {
-		ahead, awaited := p.lineup.place(file)
+		ahead, awaited := p.compactionGate.place(file)
 		if ahead == 0 || p.restNow(false) == 0 && ahead < width() {
 			return awaited
 		}
@@ -115,7 +115,7 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 		now, total := pressure{asked: p.asked.Swap(false)}, s.Written()
 		disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
 		if err == nil {
-			p.lineup.fit(disk.AvailBytes / uint64(unit))
+			p.compactionGate.fit(disk.AvailBytes / uint64(unit))
 		}
 		now.diskShort = err != nil || disk.AvailBytes < max(uint64(roomyUnits*unit), disk.TotalBytes/roomyShare)
 		if now.asked || total != written[i] || p.deep.Load() {

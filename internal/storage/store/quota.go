@@ -18,31 +18,31 @@ const (
 	waitingPart = 4
 	// They may always have leastWaitingBytes, which holds the rows and the history of the largest transaction.
 	leastWaitingBytes = 32 << 20
-	// The store is [Pinched], and then [Choked], once they have these parts of what they may.
-	pinchedPart, chokedPart = 8, 2
-	// longestChoke is time enough to end an instant. If that cannot be done, live writes come before the limit.
-	longestChoke = 5 * time.Second
+	// The store reaches its [SoftLimit], and then its [HardLimit], once they have these parts of what they may.
+	softLimitPart, hardLimitPart = 8, 2
+	// longestHardLimit is time enough to end an instant. If that cannot be done, live writes come before the limit.
+	longestHardLimit = 5 * time.Second
 	// filesAge is how long a measurement of history's files stands, unless a flush has added to them.
 	filesAge = 10 * time.Millisecond
 	// sampleBytes of a buffer's history are compressed, to tell how much room all of it needs.
 	sampleBytes = 8 * blockBytes
 )
 
-// Pinch says how near a burst of writes has come to making the limit on history give way.
-type Pinch uint8
+// Backpressure says how near a burst of writes has come to making the limit on history give way.
+type Backpressure uint8
 
-// The degrees of pinch.
+// The degrees of backpressure.
 const (
-	Easy    Pinch = iota
-	Pinched       // large writes should wait
-	Choked        // all writes should
+	NoBackpressure Backpressure = iota
+	SoftLimit                   // large writes should wait
+	HardLimit                   // all writes should
 )
 
 // quota keeps history's files within a limit, by keeping buffers and imports waiting for which they have no room.
 type quota struct {
-	limit    atomic.Int64 // zero for none
-	pinched  atomic.Bool
-	chokedAt atomic.Pointer[time.Time] // nil unless this pinch has come so far
+	limit       atomic.Int64 // zero for none
+	limited     atomic.Bool
+	hardLimitAt atomic.Pointer[time.Time] // nil unless this backpressure has come so far
 
 	mu       sync.Mutex
 	waiting  claim // of all the buffers that have been refused
@@ -57,25 +57,25 @@ type claim struct{ memory, fileBytes int64 }
 // SetHistoryLimit replaces [Config.HistoryBytes] as the limit that [Buffer.Admit] keeps to.
 func (s *Store) SetHistoryLimit(bytes int64) {
 	q := &s.quota
-	if q.limit.Store(max(bytes, 1)); q.pinched.Load() {
+	if q.limit.Store(max(bytes, 1)); q.limited.Load() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		if s.historyRoom() >= q.waiting.fileBytes {
-			q.pinched.Store(false)
-			q.chokedAt.Store(nil)
+			q.limited.Store(false)
+			q.hardLimitAt.Store(nil)
 		}
 	}
 }
 
-// Pinch is [Easy] unless much history lacks room. A pinch stands until [Store.SetHistoryLimit] finds room, and chokes only once.
-func (s *Store) Pinch() Pinch {
-	if !s.quota.pinched.Load() {
-		return Easy
+// Backpressure is [NoBackpressure] unless much history lacks room. Backpressure stands until [Store.SetHistoryLimit] finds room, and reaches the hard limit only once.
+func (s *Store) Backpressure() Backpressure {
+	if !s.quota.limited.Load() {
+		return NoBackpressure
 	}
-	if at := s.quota.chokedAt.Load(); at != nil && time.Since(*at) < longestChoke {
-		return Choked
+	if at := s.quota.hardLimitAt.Load(); at != nil && time.Since(*at) < longestHardLimit {
+		return HardLimit
 	}
-	return Pinched
+	return SoftLimit
 }
 
 // WaitingHistoryBytes estimates how much the history that waits for room would take in files.
@@ -121,10 +121,10 @@ func (im *Import) AwaitRoom(ctx context.Context) {
 	}
 	count(im.history)
 	defer count(-im.history)
-	ctx, cancel := context.WithTimeout(ctx, longestOverdraft)
+	ctx, cancel := context.WithTimeout(ctx, longestOvershoot)
 	defer cancel()
 	for !im.Admit() {
-		if wait.For(ctx, OverdraftPause) != nil {
+		if wait.For(ctx, OvershootPause) != nil {
 			return
 		}
 	}
@@ -152,9 +152,9 @@ func (b *Buffer) Admit() bool {
 	if room := s.historyRoom(); b.history > room {
 		need := claim{int64(b.bytes), b.packedHistory()}
 		wanted, most := q.waiting.memory+need.memory, s.mostWaitingBytes()
-		if need.fileBytes > room && wanted > most/pinchedPart {
-			if q.pinched.Store(true); wanted > most/chokedPart && q.chokedAt.Load() == nil {
-				q.chokedAt.Store(new(time.Now()))
+		if need.fileBytes > room && wanted > most/softLimitPart {
+			if q.limited.Store(true); wanted > most/hardLimitPart && q.hardLimitAt.Load() == nil {
+				q.hardLimitAt.Store(new(time.Now()))
 			}
 		}
 		if need.fileBytes > room && wanted <= most {

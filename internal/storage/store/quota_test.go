@@ -118,20 +118,20 @@ func TestAnImportWaitsUntilDeletedHistoryHasMadeRoomForIt(t *testing.T) {
 	must.Equal(t, "waiting, unflushed and admitted", []int64{s.WaitingHistoryBytes(), s.UnflushedHistoryBytes(), s.unflushed.admitted.Load()}, []int64{0, 0, 0})
 }
 
-func TestTheStoreIsPinchedWellBeforeTheLimitGivesWay(t *testing.T) {
+func TestTheStoreReachesItsSoftLimitWellBeforeTheLimitGivesWay(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem())
 	s.SetHistoryLimit(1)
 	b := s.NewBuffer()
-	for i := 0; s.Pinch() == Easy; i++ {
+	for i := 0; s.Backpressure() == NoBackpressure; i++ {
 		b.Set(recordKey(i), make([]byte, recordBytes))
 		must.Equal(t, "the limit gives way", b.Admit(), false)
 	}
 	must.Equal(t, "records that wait", b.Bytes()/recordBytes > 1, true)
 	s.SetHistoryLimit(1)
-	must.Equal(t, "pinched while there is no room", s.Pinch(), Pinched)
+	must.Equal(t, "backpressure while there is no room", s.Backpressure(), SoftLimit)
 	s.SetHistoryLimit(1 << 30)
-	must.Equal(t, "pinched once there is", s.Pinch(), Easy)
+	must.Equal(t, "backpressure once there is", s.Backpressure(), NoBackpressure)
 }
 
 func TestSmallWritesKeepHistoryWithinItsLimit(t *testing.T) {
@@ -147,7 +147,7 @@ func TestSmallWritesKeepHistoryWithinItsLimit(t *testing.T) {
 		if b.Set(recordKey(i), value); b.Bytes() > 2*limit && b.Admit() {
 			t.Fatalf("%d bytes of history are admitted to a disk that has room for %d", b.Bytes(), limit)
 		}
-		if choked = choked || s.Pinch() == Choked; choked {
+		if choked = choked || s.Backpressure() == HardLimit; choked {
 			onTheirWay -= recordBytes
 		}
 	}

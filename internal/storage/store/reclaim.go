@@ -20,7 +20,7 @@ const (
 	// Giving space back takes a flush, and every few flushes the store rewrites a whole level, however small the flushes
 	// were. So deletions that cover little are left to gather for longer. Under traffic they wait even if no more are coming.
 	quietAfter, gatherLimit = 3 * time.Second, 30 * time.Second
-	// burstTime is how long a node's replicas may take to apply one release. Deletions that are taken together can be bridged.
+	// burstTime is how long a node's replicas may take to apply one release. Deletions that are taken together can be coalesced.
 	burstTime = 2 * time.Second
 	// crampedPatience is how long a round waits for a compaction on a full disk, before it looks for deletions that need none.
 	crampedPatience = 2 * time.Second
@@ -78,7 +78,7 @@ func newReclaimer(s *Store, unit int64) *reclaimer {
 }
 
 func (r *reclaimer) run(ctx context.Context) {
-	r.note(r.store.leftovers(ctx))
+	r.note(r.store.storedDeletions(ctx))
 	for ctx.Err() == nil {
 		select {
 		case <-r.wake:
@@ -141,7 +141,7 @@ func (r *reclaimer) round(ctx context.Context) {
 		return
 	}
 	slices.SortFunc(r.waiting, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
-	r.waiting = r.store.bridge(r.waiting, r.edgeBytes)
+	r.waiting = r.store.coalesce(r.waiting, r.edgeBytes)
 	r.exciseIfShort()
 	r.boundGains()
 	stretches := r.stretches()
@@ -159,8 +159,8 @@ func (r *reclaimer) round(ctx context.Context) {
 	if r.publish(freeing, left); len(due) == 0 {
 		return
 	}
-	r.store.pacer.lineup.favor(due) // before the flush, at whose end Pebble asks how many compactions it may begin
-	defer r.store.pacer.lineup.favor(nil)
+	r.store.pacer.compactionGate.favor(due) // before the flush, at whose end Pebble asks how many compactions it may begin
+	defer r.store.pacer.compactionGate.favor(nil)
 	ended := make(chan struct{})
 	defer close(ended)
 	patience := hurryAfter

@@ -33,7 +33,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 func TestOnAShortDiskNoCompactionBeginsOnlyToStandStill(t *testing.T) {
 	t.Parallel()
 	s := open(t, shortFS{vfs.NewMem()})
-	s.pacer.lineup.favor([]statemachine.Interval{spaceOf('h')})
+	s.pacer.compactionGate.favor([]statemachine.Interval{spaceOf('h')})
 	eventually(t, "the limit to fall", func() bool {
 		lower, upper := s.options.CompactionConcurrencyRange()
 		return lower == 1 && upper == width()

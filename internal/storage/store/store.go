@@ -33,7 +33,7 @@ type Config struct {
 	CacheBytes int64 // for memtables, blocks and rows together
 	// Memory bounds the compactions that are under way.
 	Memory memory.Scale
-	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Buffer.Admit] and [Store.Overdrawn].
+	// HistoryBytes, unless it is zero, is how much history the files should hold at most. See [Buffer.Admit] and [Store.Overshoots].
 	HistoryBytes int64
 	// Damaged says that the store has a bad block, and must serve until it is rebuilt. It then starts no compaction by itself,
 	// because the one that met the block is still due, and [Open] would wait for it.
@@ -59,12 +59,12 @@ type Store struct {
 	pacer     pacer
 	watch     watch
 	written   atomic.Int64
-	turnover  turnover
+	rotation  rotation
 	unflushed unflushed
-	overdraft overdraft
+	overshoot overshoot
 	quota     quota
 	recent    recent
-	keepsake  sync.Mutex // held while that is open
+	archive   sync.Mutex // held while that is open
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
@@ -113,7 +113,7 @@ func Open(cfg Config) (*Store, error) {
 	unit := unitBytes(cfg)
 	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader(), sweeper: newSweeper()}
 	s.buckets.least, s.buckets.written = unit/largeBucketPart, map[string]int64{}
-	s.pacer.lineup.memory = cfg.Memory
+	s.pacer.compactionGate.memory = cfg.Memory
 	s.options = options(cfg, unit, &s.pacer, &s.buckets)
 	s.reclaimer = newReclaimer(s, unit)
 	s.quota.limit.Store(cfg.HistoryBytes)

@@ -8,21 +8,21 @@ import (
 )
 
 // Versions returns about so many bytes of every version that the files have of an interval's records, also the files
-// of the keepsakes, and the key at which to go on. It passes over what it cannot read, even on a store that counts as sound.
-func (s *Store) Versions(in statemachine.Interval, room int) (clues []recordsum.Clue, next string) {
+// of the archives, and the key at which to go on. It passes over what it cannot read, even on a store that counts as sound.
+func (s *Store) Versions(in statemachine.Interval, room int) (candidates []recordsum.Candidate, next string) {
 	add := func(files *Store) {
 		m := files.mergeFilesLike(merger{in: in, keepsAll: true}, room)
-		clues, in.End = append(clues, m.all...), m.in.End
+		candidates, in.End = append(candidates, m.all...), m.in.End
 	}
 	add(s)
-	s.keepsake.Lock()
-	defer s.keepsake.Unlock()
-	all, err := s.cfg.keepsakes()
+	s.archive.Lock()
+	defer s.archive.Unlock()
+	all, err := s.cfg.archives()
 	s.check(err)
 	for _, k := range all {
 		if err := k.read(s, add); err != nil {
 			s.cfg.Logger.Warn("could not read the store as it was before a salvage", "error", err)
 		}
 	}
-	return slices.DeleteFunc(clues, func(c recordsum.Clue) bool { return c.Key >= in.End }), in.End
+	return slices.DeleteFunc(candidates, func(c recordsum.Candidate) bool { return c.Key >= in.End }), in.End
 }

@@ -79,7 +79,7 @@ package transport
 //   - Pings: While there is traffic, a pending call or an unanswered ping: every 100 ms, or with the next write up to 100 ms later.
 //     Then every 500 ms, for 3 s.
 //   - Silence: After 1 s of pings without a byte from the peer, the connection is closed and calls are refused.
-//   - Detours: While calls to a peer are refused, another peer is asked every 50 ms to reach it. Once one has, calls go through that
+//   - Relays: While calls to a peer are refused, another peer is asked every 50 ms to reach it. Once one has, calls go through that
 //     peer until the link is back. One-way messages are never passed on.
 //   - Dialling: 1 s to connect and 3 s for the handshake. Calls wait for the first dial, and up to 300 ms for a redial after a
 //     break.

@@ -44,7 +44,7 @@ type link struct {
 	receiving atomic.Bool // a large frame is arriving
 
 	delivering sync.Mutex // held by the reader while it hands a frame on
-	plugged    bool       // the reader holds the plug
+	combining  bool       // the reader holds the combiner
 	batch      []byte     // belongs to whoever has the turn
 	sealed     int        // how much of that has been encrypted
 
@@ -145,7 +145,7 @@ func (l *link) run() {
 	var writer sync.WaitGroup
 	writer.Go(func() { l.close(l.write(c)) })
 	err := l.read(c)
-	l.setPlugged(false)
+	l.setCombining(false)
 	l.close(err)
 	writer.Wait()
 }
@@ -218,15 +218,15 @@ func (l *link) endTurn(next turn) {
 	}
 }
 
-// setPlugged has the reader hold the plug while it hands on the frames that have come together, and never while it may wait.
-func (l *link) setPlugged(plugged bool) {
-	if plugged == l.plugged {
+// setCombining has the reader hold the combiner while it hands on the frames that have come together, and never while it may wait.
+func (l *link) setCombining(combining bool) {
+	if combining == l.combining {
 		return
 	}
-	if l.plugged = plugged; plugged {
-		l.t.plug.Hold()
+	if l.combining = combining; combining {
+		l.t.combiner.Hold()
 	} else {
-		l.t.plug.Release()
+		l.t.combiner.Release()
 	}
 }
 
@@ -236,7 +236,7 @@ func (l *link) read(c *conn) error {
 	var lent []byte
 	for {
 		if r.Buffered() < headerSize {
-			l.setPlugged(false)
+			l.setCombining(false)
 		}
 		h, size, err := readHeader(r)
 		if err != nil {
@@ -253,7 +253,7 @@ func (l *link) read(c *conn) error {
 		}
 		partial := size > r.Buffered()
 		if partial {
-			l.setPlugged(false)
+			l.setCombining(false)
 			l.receiving.Store(true)
 		}
 		if _, err := io.ReadFull(r, body); err != nil {
@@ -265,7 +265,7 @@ func (l *link) read(c *conn) error {
 		if l.closed.Load() {
 			return errClosed // a successor may be delivering later frames already
 		}
-		l.setPlugged(h.kind != kindRuns && h.kind != kindVersion)
+		l.setCombining(h.kind != kindRuns && h.kind != kindVersion)
 		switch {
 		case h.kind == kindRuns:
 			if err := l.onRuns(body); err != nil {

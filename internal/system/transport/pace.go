@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/system/plug"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -34,7 +34,7 @@ const (
 	// to few peers but make up most of a commit's hops. So an extra packet saves most time on those links.
 	messageHaste = 3
 
-	// Whoever releases the plug writes the links whose gaps are over. A ticker does so too, in case nobody comes.
+	// Whoever releases the combiner writes the links whose gaps are over. A ticker does so too, in case nobody comes.
 	// It goes on for spareLooks after it was last needed, since setting a timer wakes a thread, and would cost more than the wait saves.
 	lookEvery  = time.Millisecond
 	spareLooks = 8
@@ -47,8 +47,8 @@ func (t *Transport) SetPace(m Method, p Pace) { t.paces[m].Store(uint32(p)) }
 
 func (t *Transport) paceOf(m Method) Pace { return Pace(t.paces[m].Load()) }
 
-// Plug returns the node's plug. The frames that its holder queues leave together, and handlers run with it held.
-func (t *Transport) Plug() *plug.Plug { return &t.plug }
+// Combiner returns the node's combiner. The frames that its holder queues leave together, and handlers run with it held.
+func (t *Transport) Combiner() *combiner.Combiner { return &t.combiner }
 
 // nextWriteGap adjusts the gap between two writes to one peer so that
 // load tends to 1. load is the node's writes as a share of its budget.
@@ -95,7 +95,7 @@ func (s *spacing) admit(kind frameKind, gap time.Duration) time.Duration {
 
 // departures has the links whose frames have yet to be written.
 type departures struct {
-	task    *plug.Task
+	task    *combiner.Task
 	wake    chan struct{}
 	ticking atomic.Bool
 	first   atomic.Int64 // the earliest time in the list; set under mu
@@ -113,7 +113,7 @@ func (t *Transport) startDepartures() {
 	d := &t.departures
 	d.first.Store(int64(never))
 	d.wake = make(chan struct{}, 1)
-	d.task = t.plug.Add(t.writeDue, func() { wait.Signal(d.wake) })
+	d.task = t.combiner.Add(t.writeDue, func() { wait.Signal(d.wake) })
 	t.workers.Go(t.watchDepartures)
 }
 
@@ -168,7 +168,7 @@ func (t *Transport) writeDue() {
 	}
 }
 
-// watchDepartures writes the links that no holder of the plug has.
+// watchDepartures writes the links that no holder of the combiner has.
 func (t *Transport) watchDepartures() {
 	d, looks, spare := &t.departures, time.NewTicker(lookEvery), 0
 	defer looks.Stop()

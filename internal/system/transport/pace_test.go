@@ -45,12 +45,12 @@ func TestFramesOfEveryPaceArriveByThemselves(t *testing.T) {
 	}
 }
 
-func TestACallAtOnceWaitsForNoHolderOfThePlug(t *testing.T) {
+func TestACallAtOnceWaitsForNoHolderOfTheCombiner(t *testing.T) {
 	a, b := start(t), start(t)
 	a.SetPace(methodEcho, AtOnce)
 	b.SetPace(methodEcho, AtOnce)
-	a.Plug().Hold()
-	b.Plug().Hold()
+	a.Combiner().Hold()
+	b.Combiner().Hold()
 	for range 1000 { // with the pings alone, this would take minutes
 		a.mustEcho(t, b.addr, "")
 	}

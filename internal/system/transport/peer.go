@@ -26,13 +26,13 @@ var (
 // peer is the state of one target. Its plain fields are guarded by Transport.mu.
 type peer struct {
 	target
-	link     *link // where frames go; it may be waiting for its connection. Nil while the peer is down.
-	down     error // why link is nil
-	detour   detour
-	dialing  bool
-	patient  atomic.Bool   // a slow dial is under way
-	redial   chan struct{} // cuts the backoff short
-	lastUsed atomic.Int64  // a reading of Transport.now; zero if never
+	link       *link // where frames go; it may be waiting for its connection. Nil while the peer is down.
+	down       error // why link is nil
+	relayRoute relayRoute
+	dialing    bool
+	patient    atomic.Bool   // a slow dial is under way
+	redial     chan struct{} // cuts the backoff short
+	lastUsed   atomic.Int64  // a reading of Transport.now; zero if never
 }
 
 func (p *peer) connected() bool { return p.link != nil && p.link.conn.Load() != nil }
@@ -123,7 +123,7 @@ func (t *Transport) adopt(to target, c *conn, force bool) (*link, error) {
 		p.link = t.newLinkLocked(to)
 	}
 	l, wasDown := p.link, p.down != nil
-	p.down, p.detour = nil, detour{}
+	p.down, p.relayRoute = nil, relayRoute{}
 	l.conn.Store(c)
 	t.mu.Unlock()
 

@@ -32,8 +32,8 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/memory"
-	"github.com/quarrytide/tidemark/internal/system/plug"
 )
 
 // Method selects the handler of a message or a call. Zero is the transport's own.
@@ -141,7 +141,7 @@ type Transport struct {
 	writeGap    atomic.Int64 // the least time.Duration between two writes to one peer
 	paces       [256]atomic.Uint32
 	departures  departures
-	plug        plug.Plug
+	combiner    combiner.Combiner
 
 	bulkMux    *http.ServeMux
 	bulkClient *http.Client
@@ -260,7 +260,7 @@ func (t *Transport) Call(ctx context.Context, addr string, m Method, body []byte
 func (t *Transport) request(addr string, m Method, body []byte, timeout time.Duration, done func([]byte, error)) (*link, callID, error) {
 	l, id, err := t.requestDirect(addr, m, body, timeout, done)
 	if err != nil && m&Open == 0 && !errors.Is(err, ErrTooLarge) {
-		if via := t.detourTo(addr); via != "" {
+		if via := t.relayFor(addr); via != "" {
 			return t.requestVia(via, relayed{addr, m, timeout, body}, done)
 		}
 	}

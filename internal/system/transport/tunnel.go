@@ -11,10 +11,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// A detour carries only calls. A node that cannot do without a peer's messages and snapshots has a third node carry whole connections.
+// A relay carries only calls. A node that cannot do without a peer's messages and snapshots has a third node carry whole connections.
 // The handshake runs from end to end inside such a tunnel, so it keeps every invariant, and the third node is trusted with nothing.
 
-// tunnelPatience is how often a peer must be found on a detour first. One that has just started is dialled directly by then.
+// tunnelPatience is how often a peer must be reached through a relay first. One that has just started is dialled directly by then.
 const tunnelPatience = 6
 
 // tunnel is the wish to reach one peer by any route.
@@ -45,16 +45,16 @@ func (t *Transport) Need(addrs []string) {
 	}
 }
 
-// keepTunnel makes a live connection by a peer's detour, whenever it has one.
+// keepTunnel makes a live connection by a peer's relay, whenever it has one.
 func (t *Transport) keepTunnel(u *tunnel, addr string) {
 	for found := 0; wait.For(u.ctx, probeTime) == nil; {
 		t.Probe(addr)
-		via := t.detourTo(addr)
+		via := t.relayFor(addr)
 		if via == "" {
 			continue
 		}
 		if found++; found >= tunnelPatience && t.runTunnel(u, via, addr) != nil {
-			t.replaceDetour(addr, via, "") // a node that passes calls on may be unable to dial, or to be dialled
+			t.replaceRelayRoute(addr, via, "") // a node that passes calls on may be unable to dial, or to be dialled
 		}
 	}
 }

@@ -11,13 +11,13 @@ const (
 	keptPart = 4
 	// longestKept is about as long as Go lets a goroutine run. It bounds what a pause of the whole process can earn.
 	longestKept = 10 * time.Millisecond
-	// stintTime is a fifth of what a read takes on a quiet machine.
-	stintTime = 50 * time.Microsecond
+	// timeSliceLength is a fifth of what a read takes on a quiet machine.
+	timeSliceLength = 50 * time.Microsecond
 )
 
 var (
 	processStart = time.Now()
-	threads, all courtesy
+	threads, all yieldBudget
 )
 
 // YieldThread lets the kernel run a thread that it has queued behind this one, although other cores were idle.
@@ -39,24 +39,24 @@ func GiveWay() {
 	YieldThread()
 }
 
-// Stint is the time for which a loop has kept its core. The zero value is over.
-type Stint struct{ began time.Time }
+// TimeSlice is the time for which a loop has kept its core. The zero value is over.
+type TimeSlice struct{ began time.Time }
 
-// GiveWayIfOver calls [GiveWay] and begins another stint, if this one has lasted long enough.
-func (s *Stint) GiveWayIfOver() {
-	if time.Since(s.began) >= stintTime {
+// GiveWayIfOver calls [GiveWay] and begins another time slice, if this one has lasted long enough.
+func (s *TimeSlice) GiveWayIfOver() {
+	if time.Since(s.began) >= timeSliceLength {
 		GiveWay()
 		s.began = time.Now()
 	}
 }
 
-// courtesy bounds the time that work loses by yielding. A request needs the core only briefly, but a busy thread keeps
+// yieldBudget bounds the time that work loses by yielding. A request needs the core only briefly, but a busy thread keeps
 // it for a whole time slice, so work that yielded to those after every 100 µs would have about a hundredth of a core.
-type courtesy struct {
+type yieldBudget struct {
 	keptUntil atomic.Int64 // a duration since the epoch
 }
 
-func (c *courtesy) offer(epoch time.Time, yield func()) {
+func (c *yieldBudget) offer(epoch time.Time, yield func()) {
 	began := time.Since(epoch)
 	if began < time.Duration(c.keptUntil.Load()) {
 		return

@@ -9,7 +9,7 @@ import (
 // work takes turns of 100 µs for a second, and offers to yield after each. It returns how many it had, and how many yields.
 func work(t *testing.T, yieldTakes time.Duration) (turns, yields int) {
 	synctest.Test(t, func(*testing.T) {
-		var c courtesy
+		var c yieldBudget
 		for epoch := time.Now(); time.Since(epoch) < time.Second; turns++ {
 			time.Sleep(100 * time.Microsecond)
 			c.offer(epoch, func() {
@@ -37,7 +37,7 @@ func TestWorkYieldsToBriefRequestsAfterEveryTurn(t *testing.T) {
 
 func TestALongPauseEarnsNoLongTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var c courtesy
+		var c yieldBudget
 		epoch, yielded := time.Now(), false
 		c.offer(epoch, func() { time.Sleep(time.Hour) })
 		time.Sleep(longestKept)
@@ -49,7 +49,7 @@ func TestALongPauseEarnsNoLongTurn(t *testing.T) {
 
 func TestEachKindOfYieldNotesHowLongWorkKeepsItsCore(t *testing.T) {
 	for name, kind := range map[string]struct {
-		*courtesy
+		*yieldBudget
 		yield func()
 	}{"YieldThread": {&threads, YieldThread}, "Yield": {&all, Yield}} {
 		kind.keptUntil.Store(-1)

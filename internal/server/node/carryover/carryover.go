@@ -22,16 +22,16 @@ const (
 // record is what a process leaves to the one that replaces it.
 type record struct {
 	Token    string
-	Seq      uint64 // that the log had reached
-	Heard    bool   // the meta leader still took it for the node
-	Heritage replica.Heritage
+	Seq      uint64            // that the log had reached
+	Heard    bool              // the meta leader still took it for the node
+	Heritage replica.DiskTrust // gob encodes this name
 }
 
 // Make returns the text for the next process, which may be empty. heard says that the meta leader still takes this one for the node.
 func Make(host *replica.Host, token string, heard bool) string {
 	made := make(chan record, 1)
 	wait.AtMost(makeTime, func() {
-		made <- record{Heritage: host.Bequeath(), Token: token, Seq: host.Log.Seq(), Heard: heard}
+		made <- record{Heritage: host.DiskTrust(), Token: token, Seq: host.Log.Seq(), Heard: heard}
 	})
 	var encoded bytes.Buffer
 	if len(made) == 0 || gob.NewEncoder(&encoded).Encode(<-made) != nil || base64.StdEncoding.EncodedLen(encoded.Len()) > mostBytes {
@@ -42,14 +42,14 @@ func Make(host *replica.Host, token string, heard bool) string {
 
 // Take returns what the last process had learnt, if this one has the same store with all of its log, and no other has run as this node since.
 // seq is the log's, and floor is the most that the peers have seen of any run. That shows nothing unless one of them has served, since the others may have been cut off too.
-func Take(text, token string, seq, floor uint64, served bool) replica.Heritage {
+func Take(text, token string, seq, floor uint64, served bool) replica.DiskTrust {
 	var r record
 	encoded, err := base64.StdEncoding.DecodeString(text)
 	if err != nil || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r) != nil {
-		return replica.Heritage{}
+		return replica.DiskTrust{}
 	}
 	if !r.holdsFor(token, seq, floor, served) {
-		return replica.Heritage{}
+		return replica.DiskTrust{}
 	}
 	return r.Heritage
 }

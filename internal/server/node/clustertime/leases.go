@@ -39,7 +39,9 @@ func (l *Leases) Start(ctx context.Context, host *replica.Host) {
 func (l *Leases) Report(sent time.Duration) meta.Remainders { return l.timers.report(sent) }
 
 // Brief takes in the catalog and the time that answered the last report.
-func (l *Leases) Brief(c *meta.Catalog, told base.Time) { l.timers.brief(l.clock.Now(), c, told) }
+func (l *Leases) SetExpulsions(c *meta.Catalog, told base.Time) {
+	l.timers.brief(l.clock.Now(), c, told)
+}
 
 // timeLeases keeps the timers counting, whatever the heartbeats are waiting for.
 func (l *Leases) timeLeases(ctx context.Context) {
@@ -73,7 +75,7 @@ func (l *Leases) keepTimers(ctx context.Context, host *replica.Host) {
 	failing := false
 	for wait.For(ctx, meta.Agreement) == nil {
 		if r := host.Replica(base.MetaRange); r != nil && l.timers.unbriefed(l.clock.Now()) > control.ViewTime {
-			r.Foresee(func(m statemachine.Machine) { l.timers.hear(l.clock.Now(), m.(*meta.Machine).Leases()) })
+			r.InspectUncommitted(func(m statemachine.Machine) { l.timers.hear(l.clock.Now(), m.(*meta.Machine).Leases()) })
 		}
 		err := l.timers.save(l.clock.Now(), l.folder.SaveTimers)
 		if err != nil && !failing {

@@ -11,7 +11,7 @@ import (
 
 func (s *Sender) absorb(b *control.Briefing) {
 	if b.Catalog != nil {
-		s.cfg.Host.Brief(b.Catalog.LastTable, b.Catalog.Expelled)
+		s.cfg.Host.SetExpulsions(b.Catalog.LastTable, b.Catalog.Expelled)
 		s.cfg.Book.Learn(b.Catalog.Nodes)
 		s.cfg.Peers.SetRoster(s.cfg.Peers.Roster().With(b.Catalog.Nodes))
 		coordinators := len(meta.StorageNode.Among(b.Catalog.Nodes))

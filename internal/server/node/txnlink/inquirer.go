@@ -32,16 +32,16 @@ func NewInquirer(ctx context.Context, meta *control.Client) *Inquirer {
 // NoteWaiter is [replica.Config.Waiting].
 func (q *Inquirer) NoteWaiter(r *replica.Replica) {
 	if _, running := q.running.LoadOrStore(r, nil); !running {
-		q.meta.Crew.Go(func() { q.inquire(r) })
+		q.meta.Workers.Go(func() { q.inquire(r) })
 	}
 }
 
-// inquire tells a range what the meta group knows of its rivals, until it has none.
+// inquire tells a range what the meta group knows of its blockers, until it has none.
 func (q *Inquirer) inquire(r *replica.Replica) {
 	life, done := q.life, make(chan struct{}, 1)
-	for rivals := q.rivalsIn(r); rivals != nil && life.Err() == nil; rivals = q.rivalsIn(r) {
-		next := time.Now().Add(max(inquireEvery, time.Duration(len(rivals))*timePerRival))
-		if findings, err := q.meta.Inquire(life, rivals); err == nil {
+	for blockers := q.blockersIn(r); blockers != nil && life.Err() == nil; blockers = q.blockersIn(r) {
+		next := time.Now().Add(max(inquireEvery, time.Duration(len(blockers))*timePerRival))
+		if findings, err := q.meta.Inquire(life, blockers); err == nil {
 			command := &ranges.Command{Key: r.Descriptor().Span.Start, Findings: findings}
 			r.Preview(statemachine.Encode(nil, command), func([]byte, error) { wait.Signal(done) })
 			select {
@@ -53,19 +53,19 @@ func (q *Inquirer) inquire(r *replica.Replica) {
 	}
 }
 
-// rivalsIn ends the replica's inquiries if it returns nil.
-func (q *Inquirer) rivalsIn(r *replica.Replica) (rivals []ranges.TxnID) {
+// blockersIn ends the replica's inquiries if it returns nil.
+func (q *Inquirer) blockersIn(r *replica.Replica) (blockers []ranges.TxnID) {
 	stopped := true
 	r.Inspect(func(machine statemachine.Machine) {
 		if stopped = false; r.Leads() {
-			rivals = machine.(*ranges.Range).Rivals()
+			blockers = machine.(*ranges.Range).Blockers()
 		}
-		if rivals == nil {
+		if blockers == nil {
 			q.running.Delete(r)
 		}
 	})
 	if stopped {
 		q.running.Delete(r)
 	}
-	return rivals
+	return blockers
 }

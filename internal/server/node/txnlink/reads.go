@@ -4,21 +4,22 @@ import (
 	"cmp"
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/contain"
-	"golang.org/x/sync/errgroup"
 )
 
 // LocateBefore implements [txn.Leaders].
 func (l *Link) LocateBefore(span base.Span) base.Span { return l.cfg.Router.LocateBefore(span) }
 
 // Look implements [txn.Leaders].
-func (l *Link) Look(ctx context.Context, queries ...ranges.Query) ([]ranges.Sight, error) {
-	sights := make([]ranges.Sight, len(queries))
+func (l *Link) Look(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
+	queryResults := make([]ranges.QueryResult, len(queries))
 	look := func(i int) (err error) {
 		if err = cmp.Or(ctx.Err(), l.OutageAt(queries[i].Span.Start)); err == nil {
-			sights[i], err = contain.Value(func() (ranges.Sight, error) { return l.cfg.Router.Look(ctx, queries[i]) })
+			queryResults[i], err = contain.Value(func() (ranges.QueryResult, error) { return l.cfg.Router.Look(ctx, queries[i]) })
 		}
 		return err
 	}
@@ -26,7 +27,7 @@ func (l *Link) Look(ctx context.Context, queries ...ranges.Query) ([]ranges.Sigh
 	for i := 1; i < len(queries); i++ {
 		others.Go(func() error { return look(i) })
 	}
-	return sights, cmp.Or(look(0), others.Wait())
+	return queryResults, cmp.Or(look(0), others.Wait())
 }
 
 // OutageAt returns an error if a key's range is known to be down, so that a call to it would only wait.

@@ -60,10 +60,10 @@ func (s *Store) Get(key string) []byte {
 
 // Scan implements [statemachine.Store]. No read waits for a command, so none should wait for its core either.
 func (s *Store) Scan(start, end string, yield func(key, value []byte) bool) {
-	var stint wait.Stint
-	stint.GiveWayIfOver()
+	var timeSlice wait.TimeSlice
+	timeSlice.GiveWayIfOver()
 	s.check(s.TryScan(start, end, func(key, value []byte) bool {
-		stint.GiveWayIfOver()
+		timeSlice.GiveWayIfOver()
 		return yield(key, value)
 	}))
 }

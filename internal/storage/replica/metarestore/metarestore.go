@@ -30,18 +30,18 @@ var metaRecords = record.WholeSpace(statemachine.MetaSpace)
 
 // Found is the versions that the members could find. None of them has to be right.
 type Found struct {
-	db      *store.Store
-	puzzle  recordsum.Puzzle
-	unheard error // names the members that have not answered
+	db       *store.Store
+	gathered recordsum.CandidateSet
+	unheard  error // names the members that have not answered
 }
 
 // Gather asks every member, this one too, about the keys that bad blocks hide in a store. It adds those of some versions that are known already.
-func Gather(host peerview.Host, db *store.Store, d base.Descriptor, known []recordsum.Clue) *Found {
-	f := &Found{db: db, puzzle: recordsum.Puzzle{}}
+func Gather(host peerview.Host, db *store.Store, d base.Descriptor, known []recordsum.Candidate) *Found {
+	f := &Found{db: db, gathered: recordsum.CandidateSet{}}
 	_, hidden := readFiles(db, metaRecords)
-	for _, clue := range known {
-		if slices.ContainsFunc(hidden, func(in statemachine.Interval) bool { return in.Start <= clue.Key && clue.Key < in.End }) {
-			f.puzzle.Add(clue)
+	for _, candidate := range known {
+		if slices.ContainsFunc(hidden, func(in statemachine.Interval) bool { return in.Start <= candidate.Key && candidate.Key < in.End }) {
+			f.gathered.Add(candidate)
 		}
 	}
 	for _, member := range d.Replicas {
@@ -60,7 +60,7 @@ func (f *Found) addFrom(host peerview.Host, node base.NodeID, id base.RangeID, h
 				return err
 			}
 			for pair := range slices.Chunk(answer.Entries, 2) {
-				f.puzzle.Add(recordsum.Clue{Key: string(pair[0].Data), Value: pair[1].Data})
+				f.gathered.Add(recordsum.Candidate{Key: string(pair[0].Data), Value: pair[1].Data})
 			}
 			in.Start = string(answer.Context)
 		}
@@ -73,9 +73,9 @@ func (f *Found) addFrom(host peerview.Host, node base.NodeID, id base.RangeID, h
 func (f *Found) Rewrite(sum recordsum.Sum) (int, error) {
 	readable, _ := readFiles(f.db, metaRecords)
 	for key, value := range readable {
-		f.puzzle.Add(recordsum.Clue{Key: key, Value: value})
+		f.gathered.Add(recordsum.Candidate{Key: key, Value: value})
 	}
-	records, solved := f.puzzle.Solve(sum)
+	records, solved := f.gathered.Solve(sum)
 	if !solved {
 		return 0, errors.Join(ErrRecordGone, f.unheard)
 	}
@@ -113,15 +113,15 @@ func replaceSpace(db *store.Store, space byte, records map[string][]byte) error 
 
 // Answer serves a question from [Gather], whose two entries are the ends of an interval, from a store and from versions that were found elsewhere.
 // The answer is like a [peerview.View.Page], but may have a key several times.
-func Answer(db *store.Store, found []recordsum.Clue, q *raftpb.Message) (answer raftpb.Message, _ error) {
+func Answer(db *store.Store, found []recordsum.Candidate, q *raftpb.Message) (answer raftpb.Message, _ error) {
 	if len(q.Entries) != 2 {
 		return answer, wire.ErrShortFrame
 	}
 	db.Flush()
 	start := string(q.Entries[0].Data)
 	stored, next := db.Versions(statemachine.Interval{Start: start, End: string(q.Entries[1].Data)}, wire.PageBytes)
-	found = slices.DeleteFunc(append(found, stored...), func(c recordsum.Clue) bool { return c.Key < start || c.Key >= next })
-	slices.SortStableFunc(found, func(a, b recordsum.Clue) int { return cmp.Compare(a.Key, b.Key) })
+	found = slices.DeleteFunc(append(found, stored...), func(c recordsum.Candidate) bool { return c.Key < start || c.Key >= next })
+	slices.SortStableFunc(found, func(a, b recordsum.Candidate) int { return cmp.Compare(a.Key, b.Key) })
 	size := 0
 	for i, c := range found {
 		if size >= wire.PageBytes && c.Key != found[i-1].Key {

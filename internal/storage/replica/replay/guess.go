@@ -11,7 +11,7 @@ import (
 
 // Guess returns all that the entries after a record write, up to the last, if whatever cannot be read is taken to be absent.
 // It also returns the machine that they lead to, or nil if that failed on the way.
-func (r Replayer) Guess(rec record.Record, last uint64, scratch *store.Buffer) (reached statemachine.Machine, written []recordsum.Clue) {
+func (r Replayer) Guess(rec record.Record, last uint64, scratch *store.Buffer) (reached statemachine.Machine, written []recordsum.Candidate) {
 	s := &guessingStore{Buffer: scratch}
 	_ = contain.Call(func() error { // a machine that misses a record may panic, and what it has written until then is still of use
 		machine, err := r.Open(r.Range, rec.State, s)
@@ -32,7 +32,7 @@ func (r Replayer) Guess(rec record.Record, last uint64, scratch *store.Buffer) (
 }
 
 // FromFounding returns the replica's records as of an entry, if its log goes back to when it had none.
-func (r Replayer) FromFounding(last uint64) []recordsum.Clue {
+func (r Replayer) FromFounding(last uint64) []recordsum.Candidate {
 	scratch := r.Store.NewBuffer()
 	founding, _ := scratch.TryGet(record.FoundingKey(r.Range)) // it may be in a bad block too
 	if founding == nil {
@@ -41,7 +41,7 @@ func (r Replayer) FromFounding(last uint64) []recordsum.Clue {
 	scratch.DeleteRange("", "\xff")
 	_, written := r.Guess(record.Decode(founding), last, scratch)
 	for i, c := range written {
-		written[i] = recordsum.Clue{Key: c.Key, Value: scratch.Get(c.Key)}
+		written[i] = recordsum.Candidate{Key: c.Key, Value: scratch.Get(c.Key)}
 	}
 	return written
 }
@@ -49,7 +49,7 @@ func (r Replayer) FromFounding(last uint64) []recordsum.Clue {
 // guessingStore passes over bad blocks, and notes each write.
 type guessingStore struct {
 	*store.Buffer
-	written []recordsum.Clue
+	written []recordsum.Candidate
 }
 
 func (s *guessingStore) Get(key string) []byte {
@@ -70,7 +70,7 @@ func (s *guessingStore) Scan(start, end string, yield func(key, value []byte) bo
 }
 
 func (s *guessingStore) Set(key string, value []byte) {
-	s.written = append(s.written, recordsum.Clue{Key: key, Value: value})
+	s.written = append(s.written, recordsum.Candidate{Key: key, Value: value})
 	s.Buffer.Set(key, value)
 }
 

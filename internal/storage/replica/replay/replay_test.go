@@ -63,5 +63,5 @@ func TestAGuessKeepsEveryVersionUpToAPanic(t *testing.T) {
 	r := replayerOf(t, "1", "!", "2")
 	machine, written := r.Guess(record.Record{}, math.MaxUint64, r.Store.NewBuffer())
 	must.Equal(t, "whether there is a machine", machine != nil, false)
-	must.Equal(t, "the versions", written, []recordsum.Clue{{Key: row, Value: []byte("01")}, {Key: row, Value: []byte("01!")}})
+	must.Equal(t, "the versions", written, []recordsum.Candidate{{Key: row, Value: []byte("01")}, {Key: row, Value: []byte("01!")}})
 }

@@ -96,7 +96,7 @@ var errNoMetaState = errors.New("the meta group's state is in a bad block, and t
 func (s *attempt) run() error {
 	offers, _, catchingUp := s.askPeers()
 	if !s.resumed {
-		if err := s.Store.MakeKeepsake(); err != nil {
+		if err := s.Store.MakeArchive(); err != nil {
 			return fmt.Errorf("keep the store as it was: %w", err)
 		}
 	}
@@ -132,14 +132,14 @@ func (s *attempt) missing() []base.RangeID {
 	return s.LogsWithout(func(id base.RangeID) bool { _, placed := s.placed[id]; return placed })
 }
 
-// DropKeepsake deletes the files that a salvage has kept, once no replica is missing.
-func (s *Salvager) DropKeepsake() {
+// DropArchive deletes the files that a salvage has kept, once no replica is missing.
+func (s *Salvager) DropArchive() {
 	for len(s.LogsWithout(s.Host.Has)) > 0 {
 		if wait.For(s.Host.Context(), mend.LongestPause) != nil {
 			return
 		}
 	}
-	if err := s.Store.DropKeepsakes(); err != nil {
+	if err := s.Store.DropArchives(); err != nil {
 		s.Logger.Warn("could not delete the store as it was before a salvage", "error", err)
 	}
 }

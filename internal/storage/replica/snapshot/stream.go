@@ -41,9 +41,9 @@ type Snapshot struct {
 // Encode writes the stream.
 func (s Snapshot) Encode(sink io.Writer) error {
 	w := bufio.NewWriterSize(sink, bufferBytes)
-	var stint wait.Stint
+	var timeSlice wait.TimeSlice
 	field := func(b []byte) error { // the writer's errors are sticky, so the last tells all
-		stint.GiveWayIfOver()
+		timeSlice.GiveWayIfOver()
 		_, _ = w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(b))))
 		_, err := w.Write(b)
 		return err
@@ -84,9 +84,9 @@ func Open(stream io.Reader) (*Incoming, error) {
 // CopyTo gives set each key and value, which are valid only during the call. It fails unless the stream is complete.
 func (in *Incoming) CopyTo(set func(key, value []byte) error) error {
 	var key, value []byte
-	var stint wait.Stint
+	var timeSlice wait.TimeSlice
 	for key = in.fields.next(key); len(key) > 0; key = in.fields.next(key) {
-		stint.GiveWayIfOver()
+		timeSlice.GiveWayIfOver()
 		value = in.fields.next(value)
 		if err := errors.Join(in.fields.err, set(key, value)); err != nil {
 			return err

@@ -45,7 +45,7 @@ const (
 	SoftLimitLagging             // the same, from one that is lagging too
 	OpenView                     // asks for a view of the range that holds a key; or, in answer, describes it
 	RenewView                    // says that a view is needed for longer
-	HardLimit                    // like pinched, from one whose store is about to pass its limit
+	HardLimit                    // like SoftLimit, from one whose store is about to pass its limit
 	HardLimitLagging             // the same, from one that is lagging too
 	Memberships                  // asks which ranges count the sender as a member; or, in answer, lists them
 	Changes                      // asks which records of a view have changed since some entry; or, in answer, names them

@@ -21,11 +21,11 @@ const (
 	unitsPerCompaction = 8
 )
 
-// lineup decides which of the compactions that have begun may write. The others stand still.
+// compactionGate decides which of the compactions that have begun may write. The others stand still.
 //
 // Pebble begins a compaction that is asked for only when it has none of its own left to begin, and with rests those take
 // minutes. So while the reclaimer waits, Pebble may begin them all, and those that free what the reclaimer wants go first.
-type lineup struct {
+type compactionGate struct {
 	memory memory.Scale
 
 	mu      sync.Mutex
@@ -48,7 +48,7 @@ type job struct {
 func width() int { return max(1, min(runtime.GOMAXPROCS(0)/2, 4)) }
 
 // concurrency implements Pebble's CompactionConcurrencyRange. Pebble goes beyond lower only while it is far behind.
-func (l *lineup) concurrency() (lower, upper int) {
+func (l *compactionGate) concurrency() (lower, upper int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lower = 1
@@ -59,21 +59,21 @@ func (l *lineup) concurrency() (lower, upper int) {
 }
 
 // fit lets only as many compactions begin for the reclaimer as a disk with some free units has room for, but at least one.
-func (l *lineup) fit(freeUnits uint64) {
+func (l *compactionGate) fit(freeUnits uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.room = int(min(max(freeUnits/unitsPerCompaction, 1), mostBegun))
 }
 
 // favor puts the compactions of some intervals first, until the next call.
-func (l *lineup) favor(intervals []statemachine.Interval) {
+func (l *compactionGate) favor(intervals []statemachine.Interval) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.desired = intervals
 	l.rank()
 }
 
-func (l *lineup) rank() {
+func (l *compactionGate) rank() {
 	for i := range l.jobs {
 		j := &l.jobs[i]
 		j.wanted = slices.ContainsFunc(l.desired, func(in statemachine.Interval) bool { return in.Start <= j.last && j.first < in.End })
@@ -89,7 +89,7 @@ func (l *lineup) rank() {
 	})
 }
 
-func (l *lineup) begin(info pebble.CompactionInfo) {
+func (l *compactionGate) begin(info pebble.CompactionInfo) {
 	j := job{id: info.JobID}
 	for _, level := range info.Input {
 		for _, table := range level.Tables {
@@ -106,7 +106,7 @@ func (l *lineup) begin(info pebble.CompactionInfo) {
 	l.rank()
 }
 
-func (l *lineup) noteFile(info pebble.TableCreateInfo) {
+func (l *compactionGate) noteFile(info pebble.TableCreateInfo) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.id == info.JobID }); i >= 0 {
@@ -115,14 +115,14 @@ func (l *lineup) noteFile(info pebble.TableCreateInfo) {
 	}
 }
 
-func (l *lineup) end(info pebble.CompactionInfo) {
+func (l *compactionGate) end(info pebble.CompactionInfo) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.jobs = slices.DeleteFunc(l.jobs, func(j job) bool { return j.id == info.JobID })
 }
 
 // needs returns how much room the compaction that begins with a file may take. It is zero for a later file, and for a wanted compaction.
-func (l *lineup) needs(file string) uint64 {
+func (l *compactionGate) needs(file string) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.file == file && j.outputs == 1 && !j.wanted }); i >= 0 {
@@ -133,7 +133,7 @@ func (l *lineup) needs(file string) uint64 {
 
 // place returns how many compactions stand before the one that writes a file, and whether anyone may be waiting for it.
 // A file of no compaction, such as a flush's, has none before it.
-func (l *lineup) place(file string) (ahead int, awaited bool) {
+func (l *compactionGate) place(file string) (ahead int, awaited bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.IndexFunc(l.jobs, func(j job) bool { return j.file == file }); i >= 0 {

@@ -16,8 +16,8 @@ import (
 // A leader that is not confirmed at the first try asks again after pauses that grow from leastRetry to mostRetry.
 const leastRetry, mostRetry = 500 * time.Microsecond, 50 * time.Millisecond
 
-// confirmations has the entries of a leader's log that its reads depend on.
-type confirmations struct {
+// readBarrier has the entries of a leader's log that its reads depend on.
+type readBarrier struct {
 	termStart  uint64 // the index of this term's first entry
 	structural uint64 // the index of the last structural command
 	waiting    []applyWaiter
@@ -29,7 +29,7 @@ type applyWaiter struct {
 	applied chan struct{}
 }
 
-func (c *confirmations) grant(applied uint64) {
+func (c *readBarrier) grant(applied uint64) {
 	for len(c.waiting) > 0 && c.waiting[0].index <= applied {
 		c.waiting[0].applied <- struct{}{}
 		c.waiting = c.waiting[1:]
@@ -48,7 +48,7 @@ type readState struct {
 // has not applied. It must wait for earlier terms, for a change of voters, and for a split, whose other half
 // could otherwise elect a leader and take writes while this range still answered for it.
 func (g *group) publishReadState() {
-	now := readState{g.hard.Term, max(g.confirmations.termStart, min(g.hard.Commit, g.confirmations.structural))}
+	now := readState{g.hard.Term, max(g.readBarrier.termStart, min(g.hard.Commit, g.readBarrier.structural))}
 	switch last := g.readState.Load(); {
 	case !g.leading || g.survives():
 		if last != nil {
@@ -156,7 +156,7 @@ func (ps openPolls) retry(ctx context.Context) (readindex.Confirmation, error) {
 			now := r.readState.Load()
 			if began == nil && now != nil {
 				if began = now; r.Progress() < now.needs {
-					g.confirmations.waiting = append(g.confirmations.waiting, applyWaiter{now.needs, applied})
+					g.readBarrier.waiting = append(g.readBarrier.waiting, applyWaiter{now.needs, applied})
 				}
 			}
 			leads = now != nil && now.term == began.term

@@ -20,7 +20,7 @@ func (r *rig) trickle(leader *Replica, seconds int) {
 	}
 }
 
-func TestACalmRangeSendsFewHeartbeatsAndKeepsItsLeader(t *testing.T) {
+func TestASteadyRangeSendsFewHeartbeatsAndKeepsItsLeader(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		var heartbeats, campaigns atomic.Int32
@@ -32,14 +32,14 @@ func TestACalmRangeSendsFewHeartbeatsAndKeepsItsLeader(t *testing.T) {
 		})
 		r.trickle(leader, 20)
 		must.Equal(t, "the campaigns", campaigns.Load(), 0)
-		if got, want := heartbeats.Load(), int32(20*time.Second/(calmTicks*tick)); got < want || got > want+2 {
+		if got, want := heartbeats.Load(), int32(20*time.Second/(steadyTicks*tick)); got < want || got > want+2 {
 			t.Errorf("a follower was sent %d heartbeats, and not about %d", got, want)
 		}
 	})
 }
 
-func TestACalmRangeReplacesASilentLeaderAsSoonAsAnyOther(t *testing.T) {
-	for phase := range time.Duration(2 * calmTicks) {
+func TestASteadyRangeReplacesASilentLeaderAsSoonAsAnyOther(t *testing.T) {
+	for phase := range time.Duration(2 * steadyTicks) {
 		withRig(t, 3, 3, func(t *testing.T, r *rig) {
 			leader := r.leader("k", 1)
 			r.trickle(leader, 2)
@@ -60,11 +60,11 @@ func TestACalmRangeReplacesASilentLeaderAsSoonAsAnyOther(t *testing.T) {
 	}
 }
 
-func TestARangeIsNotLeftWithoutALeaderByANodeThatIsWell(t *testing.T) {
+func TestARangeIsNotLeftWithoutALeaderByANodeThatIsHealthy(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		r.trickle(r.leader("k", 1), 2)
 		r.lose(func(from, _ base.NodeID, m *wire.Message) bool { return from == 1 && m.Kind != wire.NodeHeartbeat })
-		time.Sleep((2*electionTicks + calmTicks + 1) * tick)
+		time.Sleep((2*electionTicks + steadyTicks + 1) * tick)
 		must.Equal(t, "whether a follower still follows", r.host(2).Holding("k").Leadership().Node == 1, false)
 		r.check(propose(r.leader("k", 2, 3), "k a"))
 	})

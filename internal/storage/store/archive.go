@@ -14,28 +14,28 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// A keepsake is a store's files as they were before a repair that may have to delete the only copy of some records.
+// An archive is a store's files as they were before a repair that may have to delete the only copy of some records.
 // It is a Pebble database of links to those files. Each repair makes one, and they go when the store does.
 //
-// A keepsake lists the intervals that a replica has had between its making and the next one's. For those it is outdated, and the
+// An archive lists the intervals that a replica has had between its making and the next one's. For those it is outdated, and the
 // next has the later rows and deletions. For any others the next has nothing, or only a part of a copy that was never finished.
-type keepsake struct {
+type archive struct {
 	fs  vfs.FS
 	dir string
 }
 
-func (cfg Config) keepsake(earlier int) keepsake {
+func (cfg Config) archive(earlier int) archive {
 	name := "before-salvage"
 	if earlier > 0 {
 		name = fmt.Sprintf("%s-%d", name, earlier+1)
 	}
-	return keepsake{cfg.FS, cfg.FS.PathJoin(cfg.Dir, name)}
+	return archive{cfg.FS, cfg.FS.PathJoin(cfg.Dir, name)}
 }
 
-// keepsakes returns them all, the oldest first.
-func (cfg Config) keepsakes() (all []keepsake, _ error) {
+// archives returns them all, the oldest first.
+func (cfg Config) archives() (all []archive, _ error) {
 	for {
-		next := cfg.keepsake(len(all))
+		next := cfg.archive(len(all))
 		if _, err := cfg.FS.Stat(next.dir); errors.Is(err, fs.ErrNotExist) {
 			return all, nil
 		} else if err != nil {
@@ -45,10 +45,10 @@ func (cfg Config) keepsakes() (all []keepsake, _ error) {
 	}
 }
 
-func (k keepsake) listPath() string { return k.fs.PathJoin(k.dir, "outdated") }
+func (k archive) listPath() string { return k.fs.PathJoin(k.dir, "outdated") }
 
-// outdated returns the list, unless that is lost, or the keepsake is from a release that made none.
-func (k keepsake) outdated() (list []statemachine.Interval, known bool) {
+// outdated returns the list, unless that is lost, or the archive is from a release that made none.
+func (k archive) outdated() (list []statemachine.Interval, known bool) {
 	file, err := k.fs.Open(k.listPath())
 	if err != nil {
 		return nil, false
@@ -60,7 +60,7 @@ func (k keepsake) outdated() (list []statemachine.Interval, known bool) {
 	return list, true
 }
 
-func (k keepsake) setOutdated(list []statemachine.Interval) error {
+func (k archive) setOutdated(list []statemachine.Interval) error {
 	draft := k.listPath() + ".new"
 	file, err := k.fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -83,11 +83,11 @@ func renameDurably(files vfs.FS, from, to string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// MakeKeepsake keeps what has been flushed, unless no replica has run since the last keepsake was made.
-func (s *Store) MakeKeepsake() error {
-	s.keepsake.Lock()
-	defer s.keepsake.Unlock()
-	all, err := s.cfg.keepsakes()
+// MakeArchive keeps what has been flushed, unless no replica has run since the last archive was made.
+func (s *Store) MakeArchive() error {
+	s.archive.Lock()
+	defer s.archive.Unlock()
+	all, err := s.cfg.archives()
 	if err != nil {
 		return err
 	}
@@ -96,11 +96,11 @@ func (s *Store) MakeKeepsake() error {
 			return nil
 		}
 	}
-	draft := keepsake{s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.importDir(), "keepsake")}
+	draft := archive{s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.importDir(), "keepsake")}
 	if err := errors.Join(s.cfg.FS.RemoveAll(draft.dir), s.db.Checkpoint(draft.dir), draft.setOutdated(nil)); err != nil {
 		return err
 	}
-	return renameDurably(s.cfg.FS, draft.dir, s.cfg.keepsake(len(all)).dir)
+	return renameDurably(s.cfg.FS, draft.dir, s.cfg.archive(len(all)).dir)
 }
 
 // NoteOwned says that a replica, which has yet to run, has all the records of some intervals in the store.
@@ -118,9 +118,9 @@ func (s *Store) NoteOrphaned(intervals []statemachine.Interval) {
 }
 
 func (s *Store) editOutdated(edit func([]statemachine.Interval) []statemachine.Interval) {
-	s.keepsake.Lock()
-	defer s.keepsake.Unlock()
-	all, err := s.cfg.keepsakes()
+	s.archive.Lock()
+	defer s.archive.Unlock()
+	all, err := s.cfg.archives()
 	if s.check(err); len(all) == 0 {
 		return
 	}
@@ -131,8 +131,8 @@ func (s *Store) editOutdated(edit func([]statemachine.Interval) []statemachine.I
 	}
 }
 
-// read opens a keepsake as a store that can only read its files. The caller holds s.keepsake, since Pebble opens a folder only once at a time.
-func (k keepsake) read(s *Store, use func(*Store)) (err error) {
+// read opens an archive as a store that can only read its files. The caller holds s.archive, since Pebble opens a folder only once at a time.
+func (k archive) read(s *Store, use func(*Store)) (err error) {
 	old := &Store{cfg: s.cfg, options: s.options}
 	old.cfg.Dir = k.dir
 	if old.db, err = pebble.Open(k.dir, &pebble.Options{FS: k.fs, ReadOnly: true, DisableTableStats: true, Logger: logger{s.cfg}}); err != nil {
@@ -142,16 +142,16 @@ func (k keepsake) read(s *Store, use func(*Store)) (err error) {
 	return old.db.Close()
 }
 
-// KeepsakePage is [Buffer.Page] for the keepsakes, without its doubts. Each record is as it last was while a replica had it.
-func (s *Store) KeepsakePage(in statemachine.Interval, bytes int) (Page, error) {
-	s.keepsake.Lock()
-	defer s.keepsake.Unlock()
-	all, err := s.cfg.keepsakes()
+// ArchivePage is [Buffer.Page] for the archives, without its doubts. Each record is as it last was while a replica had it.
+func (s *Store) ArchivePage(in statemachine.Interval, bytes int) (Page, error) {
+	s.archive.Lock()
+	defer s.archive.Unlock()
+	all, err := s.cfg.archives()
 	records, known := map[string][]byte{}, false
 	var outdated []statemachine.Interval
 	for _, k := range all {
 		err = errors.Join(err, k.read(s, func(old *Store) {
-			later, page := old.remnants(in, bytes)
+			later, page := old.readEachFile(in, bytes)
 			in.End = page.Next
 			maps.DeleteFunc(records, func(key string, _ []byte) bool { return key >= in.End || covers(outdated, key) })
 			// A replica keeps outcomes in new intervals as time passes, so the list may lack those. An outcome is right wherever it is found.
@@ -165,11 +165,11 @@ func (s *Store) KeepsakePage(in statemachine.Interval, bytes int) (Page, error) 
 	return Page{Next: in.End}.with(records), err
 }
 
-// DropKeepsakes deletes them all. A crash leaves the oldest ones, whole.
-func (s *Store) DropKeepsakes() error {
-	s.keepsake.Lock()
-	defer s.keepsake.Unlock()
-	all, err := s.cfg.keepsakes()
+// DropArchives deletes them all. A crash leaves the oldest ones, whole.
+func (s *Store) DropArchives() error {
+	s.archive.Lock()
+	defer s.archive.Unlock()
+	all, err := s.cfg.archives()
 	doomed := s.cfg.FS.PathJoin(s.cfg.importDir(), "keepsake")
 	for i := len(all) - 1; i >= 0 && err == nil; i-- {
 		err = errors.Join(s.cfg.FS.Rename(all[i].dir, doomed), s.cfg.FS.RemoveAll(doomed))

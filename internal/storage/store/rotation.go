@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-// turnover tells when the store has taken another memtable's worth of writes. An iterator keeps the memtables and the
+// rotation tells when the store has taken another memtable's worth of writes. An iterator keeps the memtables and the
 // large batches that there were when it was opened, so under heavy writes, one that is kept open must be closed then.
-type turnover struct {
+type rotation struct {
 	mu    sync.Mutex
 	bytes uint64 // since the last turn
 	next  chan struct{}
 }
 
-// done returns a channel that is closed at the next turn.
-func (t *turnover) done() <-chan struct{} {
+// done returns a channel that is closed at the next rotation.
+func (t *rotation) done() <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.next == nil {
@@ -23,7 +23,7 @@ func (t *turnover) done() <-chan struct{} {
 	return t.next
 }
 
-func (t *turnover) note(bytes int, memTable uint64) {
+func (t *rotation) note(bytes int, memTable uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.bytes += uint64(bytes); t.bytes < memTable {
@@ -42,7 +42,7 @@ const longestWay = time.Second
 // meanwhile. It would wait only once it was over its limit on memtables. So a batch that is large for this store waits for the earlier ones first.
 func (s *Store) makeWayFor(bytes int) {
 	memTable := s.options.MemTableSize
-	s.turnover.note(bytes, memTable)
+	s.rotation.note(bytes, memTable)
 	if int64(bytes) >= max(int64(memTable/2), s.cfg.CacheBytes/16) && s.MemTableBytes()+int64(bytes) > int64((mostMemTables-1)*memTable) {
 		s.flushBriefly()
 	}

@@ -32,7 +32,7 @@ type Page struct {
 func (b *Buffer) Page(in statemachine.Interval, bytes int) Page {
 	read := b.store.soundRecords
 	if b.store.cfg.Damaged {
-		read = b.store.remnants
+		read = b.store.readEachFile
 	}
 	records, page := read(in, bytes)
 	maps.DeleteFunc(records, func(key string, _ []byte) bool { return covers(b.cleared, key) })
@@ -65,8 +65,8 @@ func (s *Store) soundRecords(in statemachine.Interval, room int) (map[string][]b
 	return records, page
 }
 
-// remnants reads only the files, so the interval must not have changed since the last flush.
-func (s *Store) remnants(in statemachine.Interval, room int) (map[string][]byte, Page) {
+// readEachFile reads only the files, so the interval must not have changed since the last flush.
+func (s *Store) readEachFile(in statemachine.Interval, room int) (map[string][]byte, Page) {
 	return s.mergeFiles(in, room).result()
 }
 
@@ -125,7 +125,7 @@ type merger struct {
 	deleted, doubtful []dated
 	oneKey            bool // the interval has room for no other
 	keepsAll          bool // the versions that it reads, in the next
-	all               []recordsum.Clue
+	all               []recordsum.Candidate
 }
 
 type version struct {
@@ -190,7 +190,7 @@ func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, roo
 			found.value = bytes.Clone(value)
 		}
 		if m.keepsAll {
-			m.all = append(m.all, recordsum.Clue{Key: key, Value: found.value})
+			m.all = append(m.all, recordsum.Candidate{Key: key, Value: found.value})
 		}
 		if old, has := m.newest[key]; !has || old.seq < found.seq {
 			m.newest[key] = found

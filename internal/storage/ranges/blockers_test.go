@@ -24,7 +24,7 @@ func (r *rig) stillOpen(highest base.Timestamp) (previewed bool) {
 	return previewed
 }
 
-func TestACommitPassesARivalThatHasNoVerdict(t *testing.T) {
+func TestACommitPassesABlockerThatHasNoVerdict(t *testing.T) {
 	for _, newTerm := range []bool{false, true} {
 		r := newRig(t)
 		r.write(1, put(1, 0))
@@ -37,9 +37,9 @@ func TestACommitPassesARivalThatHasNoVerdict(t *testing.T) {
 		}
 		woken := false
 		out.Watch(func() { woken = true })
-		must.Equal(t, "the rivals", r.Rivals(), []TxnID{attempt(1)})
+		must.Equal(t, "the blockers", r.Blockers(), []TxnID{attempt(1)})
 		must.Equal(t, "the findings are previewed", r.stillOpen(9), !newTerm)
-		must.Equal(t, "it is woken and answered, with no rival left", []any{woken, out.Poll() != nil, len(r.Rivals())}, []any{true, true, 0})
+		must.Equal(t, "it is woken and answered, with no blocker left", []any{woken, out.Poll() != nil, len(r.Blockers())}, []any{true, true, 0})
 
 		r.expect(OK, commit(1, 10))
 		r.expect(OK, commit(2, 9))
@@ -64,14 +64,14 @@ func TestWritesDoNotPileUpBehindAHolderThatStays(t *testing.T) {
 
 // BenchmarkFindings times findings on all of a key's undecided holders, behind which as many commits wait.
 func BenchmarkFindings(b *testing.B) {
-	for _, rivals := range []uint64{100, 10_000} {
-		b.Run(fmt.Sprint(rivals), func(b *testing.B) {
+	for _, blockers := range []uint64{100, 10_000} {
+		b.Run(fmt.Sprint(blockers), func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				r, findings := newRig(b), &Findings{Highest: base.Timestamp(2 * rivals)}
+				r, findings := newRig(b), &Findings{Highest: base.Timestamp(2 * blockers)}
 				r.write(1, put(1, 0))
-				for n := uint64(1); n <= 2*rivals; n++ {
-					if r.prepareJudged(n, add(1, 1)); n > rivals {
+				for n := uint64(1); n <= 2*blockers; n++ {
+					if r.prepareJudged(n, add(1, 1)); n > blockers {
 						r.preview(n, base.Timestamp(n))
 					} else {
 						findings.Verdicts = append(findings.Verdicts, Verdict{Txn: attempt(n)})

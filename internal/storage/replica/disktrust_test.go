@@ -4,18 +4,18 @@ import (
 	"testing"
 )
 
-func TestARestartNeedsNoConfirmationWithItsHeritage(t *testing.T) {
+func TestARestartNeedsNoConfirmationWithTheDiskTrustThatItInherits(t *testing.T) {
 	withRig(t, 3, 3, func(_ *testing.T, r *rig) {
 		r.write("k", "k 1")
 		r.crash(2)
 		r.start(2)
 		r.await("its confirmation", r.host(2).Holding("k").Confirmed)
-		heritage := r.host(2).Bequeath()
+		inheritedTrust := r.host(2).DiskTrust()
 		r.crash(2, 3)
 		r.start(2)
 		r.servesNothing(1, 2)
 		r.crash(2)
-		r.heritage = heritage
+		r.inheritedTrust = inheritedTrust
 		r.start(2)
 		r.reads(r.leader("k", 1, 2), "k", "1")
 	})

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 )
 
-// meet runs n tasks that each wait for all the others, and returns how many goroutines the crew has kept afterwards.
-func meet(c *Crew, n int) int32 {
+// meet runs n tasks that each wait for all the others, and returns how many goroutines the pool has kept afterwards.
+func meet(c *Workers, n int) int32 {
 	var arrived sync.WaitGroup
 	arrived.Add(n)
 	for range n {
@@ -19,11 +19,11 @@ func meet(c *Crew, n int) int32 {
 	return c.idle.Load()
 }
 
-func TestACrewKeepsAFewGoroutinesUntilItEnds(t *testing.T) {
+func TestAFewWorkersAreKeptUntilTheirContextEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithCancel(t.Context())
-		c := NewCrew(ctx)
-		expect := func(c *Crew, tasks int, want int32) {
+		c := NewWorkers(ctx)
+		expect := func(c *Workers, tasks int, want int32) {
 			t.Helper()
 			if kept := meet(c, tasks); kept != want {
 				t.Errorf("after %d tasks at once it kept %d goroutines, want %d", tasks, kept, want)
@@ -34,6 +34,6 @@ func TestACrewKeepsAFewGoroutinesUntilItEnds(t *testing.T) {
 		expect(c, 10*mostIdle, mostIdle)
 		end()
 		expect(c, 3, 0)
-		expect(new(Crew), 3, 0)
+		expect(new(Workers), 3, 0)
 	})
 }

@@ -5,22 +5,24 @@ import (
 	"sync/atomic"
 )
 
-// mostIdle bounds the goroutines that a crew keeps after a burst.
+// mostIdle bounds the goroutines that [Workers] keeps after a burst.
 const mostIdle = 8
 
-// Crew keeps goroutines for tasks that are short and frequent. A new goroutine has a small stack,
+// Workers keeps goroutines for tasks that are short and frequent. A new goroutine has a small stack,
 // and growing that two or three times costs about as much as such a task does. The zero value keeps none.
-type Crew struct {
+type Workers struct {
 	ended <-chan struct{}
 	tasks chan func()
 	idle  atomic.Int32
 }
 
-// NewCrew returns a crew that keeps goroutines until ctx ends. It still runs tasks after that.
-func NewCrew(ctx context.Context) *Crew { return &Crew{ended: ctx.Done(), tasks: make(chan func())} }
+// NewWorkers returns a pool that keeps goroutines until ctx ends. It still runs tasks after that.
+func NewWorkers(ctx context.Context) *Workers {
+	return &Workers{ended: ctx.Done(), tasks: make(chan func())}
+}
 
 // Go is the go statement: the task never waits for another.
-func (c *Crew) Go(task func()) {
+func (c *Workers) Go(task func()) {
 	select {
 	case c.tasks <- task:
 	default:
@@ -28,14 +30,14 @@ func (c *Crew) Go(task func()) {
 	}
 }
 
-func (c *Crew) work(task func()) {
+func (c *Workers) work(task func()) {
 	for ; task != nil; task = c.next() {
 		task()
 	}
 }
 
 // next returns nil if its caller is not needed.
-func (c *Crew) next() func() {
+func (c *Workers) next() func() {
 	defer c.idle.Add(-1)
 	if c.idle.Add(1) > mostIdle || c.tasks == nil {
 		return nil

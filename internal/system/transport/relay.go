@@ -22,9 +22,9 @@ const (
 	probeTime  = 250 * time.Millisecond
 )
 
-// detour is a route through a third node to a peer that is down. It is guarded by Transport.mu. It is
+// relayRoute is a route through a third node to a peer that is down. It is guarded by Transport.mu. It is
 // used only after a probe has come back by that route, so calls to a dead peer still fail at once.
-type detour struct {
+type relayRoute struct {
 	via     string        // empty if none is known
 	probeAt time.Duration // no probe goes before then
 }
@@ -102,7 +102,7 @@ func unpackOutcome(via string, reply []byte, err error) ([]byte, error) {
 	}
 }
 
-// relay passes a call on, and takes no detour of its own.
+// relay passes a call on, and uses no relay of its own.
 func (t *Transport) relay(body []byte, reply func([]byte, error)) {
 	r, ok := decodeRelayed(body)
 	switch {
@@ -130,24 +130,24 @@ func (t *Transport) judgeAfar(encoded []byte) error {
 	return t.judge(connLive, t.helloTo(theirs.from), theirs)
 }
 
-// requestVia sends a call through a relay, and gives that detour up if it has stopped working.
+// requestVia sends a call through a relay, and gives that relay up if it has stopped working.
 func (t *Transport) requestVia(via string, r relayed, done func([]byte, error)) (*link, callID, error) {
 	l, id, err := t.requestDirect(via, relayMethod, r.encode(), r.timeout, func(reply []byte, err error) {
 		body, err := unpackOutcome(via, reply, err)
 		_, remote := errors.AsType[RemoteError](err)
 		if err != nil && !remote && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
-			t.replaceDetour(r.to, via, "")
+			t.replaceRelayRoute(r.to, via, "")
 		}
 		done(body, err)
 	})
 	if err != nil {
-		t.replaceDetour(r.to, via, "")
+		t.replaceRelayRoute(r.to, via, "")
 	}
 	return l, id, err
 }
 
-// detourTo returns the relay for a peer that is down. If there is none, it tries out one of the connected peers.
-func (t *Transport) detourTo(addr string) (via string) {
+// relayFor returns the relay for a peer that is down. If there is none, it tries out one of the connected peers.
+func (t *Transport) relayFor(addr string) (via string) {
 	t.mu.Lock()
 	p := t.peers[target{addr: addr}]
 	if p == nil || p.link != nil {
@@ -155,8 +155,8 @@ func (t *Transport) detourTo(addr string) (via string) {
 		return ""
 	}
 	var candidates []string
-	if via = p.detour.via; via == "" && t.now() >= p.detour.probeAt {
-		p.detour.probeAt = t.now() + probeEvery
+	if via = p.relayRoute.via; via == "" && t.now() >= p.relayRoute.probeAt {
+		p.relayRoute.probeAt = t.now() + probeEvery
 		for _, other := range t.peers {
 			if other.connected() && !other.open && other.addr != t.addr {
 				candidates = append(candidates, other.addr)
@@ -166,34 +166,34 @@ func (t *Transport) detourTo(addr string) (via string) {
 	t.mu.Unlock()
 
 	if len(candidates) > 0 {
-		t.probeDetour(addr, candidates[rand.IntN(len(candidates))])
+		t.probeRelayRoute(addr, candidates[rand.IntN(len(candidates))])
 	}
 	return via
 }
 
-// probeDetour takes up a route to a peer if hellos pass by it, and both ends admit each other.
-func (t *Transport) probeDetour(addr, via string) {
+// probeRelayRoute takes up a route to a peer if hellos pass by it, and both ends admit each other.
+func (t *Transport) probeRelayRoute(addr, via string) {
 	probe := relayed{addr, relayMethod, probeTime, relayed{body: t.helloTo(addr).encode()}.encode()}
 	_, _, _ = t.requestVia(via, probe, func(theirs []byte, err error) {
 		if err != nil {
 			return
 		}
 		go func() {
-			if t.judgeAfar(theirs) == nil && t.replaceDetour(addr, "", via) {
+			if t.judgeAfar(theirs) == nil && t.replaceRelayRoute(addr, "", via) {
 				t.log.Warn("peer is reachable only through another", "addr", addr, "via", via)
 			}
 		}()
 	})
 }
 
-// replaceDetour does nothing unless the peer is still down, and its relay still the old one.
-func (t *Transport) replaceDetour(addr, old, via string) bool {
+// replaceRelayRoute does nothing unless the peer is still down, and its relay still the old one.
+func (t *Transport) replaceRelayRoute(addr, old, via string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peers[target{addr: addr}]
-	if p == nil || p.link != nil || p.detour.via != old {
+	if p == nil || p.link != nil || p.relayRoute.via != old {
 		return false
 	}
-	p.detour.via = via
+	p.relayRoute.via = via
 	return true
 }

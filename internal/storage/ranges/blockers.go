@@ -8,7 +8,7 @@ import (
 
 //msgp:vartuple Verdict Findings
 
-// A committed write has its turn once no undecided sharer can come before it. Those sharers are its rivals. The range does not wait
+// A committed write has its turn once no undecided sharer can come before it. Those sharers are its blockers. The range does not wait
 // to hear from their coordinators: its leader asks the meta group, which knows of each that it has committed, or that it will be later.
 
 // Verdict is what the meta group has on an attempt.
@@ -28,13 +28,13 @@ type Findings struct {
 // mostUnapplied is how many writes to a key may wait in the log's own queue before findings are logged to let them go.
 const mostUnapplied = 1024
 
-// Rivals returns the attempts for which some command's answer, or a read, is waiting, in no order.
-func (r *Range) Rivals() (rivals []TxnID) {
+// Blockers returns the attempts for which some command's answer, or a read, is waiting, in no order.
+func (r *Range) Blockers() (blockers []TxnID) {
 	listed := map[*Prepared]bool{}
 	list := func(holders []holder) {
 		for _, h := range holders {
 			if h.txn.Judged && !listed[h.txn] {
-				rivals, listed[h.txn] = append(rivals, h.txn.Txn), true
+				blockers, listed[h.txn] = append(blockers, h.txn.Txn), true
 			}
 		}
 	}
@@ -46,7 +46,7 @@ func (r *Range) Rivals() (rivals []TxnID) {
 		}
 		list(q.undecided)
 	}
-	return rivals
+	return blockers
 }
 
 // awaitedLocks returns the shared locks of the attempts that have watchers, each with whether a preview would not do for one of those.

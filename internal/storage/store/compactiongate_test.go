@@ -11,7 +11,7 @@ import (
 )
 
 func TestOnlyTheCompactionsThatFreeWhatIsWantedGoFirstAndHurry(t *testing.T) {
-	var l lineup
+	var l compactionGate
 	begin := func(id int, first, last string) {
 		table := pebble.TableInfo{Smallest: pebble.InternalKey{UserKey: []byte(first)}, Largest: pebble.InternalKey{UserKey: []byte(last)}}
 		l.begin(pebble.CompactionInfo{JobID: id, Input: []pebble.LevelInfo{{Tables: []pebble.TableInfo{table}}}})

@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-func TestOnlyEmptyGapsAreBridged(t *testing.T) {
+func TestOnlyEmptyGapsAreCoalesced(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	b := s.NewBuffer()
 	deleted := []statemachine.Interval{
@@ -28,7 +28,7 @@ func TestOnlyEmptyGapsAreBridged(t *testing.T) {
 	b.Set("h55", []byte("again"))
 	b.Commit()
 
-	must.Equal(t, "the deletions", s.bridge(deleted, 0), []statemachine.Interval{
+	must.Equal(t, "the deletions", s.coalesce(deleted, 0), []statemachine.Interval{
 		{Start: "h1", End: "h4"}, {Start: "h5", End: "h6"}, {Start: "h7", End: "h9"}, {Start: "p1", End: "p2"},
 	})
 	must.Equal(t, "the records", scanStore(s), []string{"h4=kept", "h55=again"})

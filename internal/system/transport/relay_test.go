@@ -15,7 +15,7 @@ func TestCallsGoRoundACutLink(t *testing.T) {
 	a.mustEcho(t, c.addr, "")
 	b.mustEcho(t, c.addr, "") // this connection does not pass b's front
 	a.mustEcho(t, b.addr, "")
-	via := func() string { return a.detourTo(b.addr) }
+	via := func() string { return a.relayFor(b.addr) }
 
 	front.inward.stalled.Store(true)
 	eventually(t, "a call gets through", func() bool { return a.echo(b.addr, "round") == nil })

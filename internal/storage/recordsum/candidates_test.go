@@ -39,14 +39,14 @@ type machine struct {
 
 func (m machine) RecordSum() Sum { return m.sum }
 
-// The clues come from a whole history, and the sum from some moment of it.
-func TestAPuzzleGivesTheRecordsOfItsMomentOrNone(t *testing.T) {
+// The candidates come from a whole history, and the sum from some moment of it.
+func TestCandidatesGiveTheRecordsOfTheSumsMomentOrNone(t *testing.T) {
 	for seed := range uint64(50) {
 		rng, now, m := rand.New(rand.NewPCG(seed, 0)), records{}, machine{sum: Of(records{}, everything)}
 		store, moment := Store{now, m}, 100+rng.IntN(200)
 		var then records
 		var sum Sum
-		var clues []Clue
+		var candidates []Candidate
 		for step := range 300 {
 			switch key := fmt.Sprint(rng.IntN(100)); rng.IntN(8) {
 			case 0:
@@ -55,45 +55,45 @@ func TestAPuzzleGivesTheRecordsOfItsMomentOrNone(t *testing.T) {
 				store.DeleteRange(key, key+"5")
 			default:
 				store.Set(key, fmt.Append(nil, step))
-				clues = append(clues, Clue{key, now[key]})
+				candidates = append(candidates, Candidate{key, now[key]})
 			}
 			if step == moment {
 				then, sum = maps.Clone(now), Of(now, everything)
 				must.Equal(t, "whether the store has kept the sum", m.sum.Equal(sum), true)
 			}
 		}
-		gone, puzzle := clues[rng.IntN(len(clues))], Puzzle{}
-		for _, c := range clues {
+		gone, gathered := candidates[rng.IntN(len(candidates))], CandidateSet{}
+		for _, c := range candidates {
 			if bytes.Equal(c.Value, gone.Value) {
 				c.Value = nil
 			}
-			puzzle.Add(c)
+			gathered.Add(c)
 		}
-		got, solved := puzzle.Solve(sum)
+		got, solved := gathered.Solve(sum)
 		if must.Equal(t, "whether it is solved", solved, !bytes.Equal(then[gone.Key], gone.Value)); solved {
 			must.Equal(t, "the records", records(got), then)
 		}
 	}
 }
 
-func TestAPuzzleIsSolvedHoweverManyCluesAreWrong(t *testing.T) {
-	want, puzzle := records{}, Puzzle{}
+func TestTheRecordsAreFoundHoweverManyCandidatesAreWrong(t *testing.T) {
+	want, gathered := records{}, CandidateSet{}
 	for i := range 200_000 {
 		key := fmt.Sprint(i / 2)
 		value := []byte{byte(i % 2)}
-		if puzzle.Add(Clue{key, value}); i%3 == 0 {
+		if gathered.Add(Candidate{key, value}); i%3 == 0 {
 			want[key] = value
 		}
 	}
-	got, solved := puzzle.Solve(Of(want, everything))
+	got, solved := gathered.Solve(Of(want, everything))
 	must.Equal(t, "whether it is solved", solved && maps.EqualFunc(got, want, bytes.Equal), true)
 }
 
 func TestAFingerprintThatMatchesByChanceSolvesNothing(t *testing.T) {
-	sum, puzzle := Of(records{"key": {1}}, everything), Puzzle{}
+	sum, gathered := Of(records{"key": {1}}, everything), CandidateSet{}
 	sum[lanes][sha256.Size-1]++ // as for another record, whose digest begins alike
-	puzzle.Add(Clue{"key", []byte{1}})
-	_, solved := puzzle.Solve(sum)
+	gathered.Add(Candidate{"key", []byte{1}})
+	_, solved := gathered.Solve(sum)
 	must.Equal(t, "whether it is solved", solved, false)
 }
 

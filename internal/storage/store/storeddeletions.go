@@ -12,9 +12,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// leftovers returns the range deletions that are in the store's files. Pebble keeps each until a
+// storedDeletions returns the range deletions that are in the store's files. Pebble keeps each until a
 // compaction has removed all that it covers, so they are what an earlier process had yet to reclaim.
-func (s *Store) leftovers(ctx context.Context) []statemachine.Interval {
+func (s *Store) storedDeletions(ctx context.Context) []statemachine.Interval {
 	for {
 		deleted, err := s.readDeletions(ctx)
 		if ctx.Err() != nil {

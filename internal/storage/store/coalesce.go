@@ -10,11 +10,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// bridge replaces each run of sorted deletions that has no record between them by a single deletion, if it covers least bytes.
+// coalesce replaces each run of sorted deletions that has no record between them by a single deletion, if it covers least bytes.
 //
 // Pebble drops a file without reading it only if one deletion covers it whole. But each replica deletes just its
 // own records, and between two replicas lie the keys of ranges that other nodes hold.
-func (s *Store) bridge(deleted []statemachine.Interval, least int64) (bridged []statemachine.Interval) {
+func (s *Store) coalesce(deleted []statemachine.Interval, least int64) (coalesced []statemachine.Interval) {
 	view := s.View()
 	defer view.Close()
 	for len(deleted) > 0 {
@@ -24,13 +24,13 @@ func (s *Store) bridge(deleted []statemachine.Interval, least int64) (bridged []
 			run.End = max(run.End, deleted[n].End)
 		}
 		if n > 1 && s.estimate(run) >= least && s.deleteIfEmpty(run) {
-			bridged = append(bridged, run)
+			coalesced = append(coalesced, run)
 		} else {
-			bridged = append(bridged, deleted[:n]...)
+			coalesced = append(coalesced, deleted[:n]...)
 		}
 		deleted = deleted[n:]
 	}
-	return bridged
+	return coalesced
 }
 
 // firstKey returns the first key in an interval, or its end if there is none. A bad block counts as a key at the start.
