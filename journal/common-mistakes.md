@@ -9,12 +9,12 @@ Each of these mistakes is easy to make in a replicated store with snapshots, so 
 | An export skips a range whose replicas are all down | `TestAnExportNeverSkipsADeadRange` |
 | The instant is one tick off | `ranges.TestAPinIsNotOneTickOff` |
 | Cleanup erases live data after a split or a rewrite | `ranges.TestCleanupStopsAtASplit`, `ranges.TestCleanupSparesARewriteOfTheSameKey` |
-| A range deletion that the store widens, or one of history that several ranges store side by side, removes a live record | `store.TestOnlyEmptyGapsAreBridged`, `store.TestARecordThatArrivesDuringTheSearchIsNotDeleted`, `ranges.TestBucketsOnEveryShelfStayJustAsLongAsTheirPins` |
+| A range deletion that the store widens, or one of history that several ranges store side by side, removes a live record | `store.TestOnlyEmptyGapsAreCoalesced`, `store.TestARecordThatArrivesDuringTheSearchIsNotDeleted`, `ranges.TestBucketsOnEveryShelfStayJustAsLongAsTheirPins` |
 | A state that is saved in two records opens as a mix of old and new | `ranges.TestTheLatestLayersOpenAsTheWholeState`, `sim.TestSimulation` |
 | An oracle that was paused, or leads again, issues an old timestamp | `TestAnOracleThatWakesIssuesNoOldTimestamp`, `meta.TestAnOracleIssuesOnlyFromItsOwnTermsWindow` |
 | A stalled participant finds the verdict gone, and aborts its half | `txn.TestAVerdictOutlivesAStalledParticipant`, `txn.TestAForgottenVerdictIsNotTakenForAnAbort` |
 | A power cut leaves the data and the applied position out of step, so replicas differ | `store.TestPowerLossKeepsDataAndPositionTogether`, `store.TestAnImportAmongUnflushedRecordsSurvivesACrash`, `replica.TestTheLogIsShedOnlyBehindAFlush`, `TestReplicasAgreeAfterAllAreKilled` |
-| A cache, or a row that the leader passed on, gives a replica an old version | `store.TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile`, `store.TestACursorSeesEveryKindOfChange`, `replica.TestAHintServesOnlyItsOwnCommandAndKey` |
+| A cache, or a row that the leader passed on, gives a replica an old version | `store.TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile`, `store.TestACursorSeesEveryKindOfChange`, `machinestore.TestAHintServesOnlyItsOwnCommandAndKey` |
 
 ## Formats that change by accident
 

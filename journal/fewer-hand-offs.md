@@ -9,8 +9,8 @@ to a worker and to a link's writer. We wanted a row write to cost 0.52 of what i
 
 | Change | Rule |
 |---|---|
-| Senders write | A goroutine holds the *plug* while it queues frames, and then writes them itself. What a full socket does not take, or is over 32 KiB, goes to the link's writer. |
-| Rounds in passing | Whoever releases the plug runs the Raft round too: a reader after its packet, the log's writer after its sync, a coordinator after its commands. A panic there still stops the node. |
+| Senders write | A goroutine holds the *combiner* while it queues frames, and then writes them itself. What a full socket does not take, or is over 32 KiB, goes to the link's writer. |
+| Rounds in passing | Whoever releases the combiner runs the Raft round too: a reader after its packet, the log's writer after its sync, a coordinator after its commands. A panic there still stops the node. |
 | One worker at a time | A second worker is woken only if an entry would wait over 250 µs. Followers' entries go with a leader's. |
 | A link waits only for likely company | A frame waits for the gap only if its link has lately had a frame in each such gap. |
 | An idle log does not pause | Crowded syncs are 2 ms apart only after a burst of four. Before, one transaction's prepares set off a pause that its own decision waited for. |

@@ -14,7 +14,7 @@ The hard part is not to find the records, but to know which are right. The copie
 The sum lists a 72-bit fingerprint of each record, key and value together, and ends with the exclusive or of their whole SHA-256 digests (`storage/recordsum`). So each candidate is judged by itself, however many there are.
 The result is summed once more before it replaces the replica's files, in one atomic step.
 
-So no candidate has to be trusted, and they can come from anywhere (`replica/clues.go`): every readable block of every file, replaced versions included; `before-salvage`, on a node that has lost its state;
+So no candidate has to be trusted, and they can come from anywhere (`replica/metarestore`): every readable block of every file, replaced versions included; `before-salvage`, on a node that has lost its state;
 a replay of each member's log that takes unreadable records for absent; and the founder's replay from the founding state.
 
 The replica stays at its own entry with its own state, so there is no protocol between copies to get wrong, and no leader is needed. Keys, tables and the oracle's ceiling are in the state, which is never mixed.
@@ -50,7 +50,7 @@ None of these was built. `replica.TestTheMetaGroupGoesOnHoweverManyRecordsAreHid
 Without the rule, both seeds that were tried failed. With it, one seed of four still did. The first node to find a bad block was given up at once, since the other two had not read theirs yet and counted as sound, and it took last copies with it.
 So the meta leader now reads all of its records from the disk before it gives up a member with a bad block. Twelve seeds of twelve then passed.
 
-The cases are in `replica/restore_test.go`, and `recordsum.TestAPuzzleGivesTheRecordsOfItsMomentOrNone` checks the solver against random histories.
+The cases are in `replica/restore_test.go`, and `recordsum.TestCandidatesGiveTheRecordsOfTheSumsMomentOrNone` checks the solver against random histories.
 
 ## Records had other bytes after an upgrade
 

@@ -59,7 +59,7 @@ A third flood stopped one node of three again and again, for up to 2.5 s at a ti
 | Found | Change | Test |
 |---|---|---|
 | A leader read one large entry for each range in which a follower was behind, all at once: 336 MB. | Entries over a range's share are resent within one room for each follower's node, and another for ranges whose writes wait for it. At first all shared one room, in which a slow follower could hold up a sound one. | `replica.TestOversizedEntriesAreResentOnlyAsThereIsRoom`, `replica.TestAFollowerThatWritesComeToNeedWaitsForNoOtherResend` |
-| A follower that was behind held up to 2 MB of hints for each range. We first took those for prepared rows. | Hints keep to the range's share. | `replica.TestAHintServesOnlyItsOwnCommandAndKey` |
+| A follower that was behind held up to 2 MB of hints for each range. We first took those for prepared rows. | Hints keep to the range's share. | `machinestore.TestAHintServesOnlyItsOwnCommandAndKey` |
 | Each snapshot's view kept the large batches of its moment. | They are flushed first. | `store.TestAViewThatFollowsLightenKeepsNoLargeBatch` |
 | Cutting the log held the entries that it moved twice. | Its buffer is sized first. | |
 

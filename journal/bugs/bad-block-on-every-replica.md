@@ -62,7 +62,7 @@ Two more places held a lock that others needed. A client's read kept one of the 
 
 **A wrong guess.** The unit test pointed to rows that were deleted in between, since Pebble's lookup reads on beneath a deletion. On real nodes, all three failures in eight runs were at a bad block of history.
 
-**Fix.** A damaged store remembers which keys and intervals its latest commits have changed, and each replica remembers which entry it had come to at each save (`store/recent.go`, `replica/recent.go`).
+**Fix.** A damaged store remembers which keys and intervals its latest commits have changed, and each replica remembers which entry it had come to at each save (`store/recent.go`, `replica/peerview/changes.go`).
 So the one ahead can name exactly what it has changed since any of those entries, for records of every kind, with deletions, and in the parts that have split off. If it started at a later entry, the log is used as before.
 That now also tells of history on the common shelf, where each version is written once. No replica on a damaged node counts as sound.
 
@@ -116,7 +116,7 @@ The three proofs had an independent, model-run check, and hold. It found two way
 
 **How it showed.** A node with a bad block among its replicas' states answered nobody until a peer had supplied them. If every storage node that was left had such a block, none started, though each had what the others lacked. So `ranges recover` could not run either.
 
-**Fix.** A start takes what the peers offer at that moment, and waits for none that is silent. The node runs the replicas that it has, and goes on asking beside them (`replica/resupply.go`).
+**Fix.** A start takes what the peers offer at that moment, and waits for none that is silent. The node runs the replicas that it has, and goes on asking beside them (`replica/salvage/resupply.go`).
 A missing replica keeps its log and its vote, and its rows stay in `before-salvage`. When a peer has a state from which that log goes on, the node copies the range and replays the log, so writes that only this node had logged come back.
 The store's mark of an unfinished salvage stays until then, so a restart or a crash in the middle of a copy takes the work up again.
 
@@ -141,7 +141,7 @@ The parts of a split go on while their parent is missing. If their logs are cut 
 
 **How it showed.** There was only one `before-salvage`. If a second state was lost while the first was still missing, a recovery found that range's rows as they had been at the first loss.
 
-**Fix.** Each loss keeps its own links (`store/keepsake.go`). The newest set lists the intervals that a replica has had since it was made. There the next set replaces it, deletions included, and elsewhere the next set's rows are ignored.
+**Fix.** Each loss keeps its own links (`store/archive.go`). The newest set lists the intervals that a replica has had since it was made. There the next set replaces it, deletions included, and elsewhere the next set's rows are ignored.
 
 | Design | Why not |
 |---|---|

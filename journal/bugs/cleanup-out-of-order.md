@@ -23,7 +23,7 @@ That also explains an earlier benchmark on a crowded machine, which freed only 1
 **A second cause,** found by reading. When a range is copied around bad blocks, each member keeps a view of its store, and no file that a view has can be deleted. A member that missed the word to drop its view kept it for ten minutes.
 So did one that applied the command late, or again after a restart. A view now ends after 30 s, unless its reader goes on renewing it.
 
-**Test.** `store.TestCleanupThatIsOverdueKeepsItsCore`, `replica.TestAStillThatNobodyDropsEndsInTimeForCleanup` and `replica.TestStillsLastThroughASlowCopy`. `BenchmarkCleanupOutOfOrder` measures the case.
+**Test.** `store.TestCleanupThatIsOverdueKeepsItsCore`, `replica.TestAViewThatNobodyDropsEndsInTimeForCleanup` and `replica.TestViewsLastThroughASlowCopy`. `BenchmarkCleanupOutOfOrder` measures the case.
 
 **Cost.** While a release takes over 15 s, a live request can wait a time slice for the core that the compaction has. A copy around bad blocks starts again if a member that it needs is cut off for 30 s.
 

@@ -12,7 +12,7 @@
 - The differences were all held in memory, which took about 680 MiB under a limit of 512.
 - With one node of three dead, the damaged node's first snapshot met the bad block while it was being added to the store, under the lock for adding replicas. So 11 or 12 of 16 ranges stayed down.
 
-**Fix.** Each range is now restored by itself (`replica/salvage.go`, `offers.go`). The node keeps every record that it can look up. It asks all peers which of their ranges count it as a member,
+**Fix.** Each range is now restored by itself (`replica/salvage`, `offers.go`). The node keeps every record that it can look up. It asks all peers which of their ranges count it as a member,
 and takes the newest state from which its log goes on. The last resort is the state with which the range was founded, which the store now keeps. A state from before a split displaces the parts, if their logs
 are whole, and the replay makes them again. A replayed split never resets a log that has been cut, or revives a replica that was removed. The differences are committed a megabyte at a time, and a mark in the store makes the next start finish the work.
 

@@ -27,7 +27,7 @@ const (
 	actPreview                  // a command for [replica.Replica.Preview]
 	actUnhurried                // a command for [replica.Replica.ProposeUnhurried]
 	actBulk                     // a large command that begins a transaction, and may be refused for lack of room
-	actLook                     // the body is a ranges.Query, and the answer a ranges.QueryResult
+	actQuery                    // the body is a ranges.Query, and the answer a ranges.QueryResult
 )
 
 type request struct {

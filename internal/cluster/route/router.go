@@ -55,7 +55,7 @@ func New(ranges *Map, host *replica.Host, book *Book) *Router {
 	waiting := host.Memory.Count(waitingPerRange)
 	return &Router{
 		Map: ranges, Workers: new(wait.Workers), host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
-		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(lookSlots),
+		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(querySlots),
 		forwarded: readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: readsPerKey, Waiting: waiting, Patience: readPatience}},
 		doubtful:  readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: 1, Waiting: waiting, Patience: readPatience}},
 	}
@@ -76,7 +76,7 @@ type call struct {
 
 func (c *call) method() transport.Method {
 	switch c.Action {
-	case actRead, actLook:
+	case actRead, actQuery:
 		return MethodRead
 	case actUnhurried:
 		return MethodUnhurried

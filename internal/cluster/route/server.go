@@ -100,8 +100,8 @@ func (r *Router) act(rep *replica.Replica, req *request, done replica.Done) {
 		rep.Preview(req.Body, done)
 	case actRead:
 		r.serveRead(rep, req.Key, req.Body, func(got Reading, err error) { done(got.encode(), err) })
-	case actLook:
-		r.serveLook(rep, req.Body, done)
+	case actQuery:
+		r.serveQuery(rep, req.Body, done)
 	case actPieces:
 		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
 	case actMembers:

@@ -114,7 +114,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			case reply.Status == ranges.Untold:
 				again, untold = append(again, batches[i]), append(untold, a.altered.tell(batches[i][0].Key))
 			case reply.Status == ranges.Die || waited > maxWait || a.hasWaitedEnough(true):
-				a.troubled, a.clash, obstacle = reply.Clash.Key, reply.Clash, errContended
+				a.troubled, a.lockConflict, obstacle = reply.LockConflict.Key, reply.LockConflict, errContended
 			default:
 				again = append(again, byRange(a.cluster, batches[i])...)
 			}

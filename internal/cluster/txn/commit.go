@@ -38,11 +38,11 @@ type transaction struct {
 	// Only the record under repeat can then tell, so without one there are no more attempts.
 	doubt bool
 	// troubled is a key that was locked by another, or had no leader. The next attempt tries it before locking other keys.
-	troubled base.Key
-	clash    ranges.Clash  // what the last attempt was refused
-	place    *place        // in the line for a key
-	round    time.Duration // how long ranges have lately taken to answer it
-	obstacle error         // why the last attempt failed
+	troubled     base.Key
+	lockConflict ranges.LockConflict // what the last attempt was refused
+	place        *place              // in the line for a key
+	round        time.Duration       // how long ranges have lately taken to answer it
+	obstacle     error               // why the last attempt failed
 
 	allowance int64 // see [ranges.Prepare], for all ranges together
 	needed    int64 // at least, as the last attempt that passed its allowance found

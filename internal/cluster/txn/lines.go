@@ -33,7 +33,7 @@ type lines struct {
 }
 
 type place struct {
-	ranges.Clash
+	ranges.LockConflict
 	age ranges.Age
 }
 
@@ -79,18 +79,18 @@ func (l *lines) ahead(p *place) (count int) {
 
 // awaitTurn pauses before another attempt, and reports whether there should be one.
 func (t *transaction) awaitTurn(ctx context.Context, pause time.Duration) bool {
-	if t.troubled != "" && t.troubled != t.clash.Key { // it waits for a range, and must not keep others from a key that may be free
+	if t.troubled != "" && t.troubled != t.lockConflict.Key { // it waits for a range, and must not keep others from a key that may be free
 		t.leaveLine()
-	} else if t.clash.Key != "" && (t.place == nil || t.place.Clash != t.clash) {
+	} else if t.lockConflict.Key != "" && (t.place == nil || t.place.LockConflict != t.lockConflict) {
 		t.leaveLine()
-		p := &place{t.clash, t.age}
+		p := &place{t.lockConflict, t.age}
 		if !t.lines.join(p) {
 			t.obstacle = errCrowded
 			return false
 		}
 		t.place = p
 	}
-	t.clash = ranges.Clash{}
+	t.lockConflict = ranges.LockConflict{}
 	for t.cluster.Sleep(ctx, pause) == nil && (t.wanted == nil || t.wanted()) {
 		ahead := 0
 		if t.place != nil {

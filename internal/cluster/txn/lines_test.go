@@ -11,7 +11,7 @@ import (
 
 func TestAWaitForLockedRowsEndsInARefusal(t *testing.T) {
 	const lockWait, deadline = 3 * time.Second, 10 * time.Second
-	hot := ranges.Clash{Key: key(away), Mode: ranges.Exclusive}
+	hot := ranges.LockConflict{Key: key(away), Mode: ranges.Exclusive}
 	for name, test := range map[string]struct {
 		ahead  int // older transactions in the line
 		answer Reply
@@ -19,17 +19,17 @@ func TestAWaitForLockedRowsEndsInARefusal(t *testing.T) {
 		want   base.Code
 		after  time.Duration // to within a pause or a round
 	}{
-		"behind others":                   {ahead: 1, answer: clash(ranges.Die, hot), want: base.Busy, after: lockWait},
-		"at the front":                    {answer: clash(ranges.Die, hot), want: base.Busy, after: lockWait + frontGrace},
-		"in the middle of an attempt":     {answer: clash(ranges.Wait, hot), round: 300 * time.Millisecond, want: base.Busy, after: lockWait + frontGrace},
-		"with slow rounds":                {answer: clash(ranges.Wait, hot), round: 1500 * time.Millisecond, want: base.Busy, after: frontRounds * 1500 * time.Millisecond},
-		"with a full line":                {ahead: maxLine, answer: clash(ranges.Die, hot), want: base.Busy},
+		"behind others":                   {ahead: 1, answer: conflict(ranges.Die, hot), want: base.Busy, after: lockWait},
+		"at the front":                    {answer: conflict(ranges.Die, hot), want: base.Busy, after: lockWait + frontGrace},
+		"in the middle of an attempt":     {answer: conflict(ranges.Wait, hot), round: 300 * time.Millisecond, want: base.Busy, after: lockWait + frontGrace},
+		"with slow rounds":                {answer: conflict(ranges.Wait, hot), round: 1500 * time.Millisecond, want: base.Busy, after: frontRounds * 1500 * time.Millisecond},
+		"with a full line":                {ahead: maxLine, answer: conflict(ranges.Die, hot), want: base.Busy},
 		"but not a wait for a new leader": {answer: Reply{Err: ErrNotApplied}, want: base.Unavailable, after: deadline},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			for range test.ahead {
-				c.lines.join(&place{Clash: hot})
+				c.lines.join(&place{LockConflict: hot})
 			}
 			c.network = func(command ranges.Command) Reply {
 				if command.Prepare == nil || command.Key != hot.Key {
@@ -54,8 +54,8 @@ func TestAWaitForLockedRowsEndsInARefusal(t *testing.T) {
 	}
 }
 
-func clash(status ranges.Status, at ranges.Clash) Reply {
-	return Reply{Result: ranges.Result{Status: status, Clash: at}}
+func conflict(status ranges.Status, at ranges.LockConflict) Reply {
+	return Reply{Result: ranges.Result{Status: status, LockConflict: at}}
 }
 
 func TestATransactionInDoubtIsNotRefused(t *testing.T) {
@@ -64,7 +64,7 @@ func TestATransactionInDoubtIsNotRefused(t *testing.T) {
 		if command.OnePhase != nil {
 			return Reply{Err: errLost}
 		}
-		return clash(ranges.Die, ranges.Clash{Key: key(anchor)})
+		return conflict(ranges.Die, ranges.LockConflict{Key: key(anchor)})
 	}
 	c.deadline = c.now.Add(5 * time.Second)
 	_, err := c.Commit(t.Context(), Request{Ops: transfer[:1], Repeat: "r", LockWait: time.Second})
@@ -73,14 +73,14 @@ func TestATransactionInDoubtIsNotRefused(t *testing.T) {
 }
 
 func TestATransactionThatWaitsForARangeKeepsNoPlaceInALine(t *testing.T) {
-	hot := ranges.Clash{Key: key(anchor), Mode: ranges.Exclusive}
+	hot := ranges.LockConflict{Key: key(anchor), Mode: ranges.Exclusive}
 	for _, downFrom := range []int{1, 2} { // the try at which the other range first fails
 		c, tries, places := newCluster(t), 0, 0
 		c.network = func(command ranges.Command) Reply {
 			switch {
 			case command.Prepare == nil:
 			case command.Key == hot.Key && tries == 0:
-				return clash(ranges.Die, hot)
+				return conflict(ranges.Die, hot)
 			case command.Key != hot.Key:
 				if tries++; tries > downFrom {
 					places += len(c.lines.byKey[hot.Key])

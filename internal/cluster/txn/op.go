@@ -42,7 +42,7 @@ type Request struct {
 	Refusal *base.Error
 	// Expires, unless it is zero, is the time after which no attempt may begin, since an earlier duplicate's outcome may be forgotten.
 	Expires base.Time
-	// Waited is how long ago it first came. The older of two transactions that clash goes first.
+	// Waited is how long ago it first came. The older of two transactions that conflict goes first.
 	Waited time.Duration
 	// LockWait, unless it is zero, is how long it may go on waiting for rows that others have locked. It is then refused as busy.
 	LockWait time.Duration

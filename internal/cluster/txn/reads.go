@@ -26,8 +26,8 @@ type Leaders interface {
 	Sleep(ctx context.Context, d time.Duration) error
 	// LocateBefore is Locate for the last key of a span.
 	LocateBefore(base.Span) base.Span
-	// Look has each query answered, side by side, by the leader of the range in which its span starts: see [ranges.Look].
-	Look(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error)
+	// Query has each query answered, side by side, by the leader of the range in which its span starts: see [ranges.PendingQuery].
+	Query(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error)
 }
 
 // ErrTooManyBytes is how [ReadKeys] refuses rows that are too long together.
@@ -82,7 +82,7 @@ func walk(ctx context.Context, from Leaders, left ranges.Query) (rows []ranges.F
 			part.Span.End = min(part.Span.End, from.Locate(left.Span.Start).End)
 			beyond.Start = part.Span.End
 		}
-		queryResults, err := from.Look(ctx, part)
+		queryResults, err := from.Query(ctx, part)
 		if err != nil {
 			return nil, rest, err
 		}
@@ -119,7 +119,7 @@ func ReadKeys(ctx context.Context, from Leaders, keys []base.Key, mostBytes int)
 			for i := range wave {
 				wave[i].TS, wave[i].Bytes = ts, min(room/len(wave), mostBytes/16)+1
 			}
-			queryResults, err := from.Look(ctx, wave...)
+			queryResults, err := from.Query(ctx, wave...)
 			if err != nil {
 				return err
 			}

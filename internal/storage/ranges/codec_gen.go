@@ -358,67 +358,6 @@ func (z *Claim) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Clash) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.Mode))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Clash) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Mode")
-				return
-			}
-			z.Mode = Mode(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Clash) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 21
@@ -1836,6 +1775,67 @@ func (z *Intent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LockConflict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Mode))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LockConflict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mode")
+				return
+			}
+			z.Mode = Mode(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LockConflict) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Mode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -3204,12 +3204,12 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Clash.Key.MarshalMsg(o)
+	o, err = z.LockConflict.Key.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Clash", "Key")
+		err = msgp.WrapError(err, "LockConflict", "Key")
 		return
 	}
-	o = msgp.AppendUint8(o, uint8(z.Clash.Mode))
+	o = msgp.AppendUint8(o, uint8(z.LockConflict.Mode))
 	o = msgp.AppendInt64(o, z.RowBytes)
 	return
 }
@@ -3339,13 +3339,13 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Clash")
+			err = msgp.WrapError(err, "LockConflict")
 			return
 		}
 		for zb0004 > 0 {
-			bts, err = z.Clash.Key.UnmarshalMsg(bts)
+			bts, err = z.LockConflict.Key.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Clash", "Key")
+				err = msgp.WrapError(err, "LockConflict", "Key")
 				return
 			}
 			if zb0004--; zb0004 == 0 {
@@ -3355,10 +3355,10 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0005 uint8
 				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Clash", "Mode")
+					err = msgp.WrapError(err, "LockConflict", "Mode")
 					return
 				}
-				z.Clash.Mode = Mode(zb0005)
+				z.LockConflict.Mode = Mode(zb0005)
 			}
 			if zb0004--; zb0004 == 0 {
 				break
@@ -3402,7 +3402,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Failure.Msgsize()
 	}
-	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.Clash.Key.Msgsize() + msgp.Uint8Size + msgp.Int64Size
+	s += z.Section.Msgsize() + z.Veto.Msgsize() + 1 + z.LockConflict.Key.Msgsize() + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

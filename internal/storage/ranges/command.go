@@ -7,7 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-//msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result Clash
+//msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result LockConflict
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
 // and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings and Alter is set.
@@ -205,18 +205,18 @@ type Result struct {
 	Txn TxnID
 	// Waiting says, after Decide or Commit, that some of the writes here are not applied yet.
 	// After Close, it says that some participant may yet need to ask for a decision. After Convert, it says that more can be converted.
-	Waiting bool
-	Failure *base.Error
-	Section base.Extent // after Seal
-	Veto    base.Time   // after a stale Prepare: the next attempt must not begin before this
-	Clash   Clash       // after a Prepare that must wait or die
+	Waiting      bool
+	Failure      *base.Error
+	Section      base.Extent  // after Seal
+	Veto         base.Time    // after a stale Prepare: the next attempt must not begin before this
+	LockConflict LockConflict // after a Prepare that must wait or die
 	// RowBytes counts the stored rows that a Prepare has locked. With Heavy, it counts those that were read until the allowance was passed.
 	// After Convert, it counts the NDJSON that was converted.
 	RowBytes int64
 }
 
-// Clash names a key that could not be locked, and the mode that was needed.
-type Clash struct {
+// LockConflict names a key that could not be locked, and the mode that was needed.
+type LockConflict struct {
 	Key  base.Key
 	Mode Mode
 }

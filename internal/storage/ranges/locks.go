@@ -63,9 +63,9 @@ func (r *Range) current(key base.Key) Version {
 	return Current(r.store.Get, key)
 }
 
-// clash says whether a transaction can lock a key now, must wait, or must die.
+// lockConflict says whether a transaction can lock a key now, must wait, or must die.
 // Only the older of two transactions waits for the other, so waits form no cycle.
-func (r *Range) clash(w *Write, age Age) (status Status, mode Mode) {
+func (r *Range) lockConflict(w *Write, age Age) (status Status, mode Mode) {
 	mode = w.mode()
 	l := r.locks[w.Key]
 	if l != nil && l.mode.SharesWith(mode) && !r.fitsInAnyOrder(l, w) {

@@ -9,7 +9,7 @@ import (
 const (
 	// mostRecentBytes bounds what one range keeps, where each version counts as versionOverhead more than its key and row.
 	mostRecentBytes, versionOverhead = 8 << 20, 64
-	// idleAges is how many calls of [Range.AgeRecent] a range goes on keeping versions after its last [Look].
+	// idleAges is how many calls of [Range.AgeRecent] a range goes on keeping versions after its last [PendingQuery].
 	idleAges = 10
 )
 

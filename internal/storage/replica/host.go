@@ -3,6 +3,8 @@
 // Three kinds of goroutine share the work, so that none waits for another's disk:
 // one at a time steps every group, one appends to the log, and a pool applies commands.
 //
+// Each job that can stand alone has a package below this one, which knows nothing of a Raft group. This package gives each what it needs of the host.
+//
 // Invariants:
 //   - A vote or an acknowledgement leaves only after the log has synced what it vouches for.
 //   - A command is answered only by the leader that proposed it, after applying it. So a

@@ -29,7 +29,7 @@ func (s *Store) view(options *pebble.IterOptions) *View {
 	return &View{s, iter}
 }
 
-// Scan implements [machine.Scanner].
+// Scan implements [statemachine.Scanner].
 func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
 	v.store.check(scanWith(v.iter, start, end, yield))
 }
@@ -118,7 +118,7 @@ func scanWith(iter *pebble.Iterator, start, end string, yield func(key, value []
 	return iter.Error()
 }
 
-// Peek implements [machine.Peeker]. A scan would read a block at every level, but this stops at the first that has the key.
+// Peek implements [statemachine.Peeker]. A scan would read a block at every level, but this stops at the first that has the key.
 func (v *View) Peek(key string, yield func(value []byte)) {
 	value, closer, err := v.store.db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {

@@ -14,12 +14,12 @@ import (
 // LocateBefore implements [txn.Leaders].
 func (l *Link) LocateBefore(span base.Span) base.Span { return l.cfg.Router.LocateBefore(span) }
 
-// Look implements [txn.Leaders].
-func (l *Link) Look(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
+// Query implements [txn.Leaders].
+func (l *Link) Query(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
 	queryResults := make([]ranges.QueryResult, len(queries))
 	look := func(i int) (err error) {
 		if err = cmp.Or(ctx.Err(), l.OutageAt(queries[i].Span.Start)); err == nil {
-			queryResults[i], err = contain.Value(func() (ranges.QueryResult, error) { return l.cfg.Router.Look(ctx, queries[i]) })
+			queryResults[i], err = contain.Value(func() (ranges.QueryResult, error) { return l.cfg.Router.Query(ctx, queries[i]) })
 		}
 		return err
 	}

@@ -13,25 +13,25 @@ import (
 )
 
 const (
-	// lookSlots bounds the queries that are reading rows on one node. They take none of the point reads' slots.
-	lookSlots = 32
-	// A query waits for a holder's coordinator for holderTime, then has the meta group asked too, and after lookTime is sent back to be made again.
-	holderTime, lookTime = 10 * time.Millisecond, readTime / 2
+	// querySlots bounds the queries that are reading rows on one node. They take none of the point reads' slots.
+	querySlots = 32
+	// A query waits for a holder's coordinator for holderTime, then has the meta group asked too, and after queryTime is sent back to be made again.
+	holderTime, queryTime = 10 * time.Millisecond, readTime / 2
 	// A leader keeps a replaced version for between one and two times ageEvery.
 	ageEvery = time.Second
 	// rowsPerRead is how many rows of an answer add as much to a range's load as a point read.
 	rowsPerRead = 32
 )
 
-// Look has a query answered by the leader of the range in which its span starts. Its timestamp must have been issued already.
-func (r *Router) Look(ctx context.Context, q ranges.Query) (queryResult ranges.QueryResult, err error) {
+// Query has a query answered by the leader of the range in which its span starts. Its timestamp must have been issued already.
+func (r *Router) Query(ctx context.Context, q ranges.Query) (queryResult ranges.QueryResult, err error) {
 	entry, _ := r.Map.Find(q.Span.Start)
 	if rep := r.host.Holding(q.Span.Start); rep != nil && rep.Leads() && rep.Descriptor().Generation == entry.Descriptor.Generation {
-		if queryResult, err = r.look(ctx, rep, q); err == nil {
+		if queryResult, err = r.runQuery(ctx, rep, q); err == nil {
 			return queryResult, nil
 		}
 	}
-	body, err := r.do(ctx, newReadCall(actLook, q.Span.Start, statemachine.Encode(nil, &q)), readPatience)
+	body, err := r.do(ctx, newReadCall(actQuery, q.Span.Start, statemachine.Encode(nil, &q)), readPatience)
 	if err != nil {
 		return queryResult, readFailure(err)
 	}
@@ -39,51 +39,51 @@ func (r *Router) Look(ctx context.Context, q ranges.Query) (queryResult ranges.Q
 	return queryResult, err
 }
 
-func (r *Router) serveLook(rep *replica.Replica, body []byte, done replica.Done) {
+func (r *Router) serveQuery(rep *replica.Replica, body []byte, done replica.Done) {
 	var q ranges.Query
 	if _, err := q.UnmarshalMsg(body); err != nil {
 		done(nil, err)
 		return
 	}
 	go func() {
-		queryResult, err := contain.Value(func() (ranges.QueryResult, error) { return r.look(context.Background(), rep, q) })
+		queryResult, err := contain.Value(func() (ranges.QueryResult, error) { return r.runQuery(context.Background(), rep, q) })
 		done(statemachine.Encode(nil, &queryResult), err)
 	}()
 }
 
-func (r *Router) look(ctx context.Context, rep *replica.Replica, q ranges.Query) (ranges.QueryResult, error) {
+func (r *Router) runQuery(ctx context.Context, rep *replica.Replica, q ranges.Query) (ranges.QueryResult, error) {
 	term := rep.Leadership().Term
 	c, confirmed := r.confirm(rep)
 	if !confirmed {
 		return ranges.QueryResult{}, replica.ErrNotLeader
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	ctx, cancel := context.WithTimeout(ctx, queryTime)
 	defer cancel()
-	machine, look := rep.Machine().(*ranges.Range), &ranges.Look{Query: q}
+	machine, query := rep.Machine().(*ranges.Range), &ranges.PendingQuery{Query: q}
 	for r.looking.Acquire(ctx, 1) == nil {
-		queryResult, err := r.tryLook(rep, look, func() bool { return rep.ServesReads(term, c.Generation) })
+		queryResult, err := r.tryQuery(rep, query, func() bool { return rep.ServesReads(term, c.Generation) })
 		if err != nil || queryResult.Status != ranges.Wait {
 			rep.Requests.Add(q.Span.Start, 1+int64(len(queryResult.Rows)/rowsPerRead))
 			return queryResult, err
 		}
 		briefly, cancel := context.WithTimeout(ctx, holderTime)
-		if rep.Await(briefly, func() bool { return machine.Settled(look, false) }); errors.Is(briefly.Err(), context.DeadlineExceeded) {
-			rep.Await(ctx, func() bool { return machine.Settled(look, true) })
+		if rep.Await(briefly, func() bool { return machine.Settled(query, false) }); errors.Is(briefly.Err(), context.DeadlineExceeded) {
+			rep.Await(ctx, func() bool { return machine.Settled(query, true) })
 		}
 		cancel()
 	}
 	return ranges.QueryResult{Status: ranges.Wait}, nil
 }
 
-// tryLook gives back the caller's slot.
-func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, servesReads func() bool) (ranges.QueryResult, error) {
+// tryQuery gives back the caller's slot.
+func (r *Router) tryQuery(rep *replica.Replica, query *ranges.PendingQuery, servesReads func() bool) (ranges.QueryResult, error) {
 	defer r.looking.Release(1)
 	var stored statemachine.Records
 	refusal, err := ranges.OK, replica.ErrNotLeader
 	rep.Inspect(func(m statemachine.Machine) {
 		machine := m.(*ranges.Range)
 		kept := machine.KeepsRecent()
-		records, status := machine.Begin(look)
+		records, status := machine.Begin(query)
 		if !kept {
 			ageLater(rep, machine)
 		}
@@ -97,7 +97,7 @@ func (r *Router) tryLook(rep *replica.Replica, look *ranges.Look, servesReads fu
 	if stored == nil {
 		return ranges.QueryResult{Status: refusal}, err
 	}
-	return look.Finish(stored)
+	return query.Finish(stored)
 }
 
 // ageLater is called between commands.

@@ -26,11 +26,11 @@ func (n *node) LocateBefore(span base.Span) base.Span {
 	return all[len(all)-1].Descriptor.Span
 }
 
-func (n *node) Look(_ context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
+func (n *node) Query(_ context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
 	queryResults, waiting := slices.Repeat([]ranges.QueryResult{{Status: ranges.Wait}}, len(queries)), len(queries)
 	if !n.await(func(done func()) {
 		for i, q := range queries {
-			n.persist(n.current.deadline, func(reply answer) { n.owner(q.Span.Start).look(q, reply) }, func(body []byte, err error) {
+			n.persist(n.current.deadline, func(reply answer) { n.owner(q.Span.Start).runQuery(q, reply) }, func(body []byte, err error) {
 				if err == nil {
 					must.Get(queryResults[i].UnmarshalMsg(body))
 				}
@@ -63,16 +63,16 @@ func (g *group) proposeOnePhase(write *ranges.Intent, command []byte, done answe
 	g.propose(command, func(reply []byte, err error) { machine.Release(write); done(reply, err) })
 }
 
-// look confirms the leader now, and has it read a while later, when it may have been deposed.
-func (g *group) look(q ranges.Query, done answer) {
+// runQuery confirms the leader now, and has it read a while later, when it may have been deposed.
+func (g *group) runQuery(q ranges.Query, done answer) {
 	if r := g.leader; g.leaderIsCurrent() {
-		g.after(g.latency(), func() { r.tryLook(&ranges.Look{Query: q}, done) })
+		g.after(g.latency(), func() { r.tryQuery(&ranges.PendingQuery{Query: q}, done) })
 	} else {
 		done(nil, errNotLeader)
 	}
 }
 
-func (r *replica) tryLook(look *ranges.Look, done answer) {
+func (r *replica) tryQuery(query *ranges.PendingQuery, done answer) {
 	if r.gone {
 		return
 	}
@@ -80,10 +80,10 @@ func (r *replica) tryLook(look *ranges.Look, done answer) {
 	if machine.KeepsRecent() && r.chance(0.2) {
 		machine.AgeRecent()
 	}
-	wanted, status := machine.Begin(look)
+	wanted, status := machine.Begin(query)
 	queryResult := ranges.QueryResult{Status: status}
 	if status == ranges.OK {
-		queryResult = must.Get(look.Finish(r.excerpt(wanted)))
+		queryResult = must.Get(query.Finish(r.excerpt(wanted)))
 	}
 	if r.mark("look: " + statusNames[queryResult.Status]); queryResult.Status != ranges.Wait {
 		if slices.ContainsFunc(queryResult.Rows, func(f ranges.Found) bool { return f.TS < ranges.Current(r.buffer.Get, f.Key).TS }) {
@@ -95,17 +95,17 @@ func (r *replica) tryLook(look *ranges.Look, done answer) {
 		return
 	}
 	r.waiters.Add(statemachine.Outcome{Poll: func() statemachine.Reply {
-		if !machine.Settled(look, true) {
+		if !machine.Settled(query, true) {
 			return nil
 		}
 		return &queryResult
-	}}, func([]byte, error) { r.after(r.latency(), func() { r.retryLook(look, done) }) })
+	}}, func([]byte, error) { r.after(r.latency(), func() { r.retryQuery(query, done) }) })
 	r.poll()
 }
 
-func (r *replica) retryLook(look *ranges.Look, done answer) {
+func (r *replica) retryQuery(query *ranges.PendingQuery, done answer) {
 	if r == r.leader {
-		r.tryLook(look, done)
+		r.tryQuery(query, done)
 	} else {
 		done(nil, errNotLeader)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // The leader gives up a write that may yet commit, just after it has said that it is in office.
-func TestALookMissesNoWriteThatItsLeaderLosesTrackOf(t *testing.T) {
+func TestAQueryMissesNoWriteThatItsLeaderLosesTrackOf(t *testing.T) {
 	host := machinetest.LoneHost(t, func(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
 		return ranges.Open(state, s)
 	})
@@ -25,6 +25,6 @@ func TestALookMissesNoWriteThatItsLeaderLosesTrackOf(t *testing.T) {
 
 	r := &Router{looking: semaphore.NewWeighted(1)}
 	must.Do(r.looking.Acquire(t.Context(), 1))
-	queryResult := must.Get(r.tryLook(rep, &ranges.Look{Query: ranges.Query{TS: 2, Span: d.Span, Rows: 1}}, func() bool { done(nil, nil); return true }))
+	queryResult := must.Get(r.tryQuery(rep, &ranges.PendingQuery{Query: ranges.Query{TS: 2, Span: d.Span, Rows: 1}}, func() bool { done(nil, nil); return true }))
 	must.Equal(t, "the status", queryResult.Status, ranges.Wait)
 }

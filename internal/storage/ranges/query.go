@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-//msgp:ignore Look
+//msgp:ignore PendingQuery
 //msgp:vartuple Query QueryResult Found
 
 // A read of several rows shows just the transactions at or below one timestamp. That is issued first, and each range's leader is confirmed after it. Then:
@@ -65,8 +65,8 @@ type Found struct {
 	Row []byte `msg:",zerocopy"`
 }
 
-// Look is a query at a leader that was confirmed after its timestamp was issued. Each try is a [Range.Begin] and a [Look.Finish].
-type Look struct {
+// PendingQuery is a query at a leader that was confirmed after its timestamp was issued. Each try is a [Range.Begin] and a [PendingQuery.Finish].
+type PendingQuery struct {
 	Query
 	begun     bool
 	barrier   uint64               // the last prepare before the first try
@@ -74,8 +74,8 @@ type Look struct {
 	unsettled []base.Span          // where a write at or below the timestamp may yet come
 }
 
-// Begin returns, with OK, the records that the caller must fix before the next command, and pass to [Look.Finish].
-func (r *Range) Begin(l *Look) (statemachine.Selection, Status) {
+// Begin returns, with OK, the records that the caller must fix before the next command, and pass to [PendingQuery.Finish].
+func (r *Range) Begin(l *PendingQuery) (statemachine.Selection, Status) {
 	if l.Span.Start < r.span().Start || l.Span.End > r.span().End {
 		return statemachine.Selection{}, Moved
 	}
@@ -125,7 +125,7 @@ func (r *Range) locksIn(q *Query) iter.Seq2[base.Key, *lock] {
 const usualRows, blockBytes = 128, 4 << 10
 
 // Finish may run while commands are applied. After Wait, try again once [Range.Settled] says so.
-func (l *Look) Finish(stored statemachine.Records) (queryResult QueryResult, _ error) {
+func (l *PendingQuery) Finish(stored statemachine.Records) (queryResult QueryResult, _ error) {
 	changes := make([]statemachine.Record, 0, len(l.differing))
 	for _, key := range slices.Sorted(maps.Keys(l.differing)) {
 		change := statemachine.Record{Key: statemachine.RowSpace + string(key)}
@@ -161,7 +161,7 @@ func (l *Look) Finish(stored statemachine.Records) (queryResult QueryResult, _ e
 
 // Settled reports whether all is known that the last try had to wait for.
 // With inquire, the holders that it waits for count among the range's [Range.Blockers].
-func (r *Range) Settled(l *Look, inquire bool) bool {
+func (r *Range) Settled(l *PendingQuery, inquire bool) bool {
 	l.unsettled = slices.DeleteFunc(l.unsettled, func(s base.Span) bool {
 		if !r.locks[s.Start].mayChange(l.TS, l.barrier) {
 			return r.marks.beneath(&Query{TS: l.TS, Span: s}) == nil

@@ -9,20 +9,20 @@ import (
 )
 
 // wantResult reads the range's first two rows.
-func (r *rig) wantResult(ts base.Timestamp, status Status, want ...string) *Look {
+func (r *rig) wantResult(ts base.Timestamp, status Status, want ...string) *PendingQuery {
 	r.t.Helper()
-	look := &Look{Query: Query{TS: ts, Span: r.span(), Rows: 2, Bytes: 1 << 20}}
-	records, refusal := r.Begin(look)
+	query := &PendingQuery{Query: Query{TS: ts, Span: r.span(), Rows: 2, Bytes: 1 << 20}}
+	records, refusal := r.Begin(query)
 	queryResult := QueryResult{Status: refusal}
 	if refusal == OK {
-		queryResult = must.Get(look.Finish(r.buffer.Excerpt(records)))
+		queryResult = must.Get(query.Finish(r.buffer.Excerpt(records)))
 	}
 	var got []string
 	for _, found := range queryResult.Rows {
 		got = append(got, fmt.Sprint(show(found.Row), "@", found.TS))
 	}
 	must.Equal(r.t, "the result at "+ts.String(), []any{queryResult.Status, got}, []any{status, want})
-	return look
+	return query
 }
 
 func TestARangeKeepsVersionsOnlyWhileItIsRead(t *testing.T) {
@@ -59,11 +59,11 @@ func TestAPageWaitsOnlyForTheHoldersWithinIt(t *testing.T) {
 	insert := prepare(2, put(3, 1))
 	insert.Prepare.Joint, insert.Prepare.Judged = true, true
 	r.expect(OK, insert)
-	look := r.wantResult(12, Wait)
-	must.Equal(t, "it is settled", r.Settled(look, true), false)
+	query := r.wantResult(12, Wait)
+	must.Equal(t, "it is settled", r.Settled(query, true), false)
 	must.Equal(t, "the attempts to ask about", r.Blockers(), []TxnID{attempt(2)})
 	r.previewFindings(&Findings{Verdicts: []Verdict{{Txn: attempt(2)}}, Highest: 13})
-	must.Equal(t, "it is settled, and attempts to ask about", []any{r.Settled(look, true), len(r.Blockers())}, []any{true, 0})
+	must.Equal(t, "it is settled, and attempts to ask about", []any{r.Settled(query, true), len(r.Blockers())}, []any{true, 0})
 	r.wantResult(12, OK, "2,1@10", "4,1@10")
 }
 
@@ -71,10 +71,10 @@ func TestAReadBarsOnlyTheWritesBeneathIt(t *testing.T) {
 	r := newRig(t)
 	admits := func(ts base.Timestamp, id int) bool { return r.Admit(new(onePhase(ts, put(id, 0))).Intent()) }
 	read := Query{TS: 10, Span: r.span(), Keys: []base.Key{key(1), key(3)}}
-	r.Begin(&Look{Query: read})
+	r.Begin(&PendingQuery{Query: read})
 	must.Equal(t, "admitted", []bool{admits(9, 1), admits(9, 2), admits(11, 1)}, []bool{false, true, true})
 	for read.TS = 1; r.marks.floor == 0; {
-		r.Begin(&Look{Query: read})
+		r.Begin(&PendingQuery{Query: read})
 	}
 	must.Equal(t, "admitted once the read is no longer listed", []bool{admits(9, 1), admits(11, 1)}, []bool{false, true})
 }
