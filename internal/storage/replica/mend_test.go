@@ -130,9 +130,10 @@ func TestTwoVotersThatStallAtOneEntryMendEachOther(t *testing.T) {
 func withVoterAhead(t *testing.T, commands []string, test func(*rig)) {
 	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: {150}}, func(r *rig, _ *Replica) {
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints || m.Kind == wire.OpenView })
-		if one := r.host(1).Holding("b"); one.Leads() {
-			r.host(1).steps.Push(one.passToAnyVoter)
-		}
+		r.await("node 2 to lead", func() bool { // a leader that has just been elected knows of no voter to pass to
+			r.check(r.host(1).inRaft(r.host(1).Holding("b").passToAnyVoter))
+			return r.host(2).Holding("b").Leads()
+		})
 		for _, command := range commands {
 			r.check(propose(r.leader("b", 2), command))
 		}

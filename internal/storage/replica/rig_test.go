@@ -273,9 +273,13 @@ func (r *rig) isolate(id base.NodeID) {
 	r.lose(func(from, to base.NodeID, _ *wire.Message) bool { return from == id || to == id })
 }
 
+// await looks only once the hosts have done all that they can at an instant, so a test never goes on from the middle of an exchange.
 func (r *rig) await(what string, done func() bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(time.Millisecond) {
+		if synctest.Wait(); done() {
+			return
+		}
 		if time.Now().After(deadline) {
 			r.t.Fatalf("gave up waiting for %s", what)
 		}
