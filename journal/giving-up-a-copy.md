@@ -7,7 +7,7 @@ ended that range, although every row still had two good copies. Five bugs had th
 
 ## Decision
 
-Only the meta leader marks a member as lost, and a node renames its data only after that (`control/members.go`, `node/damage.go`). The leader first calls the roll: it asks every node for a heartbeat,
+Only the meta leader marks a member as lost, and a node renames its data only after that (`control/members.go`, `node/damage/retire.go`). The leader first calls the roll: it asks every node for a heartbeat,
 and counts only those that arrive afterwards. Each range of the member must keep a majority of such voters, of which one has an undamaged store, unless the range has been [read whole from the damaged ones](bugs/empty-node-kept-out.md). One lock covers the check and the command.
 
 A refused node keeps its data where it is, logs the nodes that it waits for, and asks again every second. It waits and does not exit, so that it goes on by itself under any supervisor.

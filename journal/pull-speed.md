@@ -83,7 +83,7 @@ We could have computed it only for `--json`. But it is also what `verify --expor
 | An encoder of our own that knows the rows' structure | Not built. It would serve every link, but we put it at 4.5 s a GB, and it would do badly on prose. |
 
 The nodes' frames nearly cost a promise. A run that has been taken over, on a mount without locks, may go on writing, which was harmless because all runs wrote the same bytes.
-Those frames differ between answers. So a run keeps them only while it is sure to be the file's only writer, and one that is not sure goes on with a copy (`sole.go`).
+Those frames differ between answers. So a run keeps them only while it is sure to be the file's only writer, and one that is not sure goes on with a copy (`solewriter.go`).
 Skipping the old run's part of the file with a skippable frame does not work, because that frame's header would lie where the old run writes.
 
 ### Decoding and checking

@@ -8,6 +8,6 @@
 
 **Fix.** It no longer is, in any lineage.
 
-**Test.** `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
+**Test.** `node.TestAForkIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Wrong guess.** We first had the node ask its own address. But such a call never leaves the process, and a node behind a NAT may not be able to make one that does.
 
-**Fix.** A starting node sends a random number with its questions, and each peer sends that back to its advertised address (`node/callback.go`). The node does not start until the number has come, or an operator has answered for its folder. That holds for every folder, since an image looks like its original.
+**Fix.** A starting node sends a random number with its questions, and each peer sends that back to its advertised address (`node/peers/callback.go`). The node does not start until the number has come, or an operator has answered for its folder. That holds for every folder, since an image looks like its original.
 
 **What failed.** A folder that was not known for a copy at first waited only 3 s, and then 6 s. Any such limit only moves the moment at which an image and its original start together.
 A lone storage node was excused at first, and its export node then answered from both folders. A copy of one now needs the call once one of its export nodes has answered. Nothing else can tell a lone node's twin from a backup that is being restored, which is part of [old-disk](old-disk.md).

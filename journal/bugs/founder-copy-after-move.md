@@ -14,7 +14,7 @@ If nobody called in time, the copy runs. Members now ask who is at the address o
 
 **What was weighed.** The copy could be rebuilt, as it is within one lineage. But another lineage may be a rehearsal that has grown, and then the store has writes that the witness never had. Marks cannot tell the two apart, so the operator decides.
 
-**Test.** `TestAnOldFounderDoesNotServeAfterItsClusterHasMoved`, `TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
+**Test.** `TestAnOldFounderDoesNotServeAfterItsClusterHasMoved`, `TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing` and `node.TestAForkIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
 
 **Cost.** Each member makes one more call a second to each storage node that is down.
 

@@ -9,7 +9,7 @@
 **Fix.** There are three parts.
 
 - Sections go into the log in pages of 256 KiB, each a record of its own, and nodes list them in pages. A usual table's sections still ride in the one command, so it takes no extra round. The claims in that command are bounded too.
-- A log that has such an entry already is freed by sending it. A Raft frame that is too large for a live connection goes over a bulk one (`node/bigframes.go`).
+- A log that has such an entry already is freed by sending it. A Raft frame that is too large for a live connection goes over a bulk one (`node/raftnet/bigframes.go`).
 - A node does not wait for the log to stop serving an export. Two seconds after a lease has run out by the cluster's time, it answers 503 until the end is logged.
 
 **What was weighed.** Refusing the entry would have saved the cluster, but left a legal table that can never be exported. A limit on splits would not do, since ranges also split by themselves.

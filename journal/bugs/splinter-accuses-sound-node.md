@@ -11,6 +11,6 @@ Two stores that merely share an id refuse each other's connections, and no more.
 
 A serving node that finds a splinter also tells those of its members that it does not know, each by its token, so a splinter that has grown stops as a whole.
 
-**Test.** `TestANodeThatJoinedASplinterAccusesNoSoundNode`, `TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
+**Test.** `TestANodeThatJoinedAForkAccusesNoSoundNode`, `TestAForkThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestAForkIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
 
 **Cost.** The nodes that joined a splinter are told only while its restored node runs, since only that node's log has the proof. They may also [find out for themselves](strays-with-a-quorum.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A splinter's objection never lapses. The node saves it in its identity as a *doubt*, as does a starting node that hears such a witness. A folder in doubt does not start until the operator creates `copy-is-current`.
 
-**Test.** `TestASplinterThatWasToldSoServesAgainOnlyOnAnOperatorsWord`.
+**Test.** `TestAForkThatWasToldSoServesAgainOnlyOnAnOperatorsWord`.
 
 **Cost.** If a cluster is rolled back on purpose to before it doubled, and an added node meets it, emptying that node is no longer enough. Each node that was told needs `copy-is-current` and a restart.

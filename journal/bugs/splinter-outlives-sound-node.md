@@ -9,6 +9,6 @@
 **Fix.** A node keeps the token of each member that it sees leave, and hands those to a node that joins by it. An id that left under another token is no evidence.
 The messages no longer say to empty a folder that is in doubt. They say to move it aside and keep it, whichever side the operator chooses.
 
-**Test.** `TestASplinterThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestASplinterIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
+**Test.** `TestAForkThatHasGrownStopsAsAWholeAndAccusesNobody` and `node.TestAForkIsKnownThoughItsIDHasLeftOrItsLineageDiffers`.
 
 **Cost.** `identity.json` grows by about 40 bytes for each node that has left.

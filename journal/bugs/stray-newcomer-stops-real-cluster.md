@@ -10,7 +10,7 @@
 
 **What was undone.** At first such a node also spared any peer that had heard of later members than it had. A test of that found that a splinter which had grown larger was then never told by a sound node without a majority, and went on serving old rows in 4 of 4 runs. A wrong answer is worse than a refusal, so that clause is gone.
 
-**Test.** `TestNodesThatJoinedASplinterSpareTheRealCluster` with one node, and `TestASplinterThatHasGrownLargerIsToldByOneSoundNode`.
+**Test.** `TestNodesThatJoinedAForkSpareTheRealCluster` with one node, and `TestAForkThatHasGrownLargerIsToldByOneSoundNode`.
 A second reader found that the undoing had weakened the first: it no longer required the stray to refuse, or the sound nodes to serve. It requires both again.
 
 **Cost.** None.

@@ -30,7 +30,7 @@ The rule makes no new accusation and gives up no data. It applies only where bot
 **What failed.** Accusing only the first node left the real cluster down too. Accusing only while serving [let a larger splinter serve](stray-newcomer-stops-real-cluster.md).
 We also thought of comparing the first node's gaps. But if it goes back to the copy a second time, the copy too has a gap that begins after it had members, and the real nodes would take themselves for strays.
 
-**Test.** `TestNodesThatJoinedASplinterSpareTheRealCluster`, the others in `e2e/strays_test.go`, and `node/rivals_test.go`, in which `TestRivalsThatBothGrewUnderAnEarlierReleaseAreToldApart` is expected to fail.
+**Test.** `TestNodesThatJoinedAForkSpareTheRealCluster`, the others in `e2e/strays_test.go`, and `node/rivals_test.go`, in which `TestRivalsThatBothGrewUnderAnEarlierReleaseAreToldApart` is expected to fail.
 
 **Cost.** A member takes about 16 bytes more in the catalog. While a storage node is down, each member asks up to five addresses of its `--join` a second, if they are no member's.
 After a rollback on purpose to before the cluster doubled, a backup from before that rollback waits, where it used to be rebuilt.

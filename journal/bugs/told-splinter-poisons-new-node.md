@@ -8,6 +8,6 @@
 
 **Fix.** A splinter that has been told so refuses every connection. And a node keeps gaps only from a peer of which it has a mark.
 
-**Test.** `node.TestANewMemberTakesNoGapsFromASplinter`.
+**Test.** `node.TestANewMemberTakesNoGapsFromAFork`.
 
 **Cost.** None.

@@ -27,7 +27,7 @@ func TestThePartsOfALoadNeedNoMove(t *testing.T) {
 			c.ranges = append(c.ranges, Range{Descriptor: d, Leader: holders[0], Want: setSize})
 		}
 		if copies := c.settle(); copies > 0 {
-			t.Errorf("with zones of %v nodes, %d parts took %d more copies", zones, parts, copies)
+			t.Errorf("with zones of %v nodes, %d parts took %d more moves", zones, parts, copies)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (m Move) Steps() []Step {
 		} else if !present {
 			steps = append(steps, Step{Add: node})
 		}
-		if i == 0 { // so that the nodes being relieved send only the first copy
+		if i == 0 { // so that the nodes being relieved send only the first snapshot
 			steps = append(steps, Step{Lead: node})
 		}
 		if !present && len(leavers) > 0 {
@@ -147,19 +147,19 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	return p.moves
 }
 
-// mostEndangeredFirst returns the places of the ranges that have a leader: the meta group, and then those with the fewest copies.
+// mostEndangeredFirst returns the places of the ranges that have a leader: the meta group, and then those with the fewest live voters.
 func (p *planner) mostEndangeredFirst() []int {
-	var byCopies [setSize + 1][]int
+	var byLiveVoters [setSize + 1][]int
 	for n, r := range p.ranges {
-		copies := min(p.copiesOf(r), setSize)
+		voters := min(p.liveVoters(r), setSize)
 		if r.isMeta() {
-			copies = 0
+			voters = 0
 		}
 		if p.nodes[r.Leader].Up {
-			byCopies[copies] = append(byCopies[copies], n)
+			byLiveVoters[voters] = append(byLiveVoters[voters], n)
 		}
 	}
-	return slices.Concat(byCopies[:]...)
+	return slices.Concat(byLiveVoters[:]...)
 }
 
 // scattered yields ranges by their bit-reversed positions, so that any first few are evenly spaced.

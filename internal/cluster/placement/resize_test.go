@@ -48,7 +48,7 @@ func (l *life) splitTo(ranges int) {
 	l.run()
 }
 
-// run carries out plans until one is empty, and returns the node of each copy.
+// run carries out plans until one is empty, and returns the node of each move.
 func (l *life) run() (copies []base.NodeID) {
 	nodes := slices.SortedFunc(slices.Values(l.nodes), func(a, b Node) int { return l.hashes[a.ID-1] - l.hashes[b.ID-1] })
 	for busy := true; busy; {

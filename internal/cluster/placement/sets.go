@@ -22,11 +22,11 @@ type Sets struct {
 	all [][]base.NodeID
 	// ring says that the sets are the neighbours on a ring. The first of each is then in the middle, and should lead.
 	ring bool
-	from []seat // the nodes for which they were arranged
+	from []candidate // the nodes for which they were arranged
 }
 
-// seat is all that the sets depend on in a node.
-type seat struct {
+// candidate is all that the sets depend on in a node.
+type candidate struct {
 	id               base.NodeID
 	zone             string
 	leaving, removed bool
@@ -35,26 +35,26 @@ type seat struct {
 // Arrange returns the sets for some nodes, which should keep their order. It changes as few of the earlier sets as it can.
 // If there are none, it starts from those that the ranges are on, so a new meta leader moves nothing.
 func (s Sets) Arrange(nodes []Node, ranges []Range) Sets {
-	var seats []seat
+	var candidates []candidate
 	var staying []base.NodeID
 	for _, n := range nodes {
-		if seats = append(seats, seat{n.ID, n.Zone, n.Leaving, n.Removed}); !n.Leaving {
+		if candidates = append(candidates, candidate{n.ID, n.Zone, n.Leaving, n.Removed}); !n.Leaving {
 			staying = append(staying, n.ID)
 		}
 	}
 	z := newZones(nodes)
 	switch {
-	case slices.Equal(seats, s.from):
+	case slices.Equal(candidates, s.from):
 		return s
 	case len(staying) <= setSize:
-		return Sets{from: seats}
+		return Sets{from: candidates}
 	case !z.matter() && len(staying) < wideCluster:
-		return Sets{all: ringOf(staying), ring: true, from: seats}
+		return Sets{all: ringOf(staying), ring: true, from: candidates}
 	case s.ring || s.all == nil:
 		s.all = setsInUse(ranges)
 	}
 	a := arranger{zones: z, nodes: staying, uses: map[base.NodeID]int{}, has: map[trio]bool{}, peers: peers{}}
-	return Sets{all: a.arrange(s.all), from: seats}
+	return Sets{all: a.arrange(s.all), from: candidates}
 }
 
 // ringOf returns each node with the one after it and the one before it.

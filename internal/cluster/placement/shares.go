@@ -20,11 +20,11 @@ func (z zones) fractions(nodes []Node) map[base.NodeID]float64 {
 			left++
 		}
 	}
-	fractions, copies := map[base.NodeID]float64{}, float64(setSize)
+	fractions, replicas := map[base.NodeID]float64{}, float64(setSize)
 	for _, zone := range slices.SortedFunc(maps.Values(members), func(a, b []base.NodeID) int { return len(b) - len(a) }) {
-		fraction := min(copies/float64(left), float64(z.limit(setSize))/float64(len(zone)), 1)
+		fraction := min(replicas/float64(left), float64(z.limit(setSize))/float64(len(zone)), 1)
 		for _, node := range zone {
-			fractions[node], copies, left = fraction, copies-fraction, left-1
+			fractions[node], replicas, left = fraction, replicas-fraction, left-1
 		}
 	}
 	return fractions

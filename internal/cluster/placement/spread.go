@@ -10,7 +10,7 @@ import (
 )
 
 // A replica moves for balance only if a node has too many or too few, and never so that another comes to. So growing or shrinking copies
-// about the least that it can. A range goes to a set if all the copies that this takes are of use, and otherwise where that makes the fewest new peers.
+// about the least that it can. A range goes to a set if all the moves that this takes are of use, and otherwise where that makes the fewest new peers.
 
 // While partners are downloading, one range moves for balance at a time for every nodesPerNightMove nodes. With none, exports that overlap would stop it for good.
 const nodesPerNightMove = 16
@@ -24,7 +24,7 @@ type option struct {
 	to        []base.NodeID
 	set       bool
 	evensSets bool    // from has more than a set's share, and to has less
-	mends     float64 // how many uneven nodes it helps, for each copy
+	mends     float64 // how many uneven nodes it helps, for each move
 	strangers int
 	busy      bool
 	gap       float64 // between what it leaves and where it goes
@@ -39,7 +39,7 @@ func byMerit(a, b option) int {
 	return cmp.Or(kind, trueFirst(!a.busy, !b.busy), cmp.Compare(b.gap, a.gap), cmp.Compare(a.turn, b.turn), slices.Compare(a.from[:], b.from[:]))
 }
 
-// byThrift is for a cluster that has just grown. Splits leave a node short by one replica at a time, and then it is worth a few more copies to keep to the sets.
+// byThrift is for a cluster that has just grown. Splits leave a node short by one replica at a time, and then it is worth a few more moves to keep to the sets.
 func byThrift(a, b option) int { return cmp.Or(cmp.Compare(b.mends, a.mends), byMerit(a, b)) }
 
 // balance starts the moves that even out one table, or all tables together.
@@ -121,7 +121,7 @@ func (p *planner) optionsFor(t *tally, node base.NodeID) (options []option) {
 	return options
 }
 
-// toSet is the option of going to a set. Each copy must go from a node above its share to one below.
+// toSet is the option of going to a set. Each move must go from a node above its share to one below.
 func (p *planner) toSet(t *tally, from trio, set []base.NodeID) (option, bool) {
 	if slices.ContainsFunc(set, func(n base.NodeID) bool {
 		return !slices.Contains(from[:], n) && (t.surplus(n) >= 0 || !p.nodes[n].takesForBalance())
@@ -178,7 +178,7 @@ func (p *planner) balanceAll() {
 	}
 }
 
-// uncrowd moves a range that has too many replicas in one zone, to the set that holds least of its table. A set that needs fewer copies goes first while it has less than its share.
+// uncrowd moves a range that has too many replicas in one zone, to the set that holds least of its table. A set that needs fewer moves goes first while it has less than its share.
 func (p *planner) uncrowd(r Range) (Move, bool) {
 	if !p.zones.matter() || len(r.Descriptor.Replicas) != setSize || len(p.zones.crowded(r.nodes(), r.Want)) == 0 {
 		return Move{}, false

@@ -29,13 +29,13 @@ func byEconomy(a, b target) int {
 		a.strangers-b.strangers, trueFirst(!a.busy, !b.busy), cmp.Compare(a.surplus, b.surplus), a.replicas-b.replicas)
 }
 
-// bySpeed is for a range that lacks a copy. Among the nodes that have room, it puts first those that keep many at work.
+// bySpeed is for a range that lacks a replica. Among the nodes that have room, it puts first those that keep many at work.
 func bySpeed(a, b target) int {
 	return cmp.Or(trueFirst(a.roomy, b.roomy), trueFirst(a.roomyInAll, b.roomyInAll), trueFirst(a.widens, b.widens),
 		trueFirst(!a.busy && (a.poor || a.strangers == 0), !b.busy && (b.poor || b.strangers == 0)), byEconomy(a, b))
 }
 
-// byUrgency is for a range that has only one copy left.
+// byUrgency is for a range that has only one replica left.
 func byUrgency(a, b target) int { return cmp.Or(trueFirst(!a.busy, !b.busy), bySpeed(a, b)) }
 
 // need is all that the choice of a target depends on in a range.
@@ -83,25 +83,25 @@ func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
 		}
 		targets = append(targets, t)
 	}
-	switch copies := p.copiesOf(r); {
+	switch voters := p.liveVoters(r); {
 	case len(targets) == 0:
 		return 0
-	case copies <= 1:
+	case voters <= 1:
 		return slices.MinFunc(targets, byUrgency).node
-	case copies < r.Want:
+	case voters < r.Want:
 		return slices.MinFunc(targets, bySpeed).node
 	}
 	return slices.MinFunc(targets, byEconomy).node
 }
 
-// copiesOf returns how many of a range's voters are on nodes that are up.
-func (p *planner) copiesOf(r Range) (copies int) {
+// liveVoters returns how many of a range's voters are on nodes that are up.
+func (p *planner) liveVoters(r Range) (voters int) {
 	for _, member := range r.Descriptor.Replicas {
 		if !member.Learner && p.nodes[member.ID.Node()].Up {
-			copies++
+			voters++
 		}
 	}
-	return copies
+	return voters
 }
 
 // byFullness orders nodes by how much they hold of r's table, and then of everything.

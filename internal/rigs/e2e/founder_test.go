@@ -49,8 +49,8 @@ func (r *rig) isRebuilt(n *localcluster.Node) {
 	must.Equal(r.t, "the old logs that it keeps", len(must.Get(filepath.Glob(filepath.Join(n.Dir, "outgrown-1-*", "log")))), 1)
 }
 
-// outlastSplinter starts the founder alone on its old folder, and then the other nodes, which go on without it on an operator's word.
-func (r *rig) outlastSplinter(founder *localcluster.Node, others ...*localcluster.Node) {
+// outlastFork starts the founder alone on its old folder, and then the other nodes, which go on without it on an operator's word.
+func (r *rig) outlastFork(founder *localcluster.Node, others ...*localcluster.Node) {
 	r.t.Helper()
 	killNodes(others...)
 	startNodes(r.t, founder)
@@ -85,7 +85,7 @@ func TestACopyOfTheFounderFromBeforeTheGrowthIsRebuilt(t *testing.T) {
 func TestSoundNodesKeepTheirDataBesideAFounderThatRunsOnAnOldCopy(t *testing.T) {
 	t.Parallel()
 	r, founder := outgrowFounder(t)
-	r.outlastSplinter(founder, r.Nodes()[1:]...)
+	r.outlastFork(founder, r.Nodes()[1:]...)
 	r.isRebuilt(founder)
 }
 
@@ -100,7 +100,7 @@ func TestSoundNodesKeepTheirDataBesideAnOldFounderThatKnowsAnExportNode(t *testi
 	r.addNodes(2)
 	await(t, "full replication", func() bool { s := r.status(); return s.UnderReplicated == 0 && len(s.Nodes) == 4 })
 	r.raiseAndRestore(founder, backup)
-	r.outlastSplinter(founder, slices.DeleteFunc(r.AllNodes(), func(n *localcluster.Node) bool { return n == founder })...)
+	r.outlastFork(founder, slices.DeleteFunc(r.AllNodes(), func(n *localcluster.Node) bool { return n == founder })...)
 	r.isRebuilt(founder)
 }
 
@@ -123,7 +123,7 @@ func TestSoundNodesKeepTheirDataBesideAnOldFounderWhoseIDHasLeft(t *testing.T) {
 			r.raiseAndRestore(founder, backup)
 			setJoin(founder, founder)
 			if unheard {
-				r.outlastSplinter(founder, sound...)
+				r.outlastFork(founder, sound...)
 			} else {
 				startNodes(t, founder)
 			}
@@ -174,7 +174,7 @@ func TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing(t *testing.T
 	readdress(founder)
 	r.revive()
 	r.raiseAndRestore(founder, backup)
-	r.outlastSplinter(founder, sound...)
+	r.outlastFork(founder, sound...)
 	r.refusesFor(3*time.Second, founder)
 }
 

@@ -40,7 +40,7 @@ func swapFolders(t *testing.T, founder *localcluster.Node) {
 	noError(t, errors.Join(os.Rename(dir, dir+".swap"), os.Rename(dir+".other", dir), os.Rename(dir+".swap", dir+".other")))
 }
 
-func TestNodesThatJoinedASplinterSpareTheRealCluster(t *testing.T) {
+func TestNodesThatJoinedAForkSpareTheRealCluster(t *testing.T) {
 	t.Parallel()
 	for _, count := range []int{1, 2} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
@@ -97,7 +97,7 @@ func TestRunningStraysSpareTheRealCluster(t *testing.T) {
 	}
 }
 
-func TestASplinterThatComesBackAfterTheRealFolderSparesTheRealCluster(t *testing.T) {
+func TestAForkThatComesBackAfterTheRealFolderSparesTheRealCluster(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r, sound, strays := strayFromFounder(t, 2)

@@ -71,7 +71,7 @@ type Copy struct {
 	Drops      int            `json:"drops"`
 	Runs       int            `json:"runs,omitempty"` // of an outside command
 
-	parts []string // their hashes, by which the worker's shelf has them
+	parts []string // their hashes, by which the worker's [partStore] has them
 
 	Problem string `json:"problem,omitempty"` // empty if the copy is right
 }

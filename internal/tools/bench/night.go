@@ -51,22 +51,22 @@ type Env struct {
 
 // worker is one process of a run.
 type worker struct {
-	cfg      Config
-	env      Env
-	index    int
-	tables   []*table
-	client   *client.Client   // the first of clients
-	clients  []*client.Client // of the storage nodes
-	direct   *direct
-	plain    *balanced
-	seen     observed
-	robbed   map[string][]*localcluster.Node // by a [Theft]'s name for them
-	shelf    shelf
-	team     *team
-	rec      *recorder
-	strays   sync.WaitGroup // requests that belong to no stream
-	nextID   int64          // above every id in the table when the load starts
-	nightEnd atomic.Int64   // when the second baseline and the load end, as a Duration from its start
+	cfg       Config
+	env       Env
+	index     int
+	tables    []*table
+	client    *client.Client   // the first of clients
+	clients   []*client.Client // of the storage nodes
+	direct    *direct
+	plain     *balanced
+	seen      observed
+	robbed    map[string][]*localcluster.Node // by a [Theft]'s name for them
+	partStore partStore
+	team      *team
+	rec       *recorder
+	strays    sync.WaitGroup // requests that belong to no stream
+	nextID    int64          // above every id in the table when the load starts
+	nightEnd  atomic.Int64   // when the second baseline and the load end, as a Duration from its start
 }
 
 // Run plays one worker's part in a night. Only worker 0 gets a report.
@@ -168,7 +168,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	resume() // the replay needs more memory than the load
-	w.shelf.digest(ctx, w.rec.Copies)
+	w.partStore.digest(ctx, w.rec.Copies)
 	if err := w.team.collect(&w.rec.record); err != nil || w.index != 0 {
 		return nil, err
 	}

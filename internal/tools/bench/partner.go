@@ -218,7 +218,7 @@ func (p *partner) download(ctx context.Context, c *Copy, export client.Export) e
 		return len(b), count(int64(len(b)))
 	})
 	takePart := func(sha256 string, data []byte) error {
-		p.worker.shelf.put(sha256, data)
+		p.worker.partStore.put(sha256, data)
 		c.parts = append(c.parts, sha256)
 		return count(int64(len(data)))
 	}

@@ -15,9 +15,9 @@ import (
 
 const parquet = "parquet"
 
-// shelf keeps one copy of each Parquet part that a worker's partners have received, by its SHA-256.
+// partStore keeps one copy of each Parquet part that a worker's partners have received, by its SHA-256.
 // A real partner is done once it has checked that hash, so the parts are decoded only after the night.
-type shelf struct {
+type partStore struct {
 	mu    sync.Mutex
 	parts map[string]*shelved
 }
@@ -28,7 +28,7 @@ type shelved struct {
 	err  error
 }
 
-func (s *shelf) put(sha256 string, data []byte) {
+func (s *partStore) put(sha256 string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.parts == nil {
@@ -40,7 +40,7 @@ func (s *shelf) put(sha256 string, data []byte) {
 }
 
 // digest gives each copy that consists of parts the digest of the NDJSON that their rows make.
-func (s *shelf) digest(ctx context.Context, copies []Copy) {
+func (s *partStore) digest(ctx context.Context, copies []Copy) {
 	var decoding errgroup.Group
 	decoding.SetLimit(runtime.GOMAXPROCS(0))
 	for _, p := range s.parts {

@@ -112,13 +112,13 @@ func printLosses(w io.Writer, lost []client.LostRange) error {
 	}
 	for _, r := range lost {
 		if len(r.Sources) > 0 {
-			add(r.KeySpan, fmt.Sprint("the copy on node ", r.Sources[0]))
+			add(r.KeySpan, fmt.Sprint("the replica on node ", r.Sources[0]))
 		}
 		for _, s := range r.Unreadable {
 			add(s, "a bad block: any of these rows may be missing or out of date")
 		}
 		for _, s := range r.Empty {
-			add(s, "no copy: these keys come back empty")
+			add(s, "no replica: these keys come back empty")
 		}
 	}
 	return printColumns(w, rows)

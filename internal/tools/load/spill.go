@@ -22,8 +22,8 @@ type keyPrint struct {
 
 const keyPrintBytes = 24
 
-// pile is a temporary file of the prints whose hashes leave one remainder. Equal keys meet in one pile, and a pile fits in memory.
-type pile struct {
+// partition is a temporary file of the prints whose hashes leave one remainder. Equal keys meet in one partition, and a partition fits in memory.
+type partition struct {
 	file   *os.File
 	out    *bufio.Writer
 	prints int
@@ -52,13 +52,13 @@ func (j *job) refuseRepeatOnDisk(ctx context.Context, rows int64) error {
 
 // firstRepeat returns the number of the first row whose key has come before, or rows.
 func (j *job) firstRepeat(ctx context.Context, rows int64) (first int64, err error) {
-	piles := make([]pile, 1+2*rows/int64(maxRememberedKeys))
-	for i := range piles {
-		if piles[i].file, err = temporaryFile(); err != nil {
+	partitions := make([]partition, 1+2*rows/int64(maxRememberedKeys))
+	for i := range partitions {
+		if partitions[i].file, err = temporaryFile(); err != nil {
 			return 0, err
 		}
-		defer piles[i].file.Close()
-		piles[i].out = bufio.NewWriterSize(piles[i].file, 64<<10)
+		defer partitions[i].file.Close()
+		partitions[i].out = bufio.NewWriterSize(partitions[i].file, 64<<10)
 	}
 	var number int64
 	for b, err := range j.each(ctx, (*part).inOrder) {
@@ -67,13 +67,13 @@ func (j *job) firstRepeat(ctx context.Context, rows int64) (first int64, err err
 		}
 		for _, row := range b.rows {
 			hash := xxh3.Hash128(row.key)
-			piles[hash.Lo%uint64(len(piles))].add(keyPrint{hash, number})
+			partitions[hash.Lo%uint64(len(partitions))].add(keyPrint{hash, number})
 			number++
 		}
 	}
 	first = rows
-	for i := range piles {
-		prints, err := piles[i].read()
+	for i := range partitions {
+		prints, err := partitions[i].read()
 		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			return 0, err
 		}
@@ -89,8 +89,8 @@ func (j *job) firstRepeat(ctx context.Context, rows int64) (first int64, err err
 	return first, nil
 }
 
-// add leaves a failure for [pile.read] to report. It drops prints beyond twice a fair share, which only repeats can bring about.
-func (p *pile) add(k keyPrint) {
+// add leaves a failure for [partition.read] to report. It drops prints beyond twice a fair share, which only repeats can bring about.
+func (p *partition) add(k keyPrint) {
 	if p.prints == maxRememberedKeys {
 		return
 	}
@@ -99,7 +99,7 @@ func (p *pile) add(k keyPrint) {
 	p.prints++
 }
 
-func (p *pile) read() ([]keyPrint, error) {
+func (p *partition) read() ([]keyPrint, error) {
 	err := p.out.Flush()
 	in := bufio.NewReader(io.NewSectionReader(p.file, 0, int64(p.prints)*keyPrintBytes))
 	prints, order := make([]keyPrint, p.prints), binary.LittleEndian

@@ -16,7 +16,7 @@ import (
 const (
 	// maxParcels bounds what is under way on all connections, and windowBytes what is on one, in one direction.
 	maxParcels, windowBytes = 1 << 16, 4 << 20
-	// leeway is how early a parcel may be delivered, so that one wake-up serves several.
+	// leeway is how early a packet may be delivered, so that one wake-up serves several.
 	leeway = 100 * time.Microsecond
 )
 
@@ -24,24 +24,24 @@ const (
 // in which they came, so one queue and one exact timer serve them all.
 type delayLine struct {
 	delay   time.Duration
-	parcels chan parcel
+	packets chan packet
 
 	mu    sync.Mutex
 	taken latency.Histogram
 }
 
-// parcel is what one read took from a connection.
-type parcel struct {
+// packet is what one read took from a connection.
+type packet struct {
 	data []byte
 	sent time.Time
 	to   *delayedWriter
 }
 
 func newDelayLine(delay time.Duration) *delayLine {
-	return &delayLine{delay: delay, parcels: make(chan parcel, maxParcels)}
+	return &delayLine{delay: delay, packets: make(chan packet, maxParcels)}
 }
 
-// run hands each parcel to its connection when it is due. It never waits for a connection.
+// run hands each packet to its connection when it is due. It never waits for a connection.
 func (l *delayLine) run(ctx context.Context) {
 	alarm, _ := wait.NewAlarm() // without an exact timer it is late, which the measured delay shows
 	defer alarm.Close()
@@ -49,7 +49,7 @@ func (l *delayLine) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case p := <-l.parcels:
+		case p := <-l.packets:
 			if left := l.delay - time.Since(p.sent); left > leeway {
 				alarm.Sleep(left)
 			}
@@ -66,7 +66,7 @@ type delayedWriter struct {
 	wake   chan struct{}
 
 	mu      sync.Mutex
-	arrived []parcel
+	arrived []packet
 }
 
 func (l *delayLine) writer(ctx context.Context) *delayedWriter {
@@ -79,7 +79,7 @@ func (w *delayedWriter) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	select {
-	case w.line.parcels <- parcel{bytes.Clone(p), time.Now(), w}:
+	case w.line.packets <- packet{bytes.Clone(p), time.Now(), w}:
 		return len(p), nil
 	case <-w.ctx.Done():
 		return 0, w.ctx.Err()
@@ -89,7 +89,7 @@ func (w *delayedWriter) Write(p []byte) (int, error) {
 // drain returns once all that was written has been delivered, or never will be.
 func (w *delayedWriter) drain() { _ = w.window.Acquire(w.ctx, windowBytes) }
 
-func (w *delayedWriter) arrive(p parcel) {
+func (w *delayedWriter) arrive(p packet) {
 	w.mu.Lock()
 	w.arrived = append(w.arrived, p)
 	w.mu.Unlock()
@@ -98,7 +98,7 @@ func (w *delayedWriter) arrive(p parcel) {
 
 // deliver writes what arrives to dst, until that fails or the context ends.
 func (w *delayedWriter) deliver(dst io.Writer) {
-	var batch []parcel
+	var batch []packet
 	for {
 		select {
 		case <-w.ctx.Done():

@@ -23,7 +23,7 @@ import (
 //
 //   - A pull that fails ends the stream with a marker, which readers of its format refuse.
 //   - A guard process writes the marker if the pull dies, even by kill -9.
-//   - If the guard dies too, as when a container is killed, the stream ends just after the start of a row: see portions.go.
+//   - If the guard dies too, as when a container is killed, the stream ends just after the start of a row: see shortwrites.go.
 //
 // A command that the pull starts itself also gets a read error: see command.go.
 

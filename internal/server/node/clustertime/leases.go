@@ -39,7 +39,7 @@ func (l *Leases) Start(ctx context.Context, host *replica.Host) {
 func (l *Leases) Report(sent time.Duration) meta.Remainders { return l.timers.report(sent) }
 
 // Brief takes in the catalog and the time that answered the last report.
-func (l *Leases) SetExpulsions(c *meta.Catalog, told base.Time) {
+func (l *Leases) Brief(c *meta.Catalog, told base.Time) {
 	l.timers.brief(l.clock.Now(), c, told)
 }
 

@@ -171,7 +171,7 @@ func (s *Sender) heartbeat(activity []meta.Activity) outcome {
 		return partial
 	}
 	s.cfg.Directory.Publish(s.cfg.Clock.UpToNow(s.cfg.Directory.Last()))
-	s.cfg.Leases.SetExpulsions(&s.cfg.Directory.Last().Catalog, resp.Briefing.Clock)
+	s.cfg.Leases.Brief(&s.cfg.Directory.Last().Catalog, resp.Briefing.Clock)
 	s.followVersion(s.cfg.Directory.Last())
 	// A map that lags does no harm, but a node that was away may have gaps in it until the last page.
 	if !resp.Briefing.More || s.cfg.Directory.IsCurrentAt(sent) {

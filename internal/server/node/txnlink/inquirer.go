@@ -12,9 +12,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// A range's inquiries are at least inquireEvery apart, and timePerRival for each attempt that they name.
+// A range's inquiries are at least inquireEvery apart, and timePerBlocker for each attempt that they name.
 // So they take a bounded share of its leader's time, and of the meta leader's, however many holders it has.
-const inquireEvery, timePerRival = time.Millisecond, 10 * time.Microsecond
+const inquireEvery, timePerBlocker = time.Millisecond, 10 * time.Microsecond
 
 // Inquirer asks the meta group about the transactions whose locks others are waiting for.
 type Inquirer struct {
@@ -40,7 +40,7 @@ func (q *Inquirer) NoteWaiter(r *replica.Replica) {
 func (q *Inquirer) inquire(r *replica.Replica) {
 	life, done := q.life, make(chan struct{}, 1)
 	for blockers := q.blockersIn(r); blockers != nil && life.Err() == nil; blockers = q.blockersIn(r) {
-		next := time.Now().Add(max(inquireEvery, time.Duration(len(blockers))*timePerRival))
+		next := time.Now().Add(max(inquireEvery, time.Duration(len(blockers))*timePerBlocker))
 		if findings, err := q.meta.Inquire(life, blockers); err == nil {
 			command := &ranges.Command{Key: r.Descriptor().Span.Start, Findings: findings}
 			r.Preview(statemachine.Encode(nil, command), func([]byte, error) { wait.Signal(done) })

@@ -16,10 +16,10 @@ func (l *Link) LocateBefore(span base.Span) base.Span { return l.cfg.Router.Loca
 
 // Query implements [txn.Leaders].
 func (l *Link) Query(ctx context.Context, queries ...ranges.Query) ([]ranges.QueryResult, error) {
-	queryResults := make([]ranges.QueryResult, len(queries))
+	results := make([]ranges.QueryResult, len(queries))
 	look := func(i int) (err error) {
 		if err = cmp.Or(ctx.Err(), l.OutageAt(queries[i].Span.Start)); err == nil {
-			queryResults[i], err = contain.Value(func() (ranges.QueryResult, error) { return l.cfg.Router.Query(ctx, queries[i]) })
+			results[i], err = contain.Value(func() (ranges.QueryResult, error) { return l.cfg.Router.Query(ctx, queries[i]) })
 		}
 		return err
 	}
@@ -27,7 +27,7 @@ func (l *Link) Query(ctx context.Context, queries ...ranges.Query) ([]ranges.Que
 	for i := 1; i < len(queries); i++ {
 		others.Go(func() error { return look(i) })
 	}
-	return queryResults, cmp.Or(look(0), others.Wait())
+	return results, cmp.Or(look(0), others.Wait())
 }
 
 // OutageAt returns an error if a key's range is known to be down, so that a call to it would only wait.
