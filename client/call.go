@@ -67,6 +67,7 @@ type call struct {
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one
 	async          bool          // it creates exports, and can wait while they are preparing
+	held           time.Duration // for so long, the node may wait for a better answer
 	ofDownload     bool          // it is quick, and may take one of the many connections that a download has left idle
 	rescue         bool          // a node that cannot serve may still answer it
 	sent           string        // the date of the present attempt, if it has one
@@ -154,7 +155,7 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		defer cancel(nil)
 		defer func() { end(ctx.Err() != nil) }()
 		patience := retry.patience(n, call)
-		watchdog := time.AfterFunc(patience, func() {
+		watchdog := time.AfterFunc(call.held+patience, func() {
 			if call.effect == pointRead || call.effect == once {
 				cancel(errSilent)
 			} else {
@@ -280,6 +281,8 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	}
 	if call.async {
 		req.Header["Prefer"] = []string{"respond-async"}
+	} else if call.held > 0 {
+		req.Header["Prefer"] = []string{fmt.Sprintf("wait=%.0f", call.held.Seconds())}
 	}
 	if call.sent != "" {
 		req.Header[base.SentHeader] = []string{call.sent}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"net/http"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -18,8 +19,9 @@ type (
 	Operator = schema.Operator
 )
 
-// An export that is preparing is asked about again after a tenth of the time that has been waited so far, within these bounds.
-const leastPollPause, mostPollPause = 50 * time.Millisecond, time.Second
+// A node holds its answer about an export back for up to heldPoll, until the export is prepared. If one answers sooner,
+// requests are still a tenth of the time that has been waited so far apart, within leastPollPause and heldPoll.
+const leastPollPause, heldPoll = 50 * time.Millisecond, time.Second
 
 // Preparing reports whether the export's instant is fixed, but its size is not known yet.
 func (e Export) Preparing() bool { return e.State == "preparing" }
@@ -28,17 +30,18 @@ func (e Export) Preparing() bool { return e.State == "preparing" }
 // onProgress, unless it is nil, is told the share that is done, from 0 to 1. With an error comes the export as it was last seen.
 func (c *Client) AwaitExport(ctx context.Context, export Export, onProgress func(done float64)) (Export, error) {
 	check := c.watchPreparing()
-	for began := time.Now(); export.Preparing(); {
+	for began, asked := time.Now(), time.Now(); export.Preparing(); {
 		if err := check(export); err != nil {
 			return export, err
 		}
 		if onProgress != nil && export.Progress != nil {
 			onProgress(*export.Progress)
 		}
-		if wait.For(ctx, min(max(time.Since(began)/10, leastPollPause), mostPollPause)) != nil {
+		if wait.For(ctx, min(max(time.Since(began)/10, leastPollPause), heldPoll)-time.Since(asked)) != nil {
 			return export, ended(ctx)
 		}
-		now, err := c.Export(ctx, export.ID)
+		asked = time.Now()
+		now, err := exchange[Export](ctx, c, call{method: http.MethodGet, path: exportPath(export.ID), ofDownload: true, held: heldPoll}, nil)
 		if err != nil {
 			return export, err
 		}

@@ -615,6 +615,11 @@ paths:
       operationId: getExport
       summary: Describe an export, active or ended (admin, partner)
       description: If the meta group is slow to answer, held_bytes and bytes_per_s are zero.
+      parameters:
+        - name: Prefer
+          in: header
+          description: With wait=N, the answer is held back while the export is preparing, for up to N seconds and at most 5.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,9 +1,6 @@
 package api
 
 import (
-	"net/http"
-	"strings"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -56,16 +53,6 @@ func (s *server) alterTable(c *call) error {
 		return base.Errorf(base.OutcomeUnknown, "the table was altered, but cannot be described: %v", err)
 	}
 	return s.replyTable(c)
-}
-
-// prefersAsync reports whether a request has the preference respond-async of RFC 7240.
-func prefersAsync(h http.Header) bool {
-	for preference := range strings.SplitSeq(strings.Join(h.Values("Prefer"), ","), ",") {
-		if name, _, _ := strings.Cut(preference, ";"); strings.EqualFold(strings.TrimSpace(name), "respond-async") {
-			return true
-		}
-	}
-	return false
 }
 
 // mayHaveLostColumns reports whether a request that a table refuses now may have been a good one earlier.

@@ -160,6 +160,11 @@ func (s *server) listExports(c *call) error {
 }
 
 func (s *server) getExport(c *call) error {
+	if known, limit := c.view.Export(meta.ExportID(c.r.PathValue("id"))), preferredWait(c.r.Header); limit > 0 && known != nil && maySee(c.key, known) {
+		ctx, cancel := context.WithTimeout(c.ctx(), limit)
+		defer cancel()
+		s.Exports.AwaitPrepared(ctx, known.ID)
+	}
 	e, err := s.ownExport(c)
 	if err != nil {
 		return err
