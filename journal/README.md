@@ -15,6 +15,16 @@ The last column below says where an entry describes a mechanism that has since b
 | The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |
 | A transaction's anchor, or home | The range that decided it, before [the meta group did](verdicts.md). *Home* now means only the node that caches a piece. |
 
+Some entries keep words that the code and the manual no longer use.
+
+| Old word | Today's |
+|---|---|
+| A copy of a range, of a request, or of a node's folder | A replica, a duplicate, or a clone or image. A *copy* is now only what a partner has downloaded. |
+| Plea, and its ruling | A request for a verdict, and its reply |
+| Splinter | A fork: an old image of a lone voter that has run apart from its cluster |
+| Sifting | Filtering the rows of a sorted batch for a slice |
+| A cure of a bad block | A repair in place |
+
 ## The job, and how it is judged
 
 | Entry | Subject | Since removed or replaced |

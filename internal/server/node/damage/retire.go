@@ -83,6 +83,7 @@ func (h *Handler) logKeeping(fault, refusal error) {
 	h.cfg.Logger.Error("keeping this node's data in place until the cluster can spare it", "fault", fault, "error", refusal)
 }
 
+// AskToRetire asks the cluster, once, to give this store up.
 func (h *Handler) AskToRetire(ctx context.Context) (meta.Result, error) {
 	via, err := h.cfg.Peers.FindSponsor(ctx)
 	if err != nil {

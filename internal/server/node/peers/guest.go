@@ -65,6 +65,7 @@ func (s *Service) WasGivenUp(ctx context.Context, via Sponsor) bool {
 	return base.CodeOf(err) == base.NotFound
 }
 
+// ServeGuest answers [Service.AskVia].
 func (s *Service) ServeGuest(body []byte, reply func([]byte, error)) {
 	var guest guestRequest
 	var req control.Request
