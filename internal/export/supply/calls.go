@@ -8,8 +8,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// leastCalls is how many requests of one kind a node with few cores may have at one home.
-const leastCalls = 16
+// A node with few cores may have so many requests of one kind at a peer, and so many at itself.
+const leastPeerCalls, leastOwnCalls = 6, 16
 
 // callKind is what some requests have in common that wait for the same things at a section's home.
 type callKind struct {
@@ -24,7 +24,8 @@ type callKind struct {
 // callLimits bounds the requests that a node has at the sections' homes. More would not get the rows sooner, and each would need a connection.
 // Each kind has a bound of its own, since a request keeps its place while its home puts other work first.
 type callLimits struct {
-	each  int64
+	self  func() base.NodeID
+	slots int64 // for work on rows, of which a peer is taken to have as many
 	mu    sync.Mutex
 	lines map[callKind]*callLine
 }
@@ -39,7 +40,11 @@ func (c *callLimits) enter(ctx context.Context, kind callKind) (leave func(), _ 
 	c.mu.Lock()
 	line := c.lines[kind]
 	if line == nil {
-		line = &callLine{Line: wait.NewLine(c.each)}
+		most := max(leastPeerCalls, c.slots/2)
+		if kind.home == c.self() {
+			most = max(leastOwnCalls, c.slots)
+		}
+		line = &callLine{Line: wait.NewLine(most)}
 		c.lines[kind] = line
 	}
 	line.users++

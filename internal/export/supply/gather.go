@@ -189,7 +189,10 @@ const fewRowBytes = 256 << 10
 
 // withRoom returns some rows with room for so many more bytes.
 func withRoom(rows []byte, bytes int) []byte {
-	if len(rows)+bytes > fewRowBytes && cap(rows) <= fewRowBytes {
+	if len(rows)+bytes <= cap(rows) {
+		return rows
+	}
+	if bytes = max(bytes, len(rows)); len(rows)+bytes > fewRowBytes && cap(rows) <= fewRowBytes {
 		return append(piece.SpareFrames.Grow(nil, int64(len(rows)+bytes)), rows...)
 	}
 	return slices.Grow(rows, bytes)

@@ -34,7 +34,7 @@ func newSortingLanes(scale memory.Scale) sortingLanes {
 }
 
 // sharingSlices is about how many slices one sort serves. So it has the rank of that part of its table.
-const sharingSlices = 256
+const sharingSlices = 1024
 
 // place is a slot in at most one lane.
 type place struct {

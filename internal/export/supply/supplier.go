@@ -139,7 +139,7 @@ func New(cfg Config) (*Supplier, error) {
 		descriptions: descriptions, encoding: wait.NewLine(render.Slots(cfg.Memory)), holding: wait.NewLine(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
-		calls: callLimits{each: max(leastCalls, render.Slots(cfg.Memory)), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
+		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
 	}
 	s.layouts = layout.New(listing{s}, cfg.Memory)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	bulkIdleConnsPerPeer = 64
+	bulkIdleConnsPerPeer = 128
 	// The server waits twice as long, so that it never closes a connection that is being reused.
 	bulkIdleTimeout = 30 * time.Second
 )
