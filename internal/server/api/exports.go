@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -11,20 +10,15 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
 const (
 	defaultLease = 8 * time.Hour
 	defaultIdle  = 30 * time.Minute
-	maxURLs      = 16
-	// usageTimeout is short because an export can be described without its figures.
-	usageTimeout = 2 * time.Second
 )
 
 func (s *server) createExport(c *call) error {
@@ -143,129 +137,6 @@ func leaseFor(key *meta.Key, field string, given *float64, fallback time.Duratio
 	return input.Seconds(field, given, min(fallback, longest))
 }
 
-func (s *server) listExports(c *call) error {
-	if err := s.refresh(c); err != nil {
-		return err
-	}
-	exports, err := s.exportsToList(c)
-	if err != nil {
-		return err
-	}
-	usage := s.usageIfAny(c, exports...)
-	var list []client.Export
-	for i := range exports {
-		list = append(list, s.describeExport(c, &exports[i], usage))
-	}
-	return replyList(s, c, "exports", list)
-}
-
-func (s *server) getExport(c *call) error {
-	if known, limit := c.view.Export(meta.ExportID(c.r.PathValue("id"))), preferredWait(c.r.Header); limit > 0 && known != nil && maySee(c.key, known) {
-		ctx, cancel := context.WithTimeout(c.ctx(), limit)
-		defer cancel()
-		s.Exports.AwaitPrepared(ctx, known.ID)
-	}
-	e, err := s.ownExport(c)
-	if err != nil {
-		return err
-	}
-	return s.replyExport(c, http.StatusOK, &e)
-}
-
-func (s *server) replyExport(c *call, status int, e *meta.Export) error {
-	return c.reply(status, s.describeInFull(c, e, s.usageIfAny(c, *e)))
-}
-
-// describeInFull adds what lists leave out.
-func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) client.Export {
-	described := s.describeExport(c, e, usage)
-	if e.Ended != "" {
-		return described
-	}
-	described.S3 = s.s3Access(c.view, e)
-	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
-		described.Where, described.Grant = e.Recipe.Asked.Where, grantShown(c, e)
-	}
-	return described
-}
-
-// usageIfAny returns the meta leader's figures for some exports, or nil if all have ended or it cannot give them in time.
-func (s *server) usageIfAny(c *call, exports ...meta.Export) *meta.Usage {
-	var ids []meta.ExportID
-	for i := range exports {
-		if exports[i].Ended == "" {
-			ids = append(ids, exports[i].ID)
-		}
-	}
-	if ids == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(c.ctx(), usageTimeout)
-	defer cancel()
-	usage, err := s.Cluster.UsageOf(ctx, ids)
-	if err != nil {
-		return nil
-	}
-	return &usage
-}
-
-func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) client.Export {
-	d := client.Export{
-		ID: string(e.ID), Table: e.TableName, Format: e.FormatName(), Owner: e.OwnerName,
-		Encoder: string(e.Encoder), State: stateOf(e), Reason: string(e.Ended),
-		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
-		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
-		Since: e.Since.Snapshot, SinceTS: e.Since.TS,
-	}
-	if e.Sized() {
-		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)
-		d.URL, d.Parts, d.TextBytes = d.URLs[0], e.Parts, e.TextBytes
-	}
-	if e.Ended != "" {
-		return d
-	}
-	prepared := 0
-	left := time.Until(e.ExpiresAt)
-	if usage != nil {
-		left = e.LeaseLeft(max(usage.Now, e.Created), usage.Walls)
-		if i := slices.IndexFunc(usage.Exports, func(u meta.ExportUsage) bool { return u.ID == e.ID }); i >= 0 {
-			u := usage.Exports[i]
-			d.HeldBytes, d.SentBytes, d.BytesPerSecond = u.HeldBytes, e.SentBytes(u), u.Rate
-			d.LimitedBy, prepared = string(u.LimitedBy), u.Prepared
-		}
-	}
-	if c.byPartner() && e.Recipe != nil && !e.Recipe.Granted.IsZero() {
-		d.HeldBytes = 0 // it counts other partners' rows too
-	}
-	if e.Preparing() {
-		d.Progress = new(float64(prepared) / 100)
-	}
-	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
-	return d
-}
-
-func stateOf(e *meta.Export) string {
-	switch {
-	case e.Preparing():
-		return "preparing"
-	case e.Ended == "":
-		return "active"
-	case e.Ended == base.EndReleased:
-		return "released"
-	}
-	return "expired"
-}
-
-func checksumText(size base.Size) string { return client.FormatChecksum(size.Checksum) }
-
-// partnerURL returns the URL at which partners reach a node, or "" if the view does not have that node.
-func partnerURL(v *meta.View, id base.NodeID) string {
-	if n := v.Node(id); n != nil {
-		return n.PartnerURL()
-	}
-	return ""
-}
-
 func (s *server) deleteExport(c *call) error {
 	e, err := s.ownExport(c)
 	if err != nil {
@@ -296,93 +167,4 @@ func (s *server) release(c *call, e *meta.Export) error {
 	}
 	err = s.Cluster.ReleaseExport(c.ctx(), e.ID, strings.ToLower(sum), verified)
 	return c.replyDone(s.auditChange(c, true, err, "export deleted", "export", e.ID))
-}
-
-func (s *server) confirmProgress(c *call) error {
-	var req struct {
-		Offset *int64 `json:"offset"`
-	}
-	if err := s.decode(c, &req); err != nil {
-		return err
-	}
-	if req.Offset == nil || *req.Offset < 0 {
-		return base.Errorf(base.BadRequest, `progress needs an "offset" that is not negative`)
-	}
-	e, err := s.ownExport(c)
-	if err != nil {
-		return err
-	}
-	if e.Preparing() {
-		return e.StillPreparing()
-	} else if e.Ended != "" {
-		return e.Refusal()
-	}
-	if err := input.CheckOffset(*req.Offset, e.Size.Bytes); err != nil {
-		return err
-	}
-	return c.replyDone(s.Cluster.ConfirmExport(c.ctx(), e.ID, *req.Offset))
-}
-
-func (s *server) getToken(c *call) error {
-	e, file, offset, err := s.openAtOffset(c)
-	if err != nil {
-		return err
-	}
-	at, err := file.PositionOf(c.ctx(), offset)
-	if err != nil {
-		return err
-	}
-	token := client.Token{Token: s.signer.Token(&e, at), SnapshotTS: e.TS, Offset: offset}
-	if at.LastKey != nil {
-		if token.LastKey, err = file.Table().AppendKeyJSON(nil, at.LastKey); err != nil {
-			return err
-		}
-	}
-	return c.reply(http.StatusOK, token)
-}
-
-func (s *server) listPieces(c *call) error {
-	_, file, offset, err := s.openAtOffset(c)
-	if err != nil {
-		return err
-	}
-	pieces, err := file.Pieces(c.ctx(), offset)
-	if err != nil {
-		return err
-	}
-	list := make([]client.Piece, len(pieces))
-	for i, p := range pieces {
-		node := cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self()))
-		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
-	}
-	return replyList(s, c, "pieces", list)
-}
-
-// openAtOffset opens the export that the path names, and reads the parameter "offset".
-func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset int64, err error) {
-	query, err := c.query("offset")
-	if err == nil {
-		offset, err = input.CountIn(query, "offset", 0)
-	}
-	if err == nil {
-		e, err = s.ownExport(c)
-	}
-	if err == nil {
-		err = onlyOfText(&e)
-	}
-	if err == nil {
-		file, err = s.open(&e)
-	}
-	if err == nil {
-		err = input.CheckOffset(offset, e.Size.Bytes)
-	}
-	return e, file, offset, err
-}
-
-// open returns the file of an export that [server.findExport] has just found.
-func (s *server) open(e *meta.Export) (*export.File, error) {
-	if err := e.Refusal(); err != nil {
-		return nil, err
-	}
-	return s.Exports.Open(e.ID)
 }
