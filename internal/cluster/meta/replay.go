@@ -19,7 +19,7 @@ type GuessedOrigin struct {
 	Route   string `msg:",omitempty"` // the proxy or the client from which the node had it
 }
 
-// GuessedHistory, with [History.Unanswered], is what only the commands of format 3 go by.
+// GuessedHistory and [History.Unanswered] are what only the commands of format 3 go by.
 type GuessedHistory struct {
 	Route      string    `msg:",omitempty"` // of the last deletion
 	Questioned base.Time `msg:",omitempty"` // when a later one was last asked to come again
