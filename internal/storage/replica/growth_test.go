@@ -73,7 +73,7 @@ func TestAJointChangeOutlivesASplitAndAPowerCut(t *testing.T) {
 		r.check(propose(r.leader("x", 1, 2, 3), "x 1"))
 		for id := base.NodeID(1); id <= 3; id++ {
 			r.awaitValue(id, "x", "1")
-			r.host(id).Checkpoint()
+			r.checkpoint(id)
 		}
 		r.crash(1, 2, 3)
 		r.start(2)

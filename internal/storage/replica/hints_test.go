@@ -18,7 +18,7 @@ func withColdRow(t *testing.T, test func(t *testing.T, r *rig, leader *Replica))
 		must.Do(propose(r.leader("k", 1), "k old"))
 		for id := range base.NodeID(3) {
 			r.awaitValue(id+1, "k", "old")
-			r.host(id + 1).Checkpoint()
+			r.checkpoint(id + 1)
 		}
 		r.crash(1, 2, 3)
 		for id := range base.NodeID(3) {

@@ -23,7 +23,7 @@ func withLoneVoter(t *testing.T, commands []string, test func(*rig)) {
 			r.check(propose(leader, string(key)+" "+value))
 		}
 		r.check(propose(leader, "gone soon"))
-		r.host(1).Checkpoint()
+		r.checkpoint(1)
 		for _, command := range commands {
 			r.check(propose(leader, command))
 		}
@@ -95,7 +95,7 @@ func TestAStalledVoterWaitsForItsLearnerAndKeepsItsRows(t *testing.T) {
 func TestAMachineThatMeetsABadBlockAsItOpensIsMended(t *testing.T) {
 	withLoneVoter(t, nil, func(r *rig) {
 		r.check(propose(r.leader("b", 1), "keep row b050"))
-		r.host(1).Checkpoint()
+		r.checkpoint(1)
 		r.crash(1)
 		r.start(1)
 		r.awaitRows(1, nil)
@@ -154,7 +154,7 @@ func TestAVoterIsMendedFromOneThatIsAheadAndHasABadBlock(t *testing.T) {
 
 // restart has a node begin again from all that it has applied, so that it does not know what it changed before.
 func (r *rig) restart(id base.NodeID, flipped ...string) {
-	r.host(id).Checkpoint()
+	r.checkpoint(id)
 	r.crash(id)
 	for _, text := range flipped {
 		flip(r.t, r.disks[id], text[1000:1016])

@@ -133,7 +133,7 @@ func (r registerRig) spoil(id base.NodeID, rows ...int) {
 	founding := r.host(id).Store.NewBuffer()
 	founding.Delete(record.FoundingKey(base.MetaRange))
 	founding.Commit()
-	r.host(id).Checkpoint()
+	r.checkpoint(id)
 	r.crash(id)
 	for _, i := range rows {
 		_, value := wideRow(i)
@@ -270,7 +270,7 @@ func TestALoneMetaGroupTakesItsRecordsFromALogThatIsWhole(t *testing.T) {
 
 func TestALoneMetaGroupDropsABadBlockOfDeletedRecords(t *testing.T) {
 	withRegister(t, 1, func(r registerRig) {
-		r.host(1).Checkpoint()
+		r.checkpoint(1)
 		r.damaged = []base.NodeID{1} // so that nothing is compacted
 		r.restart(1)
 		for i := range registerRows {

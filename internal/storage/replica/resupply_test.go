@@ -25,12 +25,12 @@ func TestTwoNodesSupplyEachOthersLostStates(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		r.crash(3)
-		r.host(1).Checkpoint()
+		r.checkpoint(1)
 		r.cutLog(firstRange)
 		var starts sync.WaitGroup
 		r.damaged = []base.NodeID{1, 2}
 		for id, key := range lost {
-			r.host(id).Checkpoint()
+			r.checkpoint(id)
 			r.crash(id)
 			flip(r.t, r.disks[id], stateText(key)[1000:1016])
 		}
@@ -65,7 +65,7 @@ func TestTwoNodesSupplyEachOthersLostStates(t *testing.T) {
 // Only the voter's log has the last write. The node is started twice while its learner is away.
 func TestALoneVoterServesWhatItCanReadUntilItsLearnerReturns(t *testing.T) {
 	withPair(t, []string{"b 1", "x 1", "split m"}, func(r *rig) {
-		r.host(2).Checkpoint()
+		r.checkpoint(2)
 		r.crash(2)
 		r.write("b", "keep "+stateText("b"))
 		r.write("x", "x 2", "keep "+stateText("x"))
@@ -88,7 +88,7 @@ func TestALateStateFromBeforeASplitIsTakenAtARestart(t *testing.T) {
 		r.check(addVoter(r.leader("b", 1), 2))
 		r.write("b", "b 1", "x 1")
 		time.Sleep(time.Second)
-		r.host(2).Checkpoint()
+		r.checkpoint(2)
 		r.crash(2)
 		r.cutLog(firstRange)
 		r.crash(1)
@@ -112,7 +112,7 @@ func TestALateCopyThatIsCutShortLeavesNoRows(t *testing.T) {
 		rows = append(rows, string(key)+" "+value)
 	}
 	withPair(t, rows, func(r *rig) {
-		r.host(2).Checkpoint()
+		r.checkpoint(2)
 		r.crash(2)
 		r.cutLog(firstRange)
 		r.crash(1)

@@ -234,6 +234,14 @@ func (r *rig) peersOf(id base.NodeID) []base.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.disks)), func(other base.NodeID) bool { return other == id })
 }
 
+// checkpoint also waits for the compactions that follow, so that a crash leaves only the tables in use for a test to damage.
+func (r *rig) checkpoint(id base.NodeID) {
+	r.host(id).Checkpoint()
+	synctest.Wait()
+	folder := must.Get(r.disks[id].OpenDir("/store"))
+	must.Do(folder.Sync(), folder.Close())
+}
+
 // crash cuts the power of some nodes at one moment. Their disks keep only what was synced.
 func (r *rig) crash(ids ...base.NodeID) {
 	var dying []*Host

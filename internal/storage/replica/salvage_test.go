@@ -47,7 +47,7 @@ func stateText(key base.Key) string {
 
 // loseState crashes node 1, and flips a bit in the saved state of the ranges at some keys, which must have kept their texts.
 func (r *rig) loseState(keys ...base.Key) {
-	r.host(1).Checkpoint()
+	r.checkpoint(1)
 	r.crash(1)
 	r.heal()
 	for _, key := range keys {

@@ -46,7 +46,7 @@ func withBadBlocks(t *testing.T, rows map[base.NodeID][]int, test func(r *rig, l
 		r.check(propose(leader, "split m"))
 		time.Sleep(time.Second)
 		for id := base.NodeID(1); id <= 3; id++ {
-			r.host(id).Checkpoint()
+			r.checkpoint(id)
 		}
 		r.crash(1, 2, 3)
 		r.trusted = true // since one may be lost
