@@ -56,13 +56,14 @@ type fake struct {
 	seen     map[string]base.Timestamp // by idempotency key
 	lastAdd  string                    // the key last added to
 	transfer int                       // how many have been committed
+	underWay chan struct{}             // is closed after a hundred
 	files    [][]byte
 	keys     []client.Key             // a key's secret is its name
 	exports  map[string]client.Export // by idempotency key
 }
 
 func startFake(t *testing.T, b bugs) client.Config {
-	f := &fake{bugs: b, turn: make(chan struct{}, 1), tables: map[string]*fakeTable{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
+	f := &fake{bugs: b, turn: make(chan struct{}, 1), underWay: make(chan struct{}), tables: map[string]*fakeTable{}, seen: map[string]base.Timestamp{}, exports: map[string]client.Export{}}
 	mux := http.NewServeMux()
 	answer := func(v any) func(*http.Request) (any, error) {
 		return func(*http.Request) (any, error) { return v, nil }
@@ -87,6 +88,12 @@ func startFake(t *testing.T, b bugs) client.Config {
 		"GET /v1/exports/{id}/pieces":           f.pieces,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			if pattern == "POST /v1/exports" && (b.torn || b.staleReads) {
+				select { // these bugs need transfers, which a busy machine may not have sent yet
+				case <-f.underWay:
+				case <-t.Context().Done():
+				}
+			}
 			f.lock(r)
 			v, err := h(r)
 			<-f.turn
@@ -217,7 +224,9 @@ func (f *fake) commit(r *http.Request) (any, error) {
 	f.seen[id] = f.now
 	chosen := false
 	if ops[0].Op == "add" {
-		f.transfer++
+		if f.transfer++; f.transfer == 100 {
+			close(f.underWay)
+		}
 		chosen = f.transfer == 5
 	}
 	if chosen && f.lostWrite {
