@@ -93,6 +93,10 @@ On one machine its live load [fills the storage nodes' cores](settlement-speed.m
 **No slice met its deadline,** which is about 21 s for most. The first was ready after 32 s, since all 20 GB must first be scanned and sorted on 12 cores that also carry the tunnels. At 4 s a GB, that alone is 7 s.
 In a profile of those first seconds, an export node used 2.5 cores. A third of that sorted, and a quarter rendered pieces of the whole copies, which had time to wait. So sorting does not keep the cores that it is entitled to. That is the first thing to try.
 
+## The settlement night again
+
+Sorts now [go ahead of whole copies](settlement-speed.md), and each section is measured once. One machine still cannot carry this night's live load. On the same 12 + 3 machines, when is the sort done, and what do the slices wait for after that?
+
 ## The earlier releases' nights
 
 These have the machines and loads of [the performance page](../docs/performance.md). Unless a line says otherwise, it is from the second release.
