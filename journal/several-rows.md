@@ -68,6 +68,7 @@ The host's speed drifted by 60% between series, so each is given against its own
 | Plain HTTP to any node, with both changes | 202 to 268; 0.24 | 482 to 537; 0.52 | 2.5; 2.2 |
 
 The same 50 rows, named by their keys, cost 4.6 of the Go client's point reads. In a page's profile, Pebble and the copying were a sixth.
+In one profile of the read by keys, decoding the body took 15%, the row cache 8%, and parsing keys and printing rows 5% each. Three point reads would need all of that gone, so we left it.
 
 | | Result |
 |---|---|
