@@ -72,7 +72,7 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 		window := func() int { return min(int(job.window.Load()), runtime.GOMAXPROCS(0)-1+2*(done-listed)) }
 		return pace.InOrder(ctx, planned, window, describe, func(p meta.Part) error {
 			p.Offset, offset, done = offset, offset+p.Bytes, done+1
-			job.percent.Store(int32(min(99, 100*done/count)))
+			job.noteDone(done, count)
 			select {
 			case made <- p:
 			case <-ctx.Done():

@@ -56,7 +56,7 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 			return a.err
 		}
 		plan.note(a.asked, a.runs, sections.Add)
-		m.percent.Store(int32(min(99, 100*plan.answered/len(sources))))
+		m.noteDone(plan.answered, len(sources))
 	}
 	result := &meta.Measurement{TS: m.TS, Recipe: m.Recipe, Sections: sections.Extents()}
 	return s.persist(ctx, m, func(int) error { return s.source.ReportMeasurement(ctx, result) })

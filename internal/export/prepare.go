@@ -33,7 +33,7 @@ type preparing struct {
 	meta.PartsID
 	stop    context.CancelFunc
 	exports []*meta.Export // that wait for it; guarded by the preparer's mu
-	percent atomic.Int32
+	share   atomic.Int32
 	window  atomic.Int32 // how many parts may be made at once
 }
 
@@ -148,25 +148,30 @@ func (s *Service) persist(ctx context.Context, m *preparing, attempt func(round 
 	}
 }
 
+// noteDone leaves the last percent for reporting the result.
+func (m *preparing) noteDone(steps, of int) {
+	m.share.Store(int32(0.99 * meta.AllPrepared * float64(steps) / float64(of)))
+}
+
 // progress says how far each export has got whose measurement this node leads.
 func (p *preparer) progress() (list []meta.Activity) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, m := range p.running {
-		for i, percent := 0, m.percent.Load(); percent > 0 && i < len(m.exports); i++ {
-			list = append(list, meta.Activity{Export: m.exports[i].ID, Prepared: overall(m.exports[i], int(percent))})
+		for i, share := 0, m.share.Load(); share > 0 && i < len(m.exports); i++ {
+			list = append(list, meta.Activity{Export: m.exports[i].ID, Prepared: overall(m.exports[i], int(share))})
 		}
 	}
 	return list
 }
 
-// overall turns a percentage of the work that an export waits for into one of all its work. Measuring takes about as long as encoding.
-func overall(e *meta.Export, percent int) int {
+// overall turns a share of the work that an export waits for into one of all its work. Measuring takes about as long as encoding.
+func overall(e *meta.Export, share int) int {
 	switch {
 	case e.Recipe == nil || e.Encoder == "":
-		return percent
+		return share
 	case e.Unmeasured():
-		return (percent + 1) / 2
+		return (share + 1) / 2
 	}
-	return 50 + percent/2
+	return (meta.AllPrepared + share) / 2
 }

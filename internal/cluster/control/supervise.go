@@ -32,7 +32,7 @@ type exportReport struct {
 	lived     time.Time     // when it was last seen not to have ended
 	held      holding       // as it was then
 	speed     speed
-	prepared  int // percent
+	prepared  int // out of [meta.AllPrepared]
 }
 
 func (r *exportReport) usedAt(node base.NodeID, now time.Time) {

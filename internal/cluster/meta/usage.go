@@ -141,6 +141,9 @@ func (b Budget) Full() bool { return b.History > b.Limit/100*fullPercent }
 // Excess returns how much history must go, if that is positive.
 func (b Budget) Excess() int64 { return b.History - b.Limit/100*mostPercent }
 
+// AllPrepared is the whole of the work of preparing an export. Each step must show, since clients give up on one that makes no progress.
+const AllPrepared = 1_000_000
+
 // ExportUsage describes one active export.
 type ExportUsage struct {
 	ID         ExportID
@@ -149,7 +152,7 @@ type ExportUsage struct {
 	Rate       int64 // of SentBytes, a second
 	MinuteRate int64 // the same over the last minute, since a slow partner takes its bytes in bursts
 	LimitedBy  Bottleneck
-	Prepared   int // percent, while it is preparing
+	Prepared   int // out of [AllPrepared], while it is preparing
 }
 
 // Bottleneck is what holds an export back. It is empty for one that is not being downloaded.
@@ -170,7 +173,7 @@ type Activity struct {
 	Export    ExportID
 	SentBytes int64         // since the last report
 	Stalled   time.Duration // likewise: how long it had requests on the node, and none was writing to its client
-	// Prepared, unless it is zero, says nothing of a client. It is the percentage of the export that the node has measured.
+	// Prepared, unless it is zero, says nothing of a client. It is how much of the export the node has measured, out of [AllPrepared].
 	Prepared int `msg:",omitempty"`
 }
 

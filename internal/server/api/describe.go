@@ -112,7 +112,7 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 		d.HeldBytes = 0 // it counts other partners' rows too
 	}
 	if e.Preparing() {
-		d.Progress = new(float64(prepared) / 100)
+		d.Progress = new(float64(prepared) / meta.AllPrepared)
 	}
 	d.LeaseLeftSeconds = max(left, 0).Round(time.Millisecond).Seconds()
 	return d
