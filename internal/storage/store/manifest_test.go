@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -175,8 +176,11 @@ func TestAPowerCutAtAnyMomentLeavesNoDamage(t *testing.T) {
 	t.Parallel()
 	fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 4))
 	var cuts []*vfs.MemFS
+	var mu sync.Mutex // Pebble uses the disk from several goroutines
 	for range 2 {
 		s := must.Get(Open(quietConfig(vfs.WithLogging(fs, func(string, ...any) {
+			mu.Lock()
+			defer mu.Unlock()
 			cuts = append(cuts, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng}))
 		}))))
 		flushRound(s, 1)
