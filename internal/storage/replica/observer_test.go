@@ -263,6 +263,20 @@ func TestARemovedObserverLeavesNothingAndMayReturn(t *testing.T) {
 	})
 }
 
+// An observer stops some time before its feed finds it gone.
+func TestEntriesThatNoObserverTakesAreNotFetchedInALoop(t *testing.T) {
+	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed rigFeed) {
+		const most = 3 * int(time.Second/observer.FetchEvery+2) // from each voter
+		var fetches atomic.Int64
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Tail && int(fetches.Add(1)) > most })
+		r.check(errors.Join(r.host(exportNode).Replica(firstRange).halt(), propose(leader, "b 1")))
+		feed.CatchUp(t.Context(), "b")
+		if time.Sleep(time.Second); int(fetches.Load()) > most {
+			t.Errorf("it fetched over %d times in a second", most)
+		}
+	})
+}
+
 func TestAChangeOfMembersKeepsTheObserver(t *testing.T) {
 	withObserver(t, func(t *testing.T, r *rig, leader *Replica, feed rigFeed) {
 		r.check(leader.RemoveMember(t.Context(), 3))

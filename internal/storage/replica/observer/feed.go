@@ -257,7 +257,9 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	}
 	began := f.host.Now()
 	f.host.Go(func() {
+		before := progressOf(observers)
 		answers, err := f.fetch(node, observers)
+		gained := progressOf(observers) > before
 		f.steps.Push(func() {
 			s.fetching, s.dueAt = false, began+FetchEvery
 			if err == nil && len(answers) == 0 {
@@ -268,6 +270,8 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 				switch answer := answers[o.Descriptor().ID]; {
 				case err != nil || answer != nil && answer.Kind != wire.Tail:
 					f.miss(o, answer != nil && answer.Kind == wire.TooOld)
+				case answer != nil && answer.Commit > o.Progress() && !gained: // it is being removed, and asking again would bring the same answer
+					f.miss(o, false)
 				case answer != nil && answer.Commit > o.Progress():
 					s.dueAt, o.tooOld = began, 0
 				default:
@@ -276,6 +280,13 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 			}
 		})
 	})
+}
+
+func progressOf(observers []*tracked) (sum uint64) {
+	for _, o := range observers {
+		sum += o.Progress()
+	}
+	return sum
 }
 
 // hasAll notes that the source had no further entries at some time. Unless the source gave entries, that
