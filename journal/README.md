@@ -7,9 +7,9 @@ The last column below says where an entry describes a mechanism that has since b
 | Term | Meaning |
 |---|---|
 | The baseline | Commit `38ff094`, the first whole Tidemark |
-| The first release | Commit `1dd3f3f` |
-| The second release | Commit `4dc95b4` |
-| The third release | Commit `3d4643c` |
+| Release 0.1 | Commit `1dd3f3f` |
+| Release 0.2 | Commit `4dc95b4` |
+| Release 0.3 | Commit `3d4643c` |
 | The reference cluster | The machines of [the performance page](../docs/performance.md), with its table and load |
 | *Experiment* | A figure from a throwaway program that was written before the product. Commit `8f126ca` holds the code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs shared, mostly once each, so gaps under about 30% mean little. |
 | The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |
@@ -45,7 +45,7 @@ Some entries keep words that the code and the manual no longer use.
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
-| [cost-of-correctness](cost-of-correctness.md) | What the fixes after the second and third releases cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
 | [big-table](big-table.md) | A night with a table of 100 GB, and the two faults that it found | |
 | [production-counts](production-counts.md) | What pins, progress and saved state cost at production's counts | |
@@ -185,6 +185,6 @@ Some entries keep words that the code and the manual no longer use.
 
 ## Bugs
 
-Each bug that was found in the second release, or in a fix to it, has a file in [bugs/](bugs/). That says who found it, how it showed, its cause, the fix, the test and the cost.
+Each bug that was found in release 0.2, or in a fix to it, has a file in [bugs/](bugs/). That says who found it, how it showed, its cause, the fix, the test and the cost.
 The bugs that are still open, wholly or in part, are the [known issues](../README.md#known-issues).
 Fixes that speak of a transaction's anchor or of its ranges' votes were replaced by [verdicts](verdicts.md), and the reads of [frozen-clocks](bugs/frozen-clocks.md) by [confirming-reads](confirming-reads.md).

@@ -30,11 +30,11 @@ If it is, the range answers with the veto that it already had for other purposes
 
 ## Requests with no date
 
-Programs that were written for the last release send an `Idempotency-Key` and no date. Their late copy cannot be told from a new transaction except by its record, and records cannot be kept for good at 150,000 a second.
+Programs that were written for release 0.2 send an `Idempotency-Key` and no date. Their late copy cannot be told from a new transaction except by its record, and records cannot be kept for good at 150,000 a second.
 They are kept for a day, or until a range has had 250,000 later ones. By arithmetic, that is at most about 45 MB on a range that takes under 350 such transactions a second. A busier range keeps up to 48 minutes' worth.
 A proxy that holds an undated copy for longer than that has it applied again. No server can prevent that with bounded storage.
 
 ## Requests with no id
 
 A client's or a proxy's second bare DELETE is, byte for byte, a new one. The cluster does know one thing: whether the first was ever answered. See [the nginx bug](bugs/nginx-repeats-delete.md).
-It cannot know that an answer was lost after it left the node, so the last release's client can still delete a successor in that case.
+It cannot know that an answer was lost after it left the node, so release 0.2's client can still delete a successor in that case.

@@ -36,7 +36,7 @@ The next runs have `--replicas 940 --steal all=2ms/20ms --reads 6000 --writes 70
 
 The last change does not touch the Go client's reads, so its gain is the fall in the gap between the columns, from 1.9 to 0.7 ms.
 
-On five nodes with 500,000 rows, 10,000 reads and 10,000 row writes a second, p50 and p99 were 0.21 and 1.6 ms, against 3.9 and 8.1 for the third release.
+On five nodes with 500,000 rows, 10,000 reads and 10,000 row writes a second, p50 and p99 were 0.21 and 1.6 ms, against 3.9 and 8.1 for release 0.3.
 On 64 nodes that shared the six cores, with 4,000 reads and 500 row writes a second, the median was 0.32 ms. The p99 was 5.4 ms at first and 1.8 ms later in the same run.
 
 ## A mistake

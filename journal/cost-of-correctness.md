@@ -1,4 +1,4 @@
-# What the fixes after the second release cost
+# What the fixes after release 0.2 cost
 
 Over a hundred [bugs](README.md#bugs) were fixed after `4dc95b4`. Each entry gives its own cost. This one has their sum on a night, first at `0d7a06c`, and [last on the final code](#the-final-code).
 
@@ -55,7 +55,7 @@ At `2496589`, background work [loses less of its core to yields](bugs/starved-su
 | Rows loaded a second, thousands | 323, 454, 454 | 501, 451, 495 |
 | Verdict | Failed, passed, passed | Passed three times |
 
-The median read now takes almost five times as long as in the second release, and twice as long as at `0d7a06c`, before reads waited for the meta leader. Partners wait about a third longer, probably because the pace is a share of the idle time.
+The median read now takes almost five times as long as in release 0.2, and twice as long as at `0d7a06c`, before reads waited for the meta leader. Partners wait about a third longer, probably because the pace is a share of the idle time.
 
 ## With export nodes again
 
@@ -72,7 +72,7 @@ This is the first night of this entry, at `ce6ea60`.
 | Rows loaded a second, thousands | 247, 359, 356 | 437, 412, 449 |
 | Verdict | Failed, passed, passed | Passed three times |
 
-Reads now miss their target of 2 ms on one machine. The second release's first run has failed in each of these comparisons, and was always the first on a fresh guest, so that is probably the guest's doing.
+Reads now miss their target of 2 ms on one machine. Release 0.2's first run has failed in each of these comparisons, and was always the first on a fresh guest, so that is probably the guest's doing.
 
 ## The final code
 
@@ -90,7 +90,7 @@ The same night, at `cb1d7e0`.
 | Rows loaded a second, thousands | 242, 382, 428 | 421, 417, 457 |
 | Verdict | Failed, passed, passed | Passed three times |
 
-The fixes since `ce6ea60` cost nothing that this night shows. In all, a read takes five times as long as in the second release, and the storage nodes use half as much CPU again. Files are freed about 2 s later, for a reason that we did not look into.
+The fixes since `ce6ea60` cost nothing that this night shows. In all, a read takes five times as long as in release 0.2, and the storage nodes use half as much CPU again. Files are freed about 2 s later, for a reason that we did not look into.
 
 ## Confirmed replicas, zones and the scrubber
 

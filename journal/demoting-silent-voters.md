@@ -53,7 +53,7 @@ A breaker in each node would have needed no list, but its first caller, and any 
 
 **Measured** once each, on eight nodes that shared four cores with the client. Two were killed, which took 6 of 24 ranges down, under 1,000 reads and 200 transactions a second. Each call was retried for 10 s.
 
-| | Before the kill | After it, third release | After it, now |
+| | Before the kill | After it, release 0.3 | After it, now |
 |---|--:|--:|--:|
 | The nodes' CPU, in cores | 1.8 to 1.9 | 3.2 | 1.7 |
 | The client's | 0.16 | 0.50 | 0.73 |

@@ -55,13 +55,13 @@ These were done on one busy machine, after export nodes had been added and befor
 
 | What was tried | Result |
 |---|---|
-| Five nodes of the first release were killed under the suite's load and a `load`, with four instants half downloaded, and started with the new build | Every promise held. Curl, a resume token and the `pull` of either release went on to the same bytes. So did fresh downloads after more writes, splits and a second kill. |
+| Five nodes of release 0.1 were killed under the suite's load and a `load`, with four instants half downloaded, and started with the new build | Every promise held. Curl, a resume token and the `pull` of either release went on to the same bytes. So did fresh downloads after more writes, splits and a second kill. |
 | `pull --base` of a million rows, of which 5%, 48% or all had changed | The same file, from 5.6%, 51% and 100.3% of a whole copy's bytes on the wire |
 | Twelve downloads from one node on one core, beside live reads | New exports whose leases were too short for their share got 429, and those with long leases were admitted. The downloads were not followed to their end. |
 | The suite with `--export-disk-bytes` of 6 MB, through kills, a pause and an emptied disk | Every promise held, and no cache exceeded 5 MB. History stayed too small to end an instant. |
 
 A second recorder and checker, which share no code with the suite, tried what the suite lacks while nodes were killed, paused or given empty and old disks.
-They ran against the first release, `1dd3f3f`.
+They ran against release 0.1, `1dd3f3f`.
 
 | What was tried | Result |
 |---|---|

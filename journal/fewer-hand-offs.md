@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the third release a transaction cost 20 wake-ups of threads and 830 allocations, and Go's scheduler had a fifth to a third of the CPU. Each frame passed from a link's reader to the Raft goroutine,
+In release 0.3 a transaction cost 20 wake-ups of threads and 830 allocations, and Go's scheduler had a fifth to a third of the CPU. Each frame passed from a link's reader to the Raft goroutine,
 to a worker and to a link's writer. We wanted a row write to cost 0.52 of what it did. **It costs about 0.87. A write at light load takes half as long, and one under load about as long as before.**
 
 ## What changed
@@ -43,7 +43,7 @@ The last three changes of the first table matter only among many nodes, or for w
 | The heap on huge pages | 2.48 beside 2.47 | The same |
 | A small heap that stays in the processor's cache (`GOGC=100`) | 2.54 beside 2.47 | 11.5 beside 10.1 |
 
-## Against the third release
+## Against release 0.3
 
 `3d4643c` and `61e1497` took turns on an AMD EPYC guest whose host took up to a fifth of its CPU, so most nights were void. The newer build also has [verdicts](verdicts.md) and the new reads. Tables had 200,000 rows, and no partner pulled.
 
@@ -56,7 +56,7 @@ The last three changes of the first table matter only among many nodes, or for w
 | | With a budget of 4,000 packets, not kept | 8.9, 8.9, 8.7 | 16.5, 16.3, 13.8 |
 | | With 2,000, not kept | 8.2, 7.4, 8.4 | 16.1, 12.5, 22.4 |
 
-These ran once each on the shared guest, with the third release first.
+These ran once each on the shared guest, with release 0.3 first.
 
 | Load | Cores | Write p50, ms | Write p99 |
 |---|---|---|---|

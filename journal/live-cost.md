@@ -132,7 +132,7 @@ The race detector relies on the ordinary calls to see that a message orders its 
 - **That a beat would be free,** since links wait for their gap anyway. A round passes the Raft goroutine three times, and only the first of those waits overlaps a link's.
 - **That padding small packets would stop the bare acknowledgements.** As we recall Linux's rule, it counts any segment that is shorter than the longest seen. We did not try it.
 
-## Against the first release
+## Against release 0.1
 
 Later work on [commits](previews.md), [the row cache](rows-in-place.md) and [wake-ups](live-floor.md) was timed together at `5db9d94`, against `1dd3f3f`, alternately, on a guest that ran nothing else.
 Five nodes had 16 cores, 3 million rows, and 10,000 reads and 10,000 row writes a second, for 20 s.

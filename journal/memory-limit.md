@@ -8,7 +8,7 @@
 
 | Option | Verdict |
 |---|---|
-| Make `--memory-bytes` the whole limit | The first release's docs show `--memory-bytes 64MiB`, which no node can keep to. Such nodes would no longer start, and those with a large figure would lose three quarters of their cache. |
+| Make `--memory-bytes` the whole limit | Release 0.1's docs show `--memory-bytes 64MiB`, which no node can keep to. Such nodes would no longer start, and those with a large figure would lose three quarters of their cache. |
 | Only set Go's memory limit | It removes garbage, but not what is alive. It also misses the row cache, and the store's blocks in a build with cgo, which lie outside Go's heap. |
 | One account from which every buffer draws | It would use memory best, but every part would have to wait for it or fail, and a follower that waits while it holds entries can deadlock. It was not built. |
 | **One factor for every existing bound, and a collector that follows the process** (`339aab4`) | Chosen. Each part already had a bound and a behaviour at that bound. |

@@ -188,7 +188,7 @@ are never busy together. So we ran the nights without export nodes again, at `31
 Seconds with a read p99 of 2 to 3 ms came about as often in the single node's baselines as in its nights. We think that the earlier failures came from the partners' bursts, which reached the node through the host.
 That is not proved: the failed nights ran on another day's guest and a slightly older build, and did not alternate with these. The single node also took 120 to 160 s here against 87 s there, so a slower pace may be part of why it passed.
 
-## Against the baseline and the first release
+## Against the baseline and release 0.1
 
 Each old build alternated with the new one on a quiet guest, three times, with new seeds. All had 3 million rows, 19 cores for the nodes, 3 for the load, and a baseline of 60 s.
 Each build ran its own bench and client. The old builds have no flags for cores, so we started `dev` and two workers under `taskset`. The new one gave 3 of its 19 cores to two export nodes.
@@ -201,7 +201,7 @@ The old benches have only the old gate, so their ratio is the worst 5 s over the
 | 6 | `1dd3f3f` | 41.1, 29.6, 34.7 | 1.74, 1.08, 1.06 | 2.13, 1.11, 1.47 | 2.2, 1.2, 1.9 | | All failed, the second on writes |
 | 6 | `c09affb` | 13.3, 13.0, 14.1 | 0.97, 0.85, 0.89 | 1.05, 1.03, 1.39 | 1.1, 1.3, 1.8 | 0.1, 0.2, 0.9% | Passed, passed, failed |
 
-**The new build is no quicker than the baseline on one machine,** where the partners' CPU binds both, and it is 2.6 times as quick as the first release.
+**The new build is no quicker than the baseline on one machine,** where the partners' CPU binds both, and it is 2.6 times as quick as release 0.1.
 Its six nights' read ratios rise in the order of the CPU that the host took: 1.09, 1.22, 1.57, 2.57, 3.26 and 3.81 over the night. The host took almost none in their baselines, so it is our own busy cores that bring it on.
 The same command with ten cores for the partners had passed twice on another guest, at `bef268e`. We did not alternate that build with these, so a regression is not ruled out, but the nights with six cores speak against one.
 

@@ -36,22 +36,22 @@ Each cell has bytes and nanoseconds for a value, on 32 MiB of the ledger in page
 
 The three short string columns get dictionaries. We had expected to choose Snappy, but Huffman codes alone are about as quick and far shorter, and a zstd frame may hold just those.
 So the first page of each chunk is compressed both ways, and the rest get zstd's search only if it saved over a fifth (`725e089`).
-Deltas would save about 100 ns and 3 bytes a row. We left them out, because the first release wrote only plain values, and some older readers lack deltas.
+Deltas would save about 100 ns and 3 bytes a row. We left them out, because release 0.1 wrote only plain values, and some older readers lack deltas.
 
 | Step | Seconds | CPU seconds | File |
 |---|--:|--:|--:|
-| The first release, one run | 11.6 | 14.7 | 117.0 MB |
+| Release 0.1, one run | 11.6 | 14.7 | 117.0 MB |
 | Four row groups at once, after the download; three runs | 5.7 to 6.4 | 17.4 to 19.9 | 117.1 MB |
 | As the rows arrive, with zstd throughout; three runs | 1.8 to 2.5 | 5.5 to 7.4 | 116.3 MB |
 | With Huffman codes where the search does not pay, and a quicker dictionary; three runs | 1.1 to 1.6 | 3.3 to 4.7 | **127.0 MB** |
 | The same code, alternating with the second row on a busier machine | 1.7 to 1.8 | 5.0 to 5.1 | |
 
-The last step buys about a third of the time with 9% more bytes. Debian's index of packages grew by 2% against the first release, and a table of every type with many nulls by 4%. Nothing was tuned to those two.
+The last step buys about a third of the time with 9% more bytes. Debian's index of packages grew by 2% against release 0.1, and a table of every type with many nulls by 4%. Nothing was tuned to those two.
 Three workers in place of four made no difference. About a fifth of the CPU is the first touch of 600 MB of memory, which a longer pull pays only once.
 
 ## Checks
 
-pyarrow and DuckDB 1.5.1 read the same values and schema from the new files as from the first release's, for all three tables, and for a file whose pull was killed eleven times.
-pyarrow also agreed with every row group's bounds and counts of nulls, and with the pages' CRCs. The first release's `verify` accepts the new files.
+pyarrow and DuckDB 1.5.1 read the same values and schema from the new files as from release 0.1's, for all three tables, and for a file whose pull was killed eleven times.
+pyarrow also agreed with every row group's bounds and counts of nulls, and with the pages' CRCs. Release 0.1's `verify` accepts the new files.
 
-Two things were given up. The file has no index of pages, so readers pass over whole row groups only. And an unfinished Parquet download of the first release starts again, because its part holds text.
+Two things were given up. The file has no index of pages, so readers pass over whole row groups only. And an unfinished Parquet download of release 0.1 starts again, because its part holds text.

@@ -63,6 +63,6 @@ an old log would count differently, and a node could take a stale catalog for th
 
 ## Left
 
-A client that confirms once a second, as the first release's `pull` does, still costs the meta group's members 4 to 9% of a core for 40 exports.
+A client that confirms once a second, as release 0.1's `pull` does, still costs the meta group's members 4 to 9% of a core for 40 exports.
 The leader could gather confirmations into fewer rounds, but that would slow a client that waits for each.
 The meta group's own cost for 20,000 sections a pin is not in this benchmark, which has 940.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first release had only been tried behind a small Go proxy. Real ones broke it in three ways.
+Release 0.1 had only been tried behind a small Go proxy. Real ones broke it in three ways.
 
 - HAProxy 2.6 in plain `mode http` failed 844 of 1,600 commits of the Go client (16 writers, each alternating a commit and a read, on three nodes).
   We had assumed that a proxy drops the options in a `Connection` header. HAProxy passes `tidemark-reads` on, and then reuses that connection for commits.

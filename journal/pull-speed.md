@@ -1,18 +1,18 @@
 # What limits `pull`
 
-The first three parts are from before the third release. [The later work](#the-later-work) follows them.
+The first three parts are from before release 0.3. [The later work](#the-later-work) follows them.
 
 The aim was 1 GB/s of text on four cores, in any format. **It is missed.** The figures are for 513 MB of NDJSON, or the same rows as 312 MB of CSV, from a warm export node on a fifth core into a file on ext4.
 Other jobs kept the 32-core guest at a load of 25 to 45. Builds were run alternately, five times each for plain text and three for the rest.
 
-| Seconds | The first release | Before this work | Now | Text a second, now |
+| Seconds | Release 0.1 | Before this work | Now | Text a second, now |
 |---|--:|--:|--:|--:|
 | NDJSON | 0.52 to 0.64 | 0.63 to 0.74 | 0.70 to 0.75 | 0.7 GB |
 | CSV | 0.37 to 0.51 | 0.51 to 0.58 | 0.52 to 0.56 | 0.6 GB |
 | NDJSON in zstd | | 3.3 | 2.4 to 2.5 | 0.2 GB |
 | [Parquet](parquet.md) | | 5.7 to 6.4 | 1.7 to 1.8 | 0.3 GB |
 
-The code for plain text did not change, so its two columns show the noise. The first release is quicker over loopback, since it computes neither the digests nor SHA-256. It takes twice the bytes from the link.
+The code for plain text did not change, so its two columns show the noise. Release 0.1 is quicker over loopback, since it computes neither the digests nor SHA-256. It takes twice the bytes from the link.
 
 ## The roofline
 
@@ -44,7 +44,7 @@ looking for quotes, add up to about a twentieth. What is left would take vector 
 
 Seconds for the same NDJSON into `/dev/null`, with the nodes on four cores and curl on a fifth, in three alternating rounds. All gave the same bytes.
 
-| | The first release, 3 nodes | Now, 3 nodes | Now, with an export node |
+| | Release 0.1, 3 nodes | Now, 3 nodes | Now, with an export node |
 |---|--:|--:|--:|
 | Plain, the first time | 3.5 to 4.5 | 3.5 to 3.9 | 2.6 to 3.7 |
 | Plain, from the cache | 0.86 to 1.13 | 0.87 to 0.97 | 0.71 to 1.07 |

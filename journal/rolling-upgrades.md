@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every upgrade needed a full stop. In a model-run trial that rolled six nodes from the second release to the third, 89% of writes failed once three were upgraded. A change of the secret needed a full stop too.
+Every upgrade needed a full stop. In a model-run trial that rolled six nodes from release 0.2 to 0.3, 89% of writes failed once three were upgraded. A change of the secret needed a full stop too.
 
 Letting two releases connect is easy. The danger is in going back. The generated decoders drop the fields that they do not know, so an old release that opens a new state, or is sent a new snapshot, saves it again without them.
 [A replica stops at an unknown command](unknown-commands.md), but nothing checks states. So nothing new may reach a folder until that folder refuses the old release.

@@ -68,7 +68,7 @@ The busiest of the 64 machines was 84% busy at every rate. Nothing that we built
 ## Nights on 64 machines
 
 The machines and the method are those of [the 16-machine nights](../docs/performance.md#the-nightly-pull-on-16-machines), with 34 more for the live load and the partners.
-These runs are of builds that led up to the first release, with no export nodes and with its older latency gates. One run each. Every copy equalled the replay, every transaction committed, and no write was lost.
+These runs are of builds that led up to release 0.1, with no export nodes and with its older latency gates. One run each. Every copy equalled the replay, every transaction committed, and no write was lost.
 
     tidemark bench --rows 200000000 --writes 150000 --reads 128000 --skew 0 --warmup 25s --baseline 30s \
         --worker I/34 --load-workers 18 --coordinator HOST:7300
@@ -106,14 +106,14 @@ Both clusters ran at the same time, with uniform keys, 250,000 rows for each nod
 Beyond their capacity, 64 nodes commit **54 to 60%** of sixteen times what 4 nodes do. The target is 80%. No write was lost in any run.
 Among 4 nodes a quarter of a transaction's calls stay on their node, and the rest share packets. Among 64 nearly each call is a packet, and packets are what these machines lack.
 
-Exports have not been measured at these sizes with export nodes. Without them, and with rows and live load in proportion, builds before the first release delivered 0.59, 2.18 and 6.34 GB/s from 4, 16 and 64 nodes. That is **67%** of linear.
+Exports have not been measured at these sizes with export nodes. Without them, and with rows and live load in proportion, builds before release 0.1 delivered 0.59, 2.18 and 6.34 GB/s from 4, 16 and 64 nodes. That is **67%** of linear.
 
 **160 partners** on 16 machines, with such a build, all had verified copies within 750 s, for 8.7 s of server CPU each. Reads were at 1.42 over the night, and **2.5** in the worst 5 s; writes at 1.4 and **15**.
 
 ## Runs with many nodes and ranges
 
 This is what their number costs, apart from data. All nodes ran on 16 CPUs of one AMD EPYC KVM guest that other jobs shared, with their folders in memory, so **no figure includes
-a disk or a network**. Each range held one row. Each column is one run; all are of builds that led up to the first release, and the one with 256 nodes ran on a much busier host. CPU is a share of one core.
+a disk or a network**. Each range held one row. Each column is one run; all are of builds that led up to release 0.1, and the one with 256 nodes ran on a much busier host. CPU is a share of one core.
 
 | | Target | 64 nodes, 20,000 ranges | 256 nodes, 20,000 ranges | 64 nodes, 80,000 ranges |
 |---|--:|--:|--:|--:|

@@ -93,5 +93,5 @@ The host took CPU from the guest in the nights with 119 and 81 ms, but not in th
 Much of the fall in the cold figures is this machine. On the Xeon, in one pair, these changes took the ledger from 7.9 to 7.1, `orders` from 15.3 to 14.3 and `features` from 12.8 to 10.9, and left `tickets` at 10.7 and `articles` at 14.5.
 Nothing was done for warm pieces. Encrypting, reading the file and writing the socket take 0.12 s a GB, and the rest is requests, the scheduler and the node's other work.
 
-The production night had once taken 6.3 s against the third release's 4.8. We could not repeat that, so its cause is not known. Export nodes have since [stopped holding back their rendering](settlement-night.md) for other nodes' slow syncs, which may have been it.
+The production night had once taken 6.3 s against release 0.3's 4.8. We could not repeat that, so its cause is not known. Export nodes have since [stopped holding back their rendering](settlement-night.md) for other nodes' slow syncs, which may have been it.
 With no cores set aside, the governor's CPU limit binds, and that night took `3d4643c` 24 to 27 s and `4aa0795` 14 to 16.

@@ -1,7 +1,7 @@
-# Upgrading from the first release
+# Upgrading from release 0.1
 
 **The problem.** The golden cluster showed that a released folder opens. It ran none of the released programs, so nothing showed that their downloads resume, that their Go client works, or what a mixed cluster does.
-The first release's manual tells operators to upgrade one node at a time.
+Release 0.1's manual tells operators to upgrade one node at a time.
 
 | Option | Why, or why not |
 |---|---|

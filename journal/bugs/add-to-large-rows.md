@@ -25,7 +25,7 @@ Old entries have no allowance, and apply as they did. `load` halves a batch that
 
 **What failed.** The first version had a leader count only a command's own bytes, and had no turns for applying. It passed the original case. Then 60 clients sent five nodes transactions of 33 adds to rows of 1 MB, with a snapshot held, and a node reached 528 MiB.
 Weighing by the allowance did not help: the next run reached 661 MiB, because a node follows three leaders, and each had let one transaction through. With the turns, that part peaked at 415 MiB.
-A leader's room began at 192 MiB. With 20 clients sending 16 MB of puts to five nodes at the least limit, a node still reached 544 and 615 MiB, where the last release reached 650. At 64 MiB, three runs peaked at 415 to 447 MiB.
+A leader's room began at 192 MiB. With 20 clients sending 16 MB of puts to five nodes at the least limit, a node still reached 544 and 615 MiB, where release 0.2 reached 650. At 64 MiB, three runs peaked at 415 to 447 MiB.
 The first save within a batch was in the voters' loop, which observers do not use.
 
 A limit of 16 MiB would have refused a delete of 10,000 rows of 1.7 KB, which is an ordinary request. Dropping long rows from their locks, and reading them again at the commit, would have needed a change to previews, and bounds no time.

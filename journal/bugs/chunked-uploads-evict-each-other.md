@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the fix for [slow clients](slow-clients.md), which caused it.
 
-**How it showed.** Twelve writers streamed transactions of 1 MB in chunks, at 200 KB/s each. None committed in 30 s, where the last release committed 36.
+**How it showed.** Twelve writers streamed transactions of 1 MB in chunks, at 200 KB/s each. None committed in 30 s, where release 0.2 committed 36.
 
 **Cause.** While others wait for room, a body must bring a fortieth of its length every 1.5 s. A body of unknown length reserves the longest allowed, and so was held to the pace of 16 MiB. Each that was broken off came back, waited, and broke off the next.
 

@@ -14,6 +14,6 @@ Adding the header made `net/http` resend DELETEs by itself, since it takes any r
 
 **Test.** `client.TestEveryDuplicateOfAChangeHasOneIDAndTheClustersTime`, `api.TestOnlyDuplicatesOfOneAdminRequestShareAnID` and `TestARepeatedOrHeldDeleteSparesTheNextTable`.
 
-**What is left.** The last release's client sends no id, so it keeps this bug until it is upgraded.
+**What is left.** Release 0.2's client sends no id, so it keeps this bug until it is upgraded.
 
 **Cost.** One more round trip for an admin's command.

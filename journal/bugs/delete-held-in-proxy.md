@@ -25,5 +25,5 @@ But nginx 1.22, set up as in the released manual but without TLS, took it for th
 **What is left.** A held bare copy is still applied if its name had never been deleted, if the successor is over an hour old, if the other deletion came the same way, or if the proxy rewrites `Host` to the node's own address and adds no header.
 So is one that a second proxy delivers within ten minutes of the first. [A repeat](bare-delete-repeats.md) cannot be stopped at all.
 
-**Cost.** Behind the documented HAProxy, an admin's change from plain curl or from the last release's client gets 400, with a message that names the header.
+**Cost.** Behind the documented HAProxy, an admin's change from plain curl or from release 0.2's client gets 400, with a message that names the header.
 Elsewhere, a bare deletion that is new but fits the pattern gets 504 once, and takes 2 s longer.

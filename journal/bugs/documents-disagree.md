@@ -5,7 +5,7 @@
 | Subject | What was done |
 |---|---|
 | After an error other than an unknown outcome, a call changed nothing; but a 503 might have taken effect, unaudited | The product now keeps the stronger statement. [A change in doubt gets 504, and is audited](../at-most-once.md). |
-| Every export loads back; but `load` stops at a row like the header | [Mended](export-row-like-header.md) for every file that can be known as an export, and the manual states the rest. [A time in the year 0000](year-zero-backup.md) from the first release loads too. |
+| Every export loads back; but `load` stops at a row like the header | [Mended](export-row-like-header.md) for every file that can be known as an export, and the manual states the rest. [A time in the year 0000](year-zero-backup.md) from release 0.1 loads too. |
 | A snapshot's name cannot be used twice; but a live name got 200 with other tables | [That gets 409](snapshot-name-taken.md). |
 | The disk guard ends the instant that holds most, or that frees most | [It ends a set that frees enough](budget-ends-innocent-exports.md), and both pages say so. |
 | A node notices an old copy of its disk by itself, or only with a witness | [It notices all that can be told from a power cut](old-disk.md), and the rest is a known issue. |

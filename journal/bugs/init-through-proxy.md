@@ -17,7 +17,7 @@ Headers alone would not do. Stock nginx adds none and rewrites `Host`, but its w
 
 **What is left.** A relay that adds no header and runs as the node's user or as root, such as an SSH tunnel, passes if it leads to a loopback-only node before `init`. On other systems, so does one of any user.
 
-**Why the rest cannot be told.** The second release documents a bare `POST /v1/init` from loopback, and `tidemark init` with no secret sends just that. Take a program of the node's user that makes this call.
+**Why the rest cannot be told.** Release 0.2 documents a bare `POST /v1/init` from loopback, and `tidemark init` with no secret sends just that. Take a program of the node's user that makes this call.
 In one history it does so for its owner, and in the other because a stranger sent it those bytes. The node gets the same bytes on the same kind of socket, so it must answer both or neither.
 
 | Option | Against |

@@ -1,6 +1,6 @@
 # `load` refused ordinary files
 
-**Found by** a model-run test of the fixes to loading. The second release loaded all of these files.
+**Found by** a model-run test of the fixes to loading. Release 0.2 loaded all of these files.
 
 **Cause.** The stops at [totals](total-becomes-row.md), [second headers](joined-files-swapped-columns.md) and [titles](load-misreads.md) had been weighed against random values. Real values are multiples of a price, ranks, and words from a short list.
 

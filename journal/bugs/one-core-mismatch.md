@@ -1,6 +1,6 @@
 # Reads and exports differed from a replay on one core
 
-**Found by** [a check by hand](../fault-runs.md) of the first release, with 600 writers of hot keys on one core.
+**Found by** [a check by hand](../fault-runs.md) of release 0.1, with 600 writers of hot keys on one core.
 
 **Cause.** The likely cause was in the check: it left out transactions whose outcome the writers never learned. That had been shown only for a record from two cores.
 
@@ -13,4 +13,4 @@
 
 Over 70% of the transactions were in doubt at some time, and many of those had committed, so a replay without them cannot match. The checker caught all planted lies about rows and exports; of 22 in all, it missed one about a schedule.
 
-**Fix.** None was needed. The first release itself was not run again.
+**Fix.** None was needed. Release 0.1 itself was not run again.

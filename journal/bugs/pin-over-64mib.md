@@ -16,6 +16,6 @@
 An old entry could have been cut from the log at start, as it cannot have left its node. But a group that then had one voter may have committed it, and delivering it needs no such argument.
 
 **Test.** `control.TestAPinOfManyLongKeysIsLoggedAndListedInPages`, `meta.TestPagesOfSectionsLiveAsLongAsTheirPin`, `raftnet.TestAnOldEntryThatIsTooLargeForALiveConnectionStillArrives`
-and `meta.TestANodeServesNoExportLongPastALeaseWhoseEndIsNotLogged`. A cluster that the last release had stopped in this way served again 7 s after it was started with the fix, and exported the table.
+and `meta.TestANodeServesNoExportLongPastALeaseWhoseEndIsNotLogged`. A cluster that release 0.2 had stopped in this way served again 7 s after it was started with the fix, and exported the table.
 
 **Cost.** A new command and a new kind of record, in disk format 3. A table of more than about 2,000 ranges takes one more round of the meta group for each 2,000 when it is pinned, and as many round trips when a node first lists it.

@@ -18,7 +18,7 @@ A later test of the clients found that `--dry-run` approved a restore that would
 A test of the operator's tools found that a cluster of an earlier release cannot count, so a restore there stops and names `--merge`. That was left, since a way round would serve only old nodes.
 
 **What was weighed.** Making `tables create` fail on an existing table would break every script that makes sure of its tables at each start. Refusing any table that is not empty would stop the second try of an interrupted restore, which the manual calls safe.
-Refusing every writer would have needed no new call, but would stop a load into an empty table that the second release's manual shows.
+Refusing every writer would have needed no new call, but would stop a load into an empty table that release 0.2's manual shows.
 
 **What is left, and why.** A copy that does not name its table is not known in a pipe, to a writer, or once 64 later exports have ended. No rule on its bytes can help. The interface fixes an export's bytes, and `id,n`, `1,100`, `2,0` is both the export of one table and
 an ordinary file that updates two rows of another, which has to load and keep the other rows. Only the user knows which is meant, and says so by deleting the table.

@@ -8,7 +8,7 @@
 
 **Fix.** `load` counts the rows first, and exports the table only if it has some. A count's export sends nothing and ends at once, so the meta leader grants it regardless of `--max-exports` and of admission.
 
-**What was weighed.** Passing `--merge` in the recipe would not have helped the scripts that were copied from the second release's manual.
+**What was weighed.** Passing `--merge` in the recipe would not have helped the scripts that were copied from release 0.2's manual.
 
 **Test.** `e2e.TestARestoreNeedsNoPlaceAmongTheExports`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Both runs went on from the ceiling in the copies of the folders. [Restores](versions-restart-after-restore.md) had been mended, but not folders that are put back.
 
-**Fix.** Each new meta leader first passes over a random number of timestamps, up to 2^30. So this release's run shares no sequence with any other run from the same copies, whichever release makes that. A stale version matches a given row about once in 10^9 tries.
+**Fix.** Each new meta leader first passes over a random number of timestamps, up to 2^30. So release 0.3's run shares no sequence with any other run from the same copies, whichever release makes that. A stale version matches a given row about once in 10^9 tries.
 A jump only at the upgrade would have left out copies that are made later.
 
 **Test.** `TestAFolderThatIsPutBackRepeatsNoVersion`.

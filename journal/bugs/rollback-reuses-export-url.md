@@ -11,7 +11,7 @@ Its new export had the same id, URL and ETag, so `curl -C -` ended with 0, and w
 Exports from before the upgrade have only a stem, so their URLs and their repeats work as they did.
 
 **What was weighed.** Binding only the signature and the ETag to the instant would have left the id and the file's name the same, and a partner's script compares those.
-A digest that differs between releases would not have covered a cluster that goes back to copies made under this release.
+A digest that differs between releases would not have covered a cluster that goes back to copies made under release 0.3.
 
 **Test.** `TestAnExportsURLNamesNoOtherInstantAfterARollback` and `meta.TestARepeatFindsItsExportByTheStemAndADownloadOnlyByTheWholeID`.
 

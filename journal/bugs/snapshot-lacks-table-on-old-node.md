@@ -1,6 +1,6 @@
 # A snapshot that lacked a table passed for the one that was asked for
 
-**Found by** a model-run test of the new commands against the second release's nodes, as in the backup before an upgrade.
+**Found by** a model-run test of the new commands against release 0.2's nodes, as in the backup before an upgrade.
 
 **How it showed.** `snapshots create s --tables a,b` exited with 0 although `s` was live with only `a`.
 

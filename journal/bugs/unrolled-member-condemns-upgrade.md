@@ -4,7 +4,7 @@
 
 **How it showed.** A cluster was upgraded, and rolled back while one machine was down. It took writes under the earlier release. At the next upgrade every other node marked its data as unfit for good, on the word of that one.
 
-**Cause.** This release moves a log's seq up to the time of day, and the earlier ones count syncs. So a mark from this release is beyond any folder of an earlier format, however much was written to that since.
+**Cause.** Release 0.3 moves a log's seq up to the time of day, and the earlier ones count syncs. So a mark from release 0.3 is beyond any folder of an earlier format, however much was written to that since.
 
 **Fix.** Such a mark proves only that the two histories differ. The folder waits with its data in place, and logs what to do. A mark from the earlier release still condemns it.
 

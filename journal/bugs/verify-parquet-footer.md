@@ -12,4 +12,4 @@
 
 **Test.** `parquetfile.TestEveryWrongBitOfAFooterIsNoticed`. Only the names of the table and of the writer, and the label with the export's id, can still change unnoticed.
 
-**Cost.** A Parquet file from the first release's `pull` has no such copies, so `verify` refuses it.
+**Cost.** A Parquet file from release 0.1's `pull` has no such copies, so `verify` refuses it.

@@ -10,4 +10,4 @@
 
 **Test.** `parquetfile.TestEveryWrongBitOfAPageIsNoticed`.
 
-**Cost.** The file is read once more. Its format is unchanged, and the second release's files pass.
+**Cost.** The file is read once more. Its format is unchanged, and release 0.2's files pass.

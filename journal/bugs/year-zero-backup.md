@@ -2,9 +2,9 @@
 
 **Found by** a model that compared the manual's promises with each other.
 
-**How it showed.** The first release stored times such as `0001-01-01T00:00:00+01:00`, which is in the year 0000 in UTC. Later releases export such a row, but `load` refused it, and so the whole backup.
+**How it showed.** Release 0.1 stored times such as `0001-01-01T00:00:00+01:00`, which is in the year 0000 in UTC. Later releases export such a row, but `load` refused it, and so the whole backup.
 
-**Cause.** The second release refuses that year in every write, because PostgreSQL and Python cannot read it. A restore is a write too.
+**Cause.** Release 0.2 refuses that year in every write, because PostgreSQL and Python cannot read it. A restore is a write too.
 
 **Fix.** A `put` can carry `allow_year_zero`. `load` sends it for a line that is byte for byte what an export of the table would have, and refuses that year in any other line as before.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the clients, as a fault of [an earlier fix](killed-zstd-stream.md).
 
-**How it showed.** Python's `read_to_iter` had read all of the second release's `pull -o - --zstd`. Now it gave no bytes and no error.
+**How it showed.** Python's `read_to_iter` had read all of release 0.2's `pull -o - --zstd`. Now it gave no bytes and no error.
 
 **Cause.** The stream had been given a file's head, which starts with an empty frame, and such readers stop after one frame.
 
