@@ -42,7 +42,7 @@ Some entries keep words that the code and the manual no longer use.
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
 | [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |
 | [intermittent-tests](intermittent-tests.md) | Finding tests that fail only on a busy machine, and their causes | |
-| [fault-runs](fault-runs.md) | Long runs of the fault suite, and checks by hand | |
+| [fault-runs](fault-runs.md) | Long runs of the fault suite, and one-off checks | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
@@ -56,7 +56,7 @@ Some entries keep words that the code and the manual no longer use.
 |---|---|---|
 | [virtual-file](virtual-file.md) | Serving an export as a file that stock tools can resume | |
 | [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
-| [learners](learners.md) | Observers, which are the copies of ranges on export nodes | |
+| [learners](learners.md) | Observers, which hold the ranges' rows on export nodes | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
 | [export-tier](export-tier.md) | What sixteen export nodes waited for, batches of pieces, and shared calls to the meta leader | |
 | [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker |
@@ -86,11 +86,10 @@ Some entries keep words that the code and the manual no longer use.
 | [background-work](background-work.md) | Pacing flushes, compactions and the trimming of the log | The flush for the worker's checkpoint |
 | [compaction-order](compaction-order.md) | Why releases of history failed the night with uniform keys | |
 | [overload](overload.md) | Bounding memory under floods, and committing steadily beyond capacity | Leader leases and anchors, by [confirming-reads](confirming-reads.md) and [verdicts](verdicts.md) |
-| [upgrade](upgrade.md) | Testing the upgrade with the released programs | Later releases are [rolled out](rolling-upgrades.md) with no stop. |
-| [abandoned-requests](abandoned-requests.md) | An admin's request that a paused node runs late | |
+| [slow-or-gone](slow-or-gone.md) | Half-closed connections, and uploads that a proxy has queued | |
 | [guarding-a-node](guarding-a-node.md) | Bounding idle connections | |
 
-## Transactions and replication
+## Transactions, tables and time
 
 | Entry | Subject | Since removed or replaced |
 |---|---|---|
@@ -113,22 +112,33 @@ Some entries keep words that the code and the manual no longer use.
 | [counted-time](counted-time.md) | The cluster's time and exports' leases after an outage | |
 | [lease-timers](lease-timers.md) | Using the count of a node that ran through an outage, and a clock that leaps | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each read](confirming-reads.md) |
-| [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by callers-declare |
+| [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by [callers-declare](callers-declare.md) |
+| [abandoned-requests](abandoned-requests.md) | An admin's request that a paused node runs late | Its check of the socket was not enough: see [at-most-once](at-most-once.md). |
 | [callers-declare](callers-declare.md) | Requiring an etag, a date and the secret, in place of guesses | |
+
+## Upgrades, members and repair
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
+| [upgrade](upgrade.md) | Testing the upgrade with the released programs | Releases after 0.4 are [rolled out](rolling-upgrades.md) with no stop. |
 | [unknown-commands](unknown-commands.md) | Stopping at a command, or a field, of a later release | |
 | [rolling-upgrades](rolling-upgrades.md) | When a folder takes a new format, the gate on new fields, changing the secret, and cordons | |
-| [slow-or-gone](slow-or-gone.md) | Half-closed connections, and uploads that a proxy has queued | |
 | [identity](identity.md) | Which process is a node, and which cluster it belongs to | |
 | [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |
 | [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |
 | [replica-sets](replica-sets.md) | Placing replicas on a ring | Even sets, and the ring from 20 nodes on, by [least-moves](least-moves.md) |
-| [zones](zones.md) | Spreading replicas over zones, with few peers for each node | Its counts of copies, by least-moves |
+| [zones](zones.md) | Spreading replicas over zones, with few peers for each node | Its counts of moves, by [least-moves](least-moves.md) |
 | [least-moves](least-moves.md) | Copying the least when nodes come and go, and rebuilding a node from many | |
 | [cost-of-a-repair](cost-of-a-repair.md) | What a repaired byte costs, and installing a replica without a flush | |
 | [spilling-the-log](spilling-the-log.md) | Keeping what a node misses during a reboot | |
 | [catching-up](catching-up.md) | Catching up by snapshot | Snapshots after a reboot, by [spilling the log](spilling-the-log.md) |
 | [returning-node](returning-node.md) | Bringing a node back without slowing the others | |
 | [probes](probes.md) | Keeping one stuck follower from overloading its leaders | |
+
+## The cost of live traffic
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
 | [transport](transport.md) | A transport of our own, in place of gRPC | |
 | [cut-link](cut-link.md) | Passing calls around one cut link | |
 | [relay-grid](relay-grid.md) | Passing all calls through a third node, to save packets in large clusters | It was not kept. |
@@ -156,13 +166,18 @@ Some entries keep words that the code and the manual no longer use.
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
+
+## Old and damaged disks
+
+| Entry | Subject | Since removed or replaced |
+|---|---|---|
 | [confirmed-replicas](confirmed-replicas.md) | A quorum that no old disk can mislead, its model, and its price | |
 | [two-old-disks](two-old-disks.md) | A range waits if two of its disks are seen to have gone back | |
 | [demoting-silent-voters](demoting-silent-voters.md) | Demotion and expulsion, the operator's words, and ranges that are down | |
 | [damaged-manifest](damaged-manifest.md) | Telling a damaged manifest from a torn one | |
 | [scrubbing](scrubbing.md) | Finding bad blocks before they gather | |
 | [recovering-ranges](recovering-ranges.md) | Putting a new range in a lost one's place, and making a small cluster sound again | |
-| [restoring-the-meta-group](restoring-the-meta-group.md) | Telling which records are right when every copy of the meta group has bad blocks | |
+| [restoring-the-meta-group](restoring-the-meta-group.md) | Telling which records are right when every replica of the meta group has bad blocks | |
 | [old-disks](old-disks.md), [disk-errors](disk-errors.md) | Disks that have gone back in time, or give errors | **The check of a log at a node's start**, here and in [old-disk](bugs/old-disk.md), by [confirmation](confirmed-replicas.md). **Birthmarks, objections, hearsay and doubts**, in many bug entries, by [identity](identity.md) |
 
 ## Clients and tools
@@ -170,7 +185,7 @@ Some entries keep words that the code and the manual no longer use.
 | Entry | Subject | Since removed or replaced |
 |---|---|---|
 | [client-failover](client-failover.md) | Leaving a bad node quickly | |
-| [proxies](proxies.md) | Working behind load balancers | The option `Connection: tidemark-reads`, by streams |
+| [proxies](proxies.md) | Working behind load balancers | The option `Connection: tidemark-reads`, by [streams](live-cost.md) |
 | [pull-failures](pull-failures.md) | What a failed or doubled `pull` leaves behind | |
 | [exec](exec.md) | Telling a command that its input was cut short | |
 | [pull-speed](pull-speed.md) | What limits `pull` and curl on a fast link | |
@@ -185,6 +200,6 @@ Some entries keep words that the code and the manual no longer use.
 
 ## Bugs
 
-Each bug that was found in release 0.2, or in a fix to it, has a file in [bugs/](bugs/). That says who found it, how it showed, its cause, the fix, the test and the cost.
+[bugs/](bugs/) has a file for each bug that was found in release 0.2 or in a fix to it, and for some later ones. That says how it was found, how it showed, its cause, the fix, the test and the cost.
 The bugs that are still open, wholly or in part, are the [known issues](../README.md#known-issues).
 Fixes that speak of a transaction's anchor or of its ranges' votes were replaced by [verdicts](verdicts.md), and the reads of [frozen-clocks](bugs/frozen-clocks.md) by [confirming-reads](confirming-reads.md).

@@ -4,9 +4,9 @@
 
 C is down. A and B take writes, and lose power. B comes back on an old image of its disk, and starts beside C. They are a majority, and neither has the writes.
 
-Three releases tried to catch this when a node starts: peers remembered how far its log had come, starts left gaps, witnesses objected, and a node waited 3 s for silent peers.
+Releases 0.1 to 0.3 tried to catch this when a node starts: peers remembered how far its log had come, starts left gaps, witnesses objected, and a node waited 3 s for silent peers.
 That took about 1,900 lines, and [still lost the writes](bugs/old-disk.md) whenever the witness stayed silent for longer. That entry proves that no rule can both restart unattended without a dead node and survive an old disk.
-The earlier releases chose the first. This one chooses the second, and has no timeout in it.
+Those releases chose the first. Release 0.4 chooses the second, and has no timeout in it.
 
 ## The rule
 

@@ -55,7 +55,7 @@ A buffer that does not fit at its raw size has 64 KiB of it compressed as a samp
 The release must then reach the store without the rest of the buffer, which has the surviving instants' new history. That breaks the rule that a batch holds all of a replica's changes up to an index.
 So the batch records the release's index, and after a crash the replica is neither scanned nor copied until it has applied that far. A snapshot that does not fit erases the replica that it replaces, and waits up to 10 s.
 
-That rule first made a deadlock, which an independent review proved with a test and no fault run had shown. Replaying the release needed a leader, and a range that one member had skipped needed this replica's snapshot to elect one.
+That rule first made a deadlock, which a model-run review proved with a test and no fault run had shown. Replaying the release needed a leader, and a range that one member had skipped needed this replica's snapshot to elect one.
 The release had been applied before the crash, so it is known to be committed, and the replica now replays it by itself (`91ba469`).
 
 | On four busy cores | Before | After |

@@ -1,4 +1,4 @@
-# Long runs of the fault suite, and checks by hand
+# Long runs of the fault suite, and one-off checks
 
 [Testing](../docs/testing.md) gives the method. This page records the runs and checks that are too long, or need too many machines, to be tests.
 
@@ -49,7 +49,7 @@ The earlier run had a tmpfs, no witnesses and no table being replaced. We did no
 We made three mistakes in the additions. Replacing a table all the time kept ranges moving, so the cluster never looked whole between faults. A `DELETE` that a paused node had held up removed the table for good,
 which left transactions unsettled and the replay wrong. A crowd that hung up after a second was never refused, because a transaction may wait 2 s for its turn.
 
-## Checks by hand
+## One-off checks
 
 These were done on one busy machine, after export nodes had been added and before `56fc634`.
 

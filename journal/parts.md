@@ -41,7 +41,7 @@ The figures are from `BenchmarkPart`, which leaves out the scan: CPU seconds for
 | **Also short values compared as two words, and one buffer for all pages** | 1.7 to 2.1; 256 | 4.2 to 5.1; 226 | 3.3 to 3.7; 224 |
 | The same, with zstd's search on every page | 2.9 to 3.9; 249 | 4.6 to 5.2; 225 | 3.5 to 4.2; 222 |
 | With only Huffman codes after a chunk's first page | 1.6 to 1.8; 263 | 2.1 to 2.5; 278 | 1.9 to 2.0; 338 |
-| With Snappy (`3c5841be`) | 1.6 to 1.8; 395 | 2.2 to 2.3; 343 | 1.9 to 2.2; 297 |
+| With Snappy (`9ac97b32`) | 1.6 to 1.8; 395 | 2.2 to 2.3; 343 | 1.9 to 2.2; 297 |
 
 The third line's gain is within the noise. The last two halve the cost of prose, but a part is made once and sent to every partner, whose links are the night's limit.
 Parquet's delta encodings would save an estimated 0.4 s and a tenth of the ledger's bytes. We did not build them, because [some readers lack them](parquet.md), and we cannot choose a partner's reader.

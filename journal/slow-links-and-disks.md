@@ -34,7 +34,7 @@ anyway come too seldom and too late to see that, so a node sends its own echoes,
 |---|---|---|
 | The ramp stood at 35 MB/s on a link of 25 | It grew while 70% of it was used and the share was what held sending back. Then the share rose. | It grows only while it is the limit, and 85% used. |
 | On 16 busy machines it stayed at 6 to 15 MB/s, on course for half an hour | Five echoes in a row at 1.5 times the median are common there. Frequent false alarms all come at the same speed, and so confirm one another. | The bar is the 80th percentile and a margin, less this node's own waits for the CPU, for 50 margins (`2ba5a36`). About 50 alarms in 90 s became one in a night. |
-| Three test nights on two cores took 46 to 52 s for a copy, against 26 to 31, and one failed | Each 8 KiB waited in two queues, and so twice for a starved scheduler. We first blamed the tests' overlap, and a reviewer refused that. | With credit in hand the second queue is passed at once, and writes grow with the margin: 33 s. The narrow links were not run again. |
+| Three test nights on two cores took 46 to 52 s for a copy, against 26 to 31, and one failed | Each 8 KiB waited in two queues, and so twice for a starved scheduler. We first blamed the tests' overlap, and a model-run review rejected that. | With credit in hand the second queue is passed at once, and writes grow with the margin: 33 s. The narrow links were not run again. |
 
 It costs time at the start: 6 s to reach 72 MB/s, and about 30 s on those 16 machines, where each node climbs only while the partners wait for it.
 **Not tried:** starting from what the other nodes have found. A node with no peers still cannot see its link fill.

@@ -24,6 +24,6 @@ A node that meets anything else logs the entry, the range and the field, and exi
 
 ## Old logs
 
-Each of the three earlier releases encoded a range's command and the meta group's with every field set, at every depth. `TestEveryFieldOfEveryEarlierFormatIsKnown`, in both packages, decodes those bytes strictly. A field that is no longer used must therefore stay in its type.
+Each of the releases 0.1 to 0.3 encoded a range's command and the meta group's with every field set, at every depth. `TestEveryFieldOfEveryEarlierFormatIsKnown`, in both packages, decodes those bytes strictly. A field that is no longer used must therefore stay in its type.
 
 Stored states and Raft's snapshots are not checked in this way, and neither is the context of a change of members.

@@ -1,6 +1,6 @@
 # A short transaction on long rows took every replica past its memory limit
 
-**Found by** a model-run stress test. The manual had listed it as an exception to `--memory-limit`. A review added that a batch of 4 GiB would panic the store at every replay.
+**Found by** a model-run stress test. The manual had listed it as an exception to `--memory-limit`. A model-run review added that a batch of 4 GiB would panic the store at every replay.
 
 **How it showed.** One transaction of 60 KB, with an `add` to each of 800 rows of 1 MB, took nodes with a limit of 512 MiB far past it.
 

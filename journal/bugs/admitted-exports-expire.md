@@ -1,7 +1,7 @@
 # Admitted exports expire when the cluster's pace falls
 Still open. A fix was made, and undone.
 
-**Found by** a run by hand, when [admission](../admission.md) was built. The pace fell by 60% as other jobs loaded the machine, and two of three admitted exports expired.
+**Found by** a one-off run, when [admission](../admission.md) was built. The pace fell by 60% as other jobs loaded the machine, and two of three admitted exports expired.
 
 **Cause.** Admission is a forecast from the last 10 s, with 30% of slack. A lease is a firm bound, so nothing can lengthen it later. Downloads also share the cluster equally, so those that began together fail together.
 

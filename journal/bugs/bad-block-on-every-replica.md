@@ -4,7 +4,7 @@ Narrowed by [a scrubber](../scrubbing.md) and [`ranges recover`](../recovering-r
 
 ## Exports
 
-**Found by** the author of the fix for [a bad bit on each of two nodes](two-flipped-bits.md), as what that fix left open.
+**Found by** the model that wrote the fix for [a bad bit on each of two nodes](two-flipped-bits.md), as what that fix left open.
 
 **How it showed.** Each of three nodes had a flipped bit in one range, in different rows. No download ended, and no node was rebuilt.
 
@@ -24,7 +24,7 @@ They now do that too, because a node that could not be rebuilt, such as a lone o
 
 ## Writes
 
-**Found by** the same author, and for [a lone voter](voter-bad-block.md) by reading.
+**Found by** the same model, and for [a lone voter](voter-bad-block.md) by reading.
 
 **How it showed.** A write needed a row in a bad block, and the range never took another. In a cluster of two, one flipped bit on the voter was enough, though the learner had a sound copy.
 

@@ -1,7 +1,7 @@
 # Cleanup after instants that end out of order
 Fixed, in the end by [a new layout](#files-that-hold-one-bucket). The first part of this entry is about the layout before that.
 
-**Found by** a review of the promises against the measurements. Cleanup with 40 instants that end in random order had not been measured, and one earlier run had taken 83 s.
+**Found by** a model-run review of the promises against the measurements. Cleanup with 40 instants that end in random order had not been measured, and one earlier run had taken 83 s.
 
 **Why it is slower.** With more than eight instants, versions lie in the order of the newest instant that sees them. Instants that end in another order leave holes in files, which must be rewritten.
 

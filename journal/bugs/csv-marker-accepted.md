@@ -12,6 +12,6 @@
 With it in every line, neither reader accepted any. A stand-in header, which the finder suggested, needs the guard process to know whether anything has been written, and it cannot.
 The padding does not fit in an environment variable, so the guard's `printf` makes it. In a zstd stream it is 128 blocks of four bytes, which fit the window of any frame.
 
-**Test.** `e2e.TestAFailedStreamFailsItsReader` now has Python among its readers, and `pull.TestTheGuardWritesTheWholeMarker` covers the guard. DuckDB was tried by hand only.
+**Test.** `e2e.TestAFailedStreamFailsItsReader` now has Python among its readers, and `pull.TestTheGuardWritesTheWholeMarker` covers the guard. DuckDB was tried only in a one-off run.
 
 **Cost.** A failed CSV stream is 128 KiB longer.

@@ -43,7 +43,7 @@ the tables that were deleted early may be missed. The node then finds its store 
 
 ## Two errors that were judged wrongly
 
-A review of the code found both.
+A model-run review of the code found both.
 
 **A quota ended the node.** The store took `EDQUOT` for a full disk, but the log knew only `ENOSPC`. Both ask `host.DiskIsFull`, and the log's test above runs with each. A user's quota does not show in the free space,
 so the disk guard's early levels cannot see it. The node reports no room for as long as a flush waits. No real quota was tried.

@@ -18,6 +18,6 @@ The second part alone would have mended everything with no change of format. But
 Letting the client fetch a long piece in parts would have helped neither released clients nor the nodes' own limits.
 
 **Tests.** `ranges.TestALoadWhileAPinIsArmedMakesPiecesOfTheUsualSize`, which also checks what an older log leads to; `ranges.TestInstantsReadTheSameWhateverIsWrittenAroundThem`;
-and `export.TestAPieceThatAnOlderPinLeftTooLongIsDivided`. By hand, 4dc95b4 made a piece of 275 MiB on three nodes. After an upgrade, two nodes listed the same 69 pieces within 0.3 s, and both releases' `pull` got the same bytes as before.
+and `export.TestAPieceThatAnOlderPinLeftTooLongIsDivided`. In a one-off run, 4dc95b4 made a piece of 275 MiB on three nodes. After an upgrade, two nodes listed the same 69 pieces within 0.3 s, and both releases' `pull` got the same bytes as before.
 
 **Cost.** A field in the command and in the pin, and three in the messages between nodes. While a pin is armed, a load measures its rows twice.

@@ -1,6 +1,6 @@
 # A cluster that grew from one node needed its second
 
-**Found by** the author of the fix for [an interrupted rebuild](rebuild-interrupted.md), as what that fix left open.
+**Found by** the model that wrote the fix for [an interrupted rebuild](rebuild-interrupted.md), as what that fix left open.
 
 **How it showed.** A range of one voter got a second, and that node died. The first had never failed, but the range took no more writes. If the second disk was lost, that was for good.
 

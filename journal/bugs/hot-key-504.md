@@ -2,7 +2,7 @@
 
 **Closed** since by [verdicts](../verdicts.md), with which no holder depends on another range. `txn.TestAnAddWaitsForNeitherTheCoordinatorNorTheOtherRangesOfAHolder` has replaced the tests that this entry names.
 
-**Found by** a model-run test that followed up earlier testers' leads.
+**Found by** a model-run test that followed up leads from earlier tests.
 
 **How it showed.** Two nodes of five crashed during transfers between a table that lost its majority and a hot row of one that did not. Each later add to that row alone got 504 after 10 s, where the manual promises 429 after 3 s.
 All had committed, and appeared when a node returned. With 3,000 writers they filled the leader's window, and writes to other rows got 429.

@@ -13,7 +13,7 @@ In one record, the first attempt at a transaction timed out during a partition, 
 Those were the only rows with wrong reads, and each was off by just that much. The alarm needs a commit whose answer is lost, so a signal between faults seldom raises it.
 
 **Why we do not blame the store.** A separate program looked for unsettled transactions that explain every value read in the 13 records with wrong reads. It explained every row of 11 records, and never needed two timestamps for one transaction.
-In the other two it explained all but the hottest account, which needed more transactions than it tried. By hand, each step in that account's difference was a sum of unsettled adds. With so many to choose from, that is weak evidence.
+In the other two it explained all but the hottest account, which needed more transactions than it tried. On a closer look, each step in that account's difference was a sum of unsettled adds. With so many to choose from, that is weak evidence.
 So we also sent SIGTERM to all seven nodes at once, 18 times under the suite's load, often with one node paused or killed. We started them again each time, so that every transaction was settled. The old check found no breach in 229,000 operations.
 We cannot examine the first record, so it is only likely that it had the same cause.
 
@@ -29,6 +29,6 @@ Of 16 runs that were then interrupted, each in another kind of fault, 15 held. T
 A transaction that stays unsettled still fails the run. But an answer that differs from the replay is now counted as *not judged* if it came after such a transaction was sent to its row, or for an export, to its table.
 A read of a version that is too old is still reported. A record in which every transaction was settled is judged as before.
 
-**Test.** `history.TestATransactionThatWasNeverSettledIsNoWrongAnswer`, `history.TestALieIsCaughtBesideATransactionThatWasNeverSettled` and `TestARunThatIsInterruptedStillSettlesAndChecksEverything`. The release of the export was checked only by hand.
+**Test.** `history.TestATransactionThatWasNeverSettledIsNoWrongAnswer`, `history.TestALieIsCaughtBesideATransactionThatWasNeverSettled` and `TestARunThatIsInterruptedStillSettlesAndChecksEverything`. The release of the export was checked only in a one-off run.
 
 **Cost.** None for the product. A run that has failed for an unsettled transaction may not name a wrong answer from that transaction's rows.

@@ -1,6 +1,6 @@
 # A new schedule refused a pull that came a second early
 
-**Found by** a model-run tester, as a lead.
+**Found by** a model-run test, as a lead.
 
 **How it showed.** Only in a unit test. A nightly schedule was made less than a minute before its first time. An export that was asked for a second before that time did not wait for it, and so would get 404.
 

@@ -1,6 +1,6 @@
 # Reads and exports differed from a replay on one core
 
-**Found by** [a check by hand](../fault-runs.md) of release 0.1, with 600 writers of hot keys on one core.
+**Found by** [a one-off check](../fault-runs.md) of release 0.1, with 600 writers of hot keys on one core.
 
 **Cause.** The likely cause was in the check: it left out transactions whose outcome the writers never learned. That had been shown only for a record from two cores.
 

@@ -19,6 +19,6 @@ Those are a run of equal differences, which takes a few bytes, and every decoder
 **Tests.** `columns.TestRandomSparseTablesGiveTheirText` decodes 400 seeded tables with scattered nulls, runs of nulls and nulls at either end. It also checks, for every
 size of batch, that no bare pattern meets an empty one. `TestAPatternMayHaveBatchesOfOnlyNulls` decodes the block that a released node writes.
 The tests of damaged blocks require that the decoder's own checks find the damage, so that the recovery hides no new panic.
-By hand, the `pull` of 4dc95b4 and the new one each took 60 random tables from a new export node, at two instants and in both formats, half of them with `--base`. All 480 copies matched a plain GET.
+In a one-off run, the `pull` of 4dc95b4 and the new one each took 60 random tables from a new export node, at two instants and in both formats, half of them with `--base`. All 480 copies matched a plain GET.
 
 **Cost.** About ten bytes for each such column of a piece. A client holds that column's text for the whole piece, where it held one batch. The format is unchanged.

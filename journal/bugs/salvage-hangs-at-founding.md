@@ -1,6 +1,6 @@
 # The restoring of lost states was held at the bad block
 
-**Found by** a model-run test of the store under damage, and by the author's own random runs, within minutes of [the fix](pair-state-block.md) that caused it.
+**Found by** a model-run test of the store under damage, and by our own random runs, within minutes of [the fix](pair-state-block.md) that caused it.
 
 **How it showed.** One bit was flipped in an old file of saved states on the first node of two. The node logged `some work waits until this node is rebuilt`, and never started.
 

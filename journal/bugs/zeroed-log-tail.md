@@ -1,6 +1,6 @@
 # A lone node took synced records that became zeros for a torn tail
 
-**Found by** the author of the fix for [a missing log](missing-log-served.md), as what that fix left open.
+**Found by** the model that wrote the fix for [a missing log](missing-log-served.md), as what that fix left open.
 
 **How it showed.** A cluster of one node acknowledged a write and was killed, and the end of its log was overwritten with zeros. It started without the write.
 
