@@ -101,12 +101,13 @@ func (t *Transport) dialBack(body []byte, _ func([]byte, error)) {
 	if len(body) < size {
 		return
 	}
+	id, addr := ticket(body), string(body[size:]) // the body is only lent
 	t.workers.Go(func() {
-		raw, err := t.dial(t.ctx, string(body[size:]), connBack, quick.connect)
+		raw, err := t.dial(t.ctx, addr, connBack, quick.connect)
 		if err != nil {
 			return // the peer stops waiting by itself
 		}
-		if _, err := raw.Write(body[:size]); err != nil {
+		if _, err := raw.Write(id[:]); err != nil {
 			raw.Close()
 			return
 		}

@@ -32,3 +32,27 @@ func TestANodeThatCannotDialAPeerHasItDialBack(t *testing.T) {
 	walled.mustEcho(t, peer.addr, "and the connection is shared")
 	must.Equal(t, "the answer", must.Get(get()), "a snapshot")
 }
+
+func TestDialingBackKeepsNothingOfTheLentRequest(t *testing.T) {
+	t.Parallel()
+	peer, reused := start(t), make(chan struct{})
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	var dialled string
+	peer.dialer = func(_ context.Context, _, addr string) (net.Conn, error) {
+		<-reused
+		dialled = addr
+		return theirs, nil
+	}
+	id := ticket{1, 2, 3}
+	request := append(id[:], "asker:7400"...)
+	peer.dialBack(request, nil)
+	clear(request) // as the link's next message does
+	close(reused)
+
+	want := append(preamble(connBack), id[:]...)
+	got := make([]byte, len(want))
+	must.Get(io.ReadFull(ours, got))
+	must.Equal(t, "what is sent", string(got), string(want))
+	must.Equal(t, "the address", dialled, "asker:7400")
+}
