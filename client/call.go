@@ -71,6 +71,8 @@ type call struct {
 	ofDownload     bool          // it is quick, and may take one of the many connections that a download has left idle
 	rescue         bool          // a node that cannot serve may still answer it
 	sent           string        // the date of the present attempt, if it has one
+	began          base.Time     // by the cluster's clock; zero if its next attempt is to set it
+	stalled        bool          // it is a commit that a stall of its node has held up
 	authorization  []string      // nil: the client's key
 	table          *routes       // set for calls that are routed by key
 	key            []byte
@@ -87,7 +89,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		return nil, ended(ctx)
 	}
 	retry := c.newRetrier()
-	retry.budgeted = call.frame.Kind != 0
+	retry.budgeted, call.began = call.frame.Kind != 0, c.clock.now()
 	uncertain, redated := false, false
 	var pending error // the last answer that said so
 	callersKey := call.idempotencyKey
@@ -110,6 +112,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		}
 		if f == nil {
 			return body, nil
+		}
+		if f.code == Conflict { // its date may be older than its table
+			call.began = 0
 		}
 		if (f.code == Conflict && call.admin || f.code == base.PreconditionRequired) && !redated { // its date was wrong or missing, and the answer has the time
 			redated = true

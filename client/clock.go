@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync/atomic"
@@ -12,6 +13,9 @@ import (
 
 // freshReading is how long a reading is good enough to date an admin's change, which is compared with the times of other changes.
 const freshReading = 10 * time.Second
+
+// oldestDate leaves an attempt the minute that its body may take, within [base.RequestLifetime].
+const oldestDate = 20 * time.Second
 
 // clusterClock follows the cluster's time, by which each attempt at a change is dated. A duplicate that is held up
 // on its way is then refused. If the clock drifts, a node says so with its next answer or refusal.
@@ -32,12 +36,24 @@ func (c *clusterClock) note(resp *http.Response) {
 }
 
 // date returns what to send as [base.SentHeader], or "" if the call needs no date or no node has given the time.
+// A commit that a stall has held up is dated when it began, so that its node serves no later ones first. That is as safe as any late duplicate.
 func (c *clusterClock) date(call *call) string {
-	last := c.last.Load()
-	if last == nil || !call.admin && call.repeatFor == 0 {
+	if c.last.Load() == nil || !call.admin && call.repeatFor == 0 {
 		return ""
 	}
-	return last.time.Add(boottime.Now() - last.at).Header()
+	now := c.now()
+	if call.began = cmp.Or(call.began, now); !call.stalled {
+		return now.Header()
+	}
+	return max(call.began, now.Add(-oldestDate)).Header()
+}
+
+// now returns zero if no node has given the time.
+func (c *clusterClock) now() base.Time {
+	if last := c.last.Load(); last != nil {
+		return last.time.Add(boottime.Now() - last.at)
+	}
+	return 0
 }
 
 // readClock asks a node for the time, unless one has given it lately. Any answer has it, but a proxy may answer /healthz by itself.

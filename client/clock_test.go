@@ -74,3 +74,39 @@ func TestAnAdminsChangePassesAProxyThatAnswersHealthChecksItself(t *testing.T) {
 		must.Do(cluster.Client(t, client.Config{}).DeleteTable(t.Context(), "x"))
 	})
 }
+
+func TestAStalledCommitIsDatedWhenItBeganUntilItGetsAConflict(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		var tell sync.Once
+		var mu sync.Mutex
+		var dates []base.Time
+		refusals := []*base.Error{{Code: base.Unavailable}, {Code: base.OutcomeUnknown}, {Code: base.Conflict}}
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if r.Method == http.MethodGet {
+				if r.URL.Path != "/healthz" {
+					tell.Do(func() { w.Header().Set(base.TimeHeader, base.Time(time.Hour).Header()) })
+				}
+				serve(w, r)
+				return
+			}
+			time.Sleep(2 * time.Second)
+			for came := boottime.Now(); boottime.Now()-came < 2*time.Microsecond; { // dates go by the real clock
+				continue
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			sent, _ := base.ParseTime(r.Header.Get(base.SentHeader))
+			if dates = append(dates, sent); len(dates) > len(refusals) {
+				serve(w, r)
+			} else {
+				fake.Refuse(w, refusals[len(dates)-1])
+			}
+		})
+		must.Get(cluster.Client(t, client.Config{RetryFor: time.Minute}).Commit(t.Context(), client.Delete("ledger", key(1))))
+		mu.Lock()
+		defer mu.Unlock()
+		must.Equal(t, "whether its repeats are no later", max(dates[1], dates[2]) <= dates[0], true)
+		must.Equal(t, "whether the last is later", dates[3] > dates[0], true)
+	})
+}

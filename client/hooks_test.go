@@ -33,3 +33,6 @@ func (c *Client) ShareNoReads(table string) {
 	reads := &must.Get(c.routesOf(c.background, table)).reads
 	reads.Fetches, reads.FetchesOfKey = math.MaxInt, math.MaxInt
 }
+
+// Suspect takes a node out of use until it answers a probe.
+func (c *Client) Suspect(url string) { c.nodes.suspect(c.nodes.learn(url)) }

@@ -25,6 +25,8 @@ const (
 	firstProbeGap = 50 * time.Millisecond
 	lastProbeGap  = 2 * time.Second
 	shunFor       = time.Minute
+	// A node that answers that it cannot serve may only lack a heartbeat, and until it is probed again the others pass its calls on.
+	runningProbeGap = 250 * time.Millisecond
 )
 
 // node is one place to send requests to.
@@ -252,11 +254,14 @@ func (s *nodeSet) runProbe(n *node) {
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if healthy {
+	switch {
+	case healthy:
 		n.roundTrip.Store(int64(time.Since(start)))
 		n.probeGap = firstProbeGap
 		n.noteLife()
-	} else {
+	case n.running.Load():
+		n.probeGap = min(max(2*n.probeGap, firstProbeGap), runningProbeGap)
+	default:
 		n.probeGap = min(max(2*n.probeGap, firstProbeGap), lastProbeGap)
 	}
 	n.up.Store(healthy)

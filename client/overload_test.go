@@ -131,3 +131,26 @@ func TestANodeThatHasStalledIsNotFloodedWithConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatCouldNotServeIsSoonUsedAgain(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		const leader, id = 3, 3 * fake.RowsPerRange
+		cluster := fake.New(t, 4)
+		c := cluster.Client(t, client.Config{})
+		awaitRoutes(t, c, 4)
+		end := time.Now().Add(3300 * time.Millisecond)
+		cluster.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if node == leader && time.Now().Before(end) {
+				fake.Refuse(w, base.Errorf(base.Unavailable, "no heartbeat"))
+			} else {
+				serve(w, r)
+			}
+		})
+		c.Suspect(cluster.Nodes[leader].URL)
+		for time.Since(end) < 500*time.Millisecond {
+			readFrom(t, c, id)
+			time.Sleep(10 * time.Millisecond)
+		}
+		must.Equal(t, "the node that serves", readFrom(t, c, id), leader)
+	})
+}

@@ -164,7 +164,7 @@ func (r *commitRoom) enter(ctx context.Context, streamed bool, ranges func() []r
 	}
 	select {
 	case <-taken.given:
-		if deadline, limited := ctx.Deadline(); !limited || time.Until(deadline) >= 2*time.Duration(r.usual.Load()) {
+		if deadline, limited := ctx.Deadline(); !limited || time.Until(deadline) >= r.timeNeeded(began) {
 			return taken
 		}
 	case <-ctx.Done():
@@ -191,6 +191,7 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: errTooLate}
 	}
 	began := time.Now()
+	call.stalled = n.room.stalledSince(retry.since)
 	call.doubt.send()
 	body, f := c.attempt(ctx, n, call, retry)
 	call.settled = f == nil || f.settles
@@ -203,6 +204,20 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 
 // longGap is a gap between a node's commits that says nothing of how long the next will take.
 const longGap = time.Second
+
+// stalledSince reports whether a long gap has ended since some time, or has yet to end.
+func (r *commitRoom) stalledSince(began time.Time) bool {
+	return int64(began.Sub(r.origin)) < r.resumed.Load() || int64(time.Since(r.origin))-r.latest.Load() > int64(longGap)
+}
+
+// timeNeeded returns how long a commit must have left to be worth sending. One that a stall has held up will pass the later ones at its node.
+func (r *commitRoom) timeNeeded(began time.Time) time.Duration {
+	needed := 2 * time.Duration(r.usual.Load())
+	if r.stalledSince(began) {
+		return min(needed, longGap)
+	}
+	return needed
+}
 
 // noteCommit times a commit from when it was sent, or from the end of a stall that it has waited through.
 func (r *commitRoom) noteCommit(sent time.Time) {

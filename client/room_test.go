@@ -141,6 +141,19 @@ func TestAStallSaysNothingOfHowLongCommitsTake(t *testing.T) {
 	})
 }
 
+func TestAStallsBacklogIsSentWhileItHasASecondLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room, before := newCommitRoom(), time.Now()
+		time.Sleep(5 * time.Second)
+		for range 300 {
+			time.Sleep(20 * time.Millisecond)
+			room.noteCommit(time.Now().Add(-2 * time.Second))
+		}
+		must.Equal(t, "the time that one from the stall needs", room.timeNeeded(before), time.Second)
+		must.Equal(t, "the time that a later one needs", room.timeNeeded(time.Now()).Round(time.Second), 4*time.Second)
+	})
+}
+
 func TestARepeatKeepsItsAgeInTheQueue(t *testing.T) {
 	p, tickets := &places{size: 1}, map[int64]*ticket{}
 	for _, began := range []int64{0, 5, 6, 8, 1, 3, 7, 2, 4} {

@@ -34,10 +34,10 @@ func TestManyNodesDoNotFloodARangeThatHasStalled(t *testing.T) {
 				for id := uint64(0); time.Since(m.began) < stall; id++ {
 					w := coordinators[id%nodes]
 					all.Go(func() {
-						turn, err := w.Enter(context.Background(), id, []Target{{1, 7}})
+						turn, err := w.Enter(context.Background(), id, 0, []Target{{1, 7}})
 						for err != nil {
 							time.Sleep(max(time.Second, base.AsError(err).RetryAfter))
-							turn, err = w.Enter(context.Background(), id, []Target{{1, 7}})
+							turn, err = w.Enter(context.Background(), id, 0, []Target{{1, 7}})
 						}
 						count(func() { running++ })
 						round := m.occupy(1, work)

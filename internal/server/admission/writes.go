@@ -28,7 +28,7 @@ const (
 
 // Writes admits the transactions that a node coordinates, as fast as their leaders can commit them.
 // The rest wait, the oldest first, and if too many wait the youngest are refused. A transaction keeps its age when it is sent again,
-// so a client that goes on asking is served. One that needs a crowded range counts only against that and any swamped leader,
+// and is at least as old as its date says, so a client that goes on asking is served. One that needs a crowded range counts only against that and any swamped leader,
 // so a range that is hot or stuck takes no places from the others. journal/overload.md has the measurements.
 type Writes struct {
 	origin time.Time
@@ -59,6 +59,7 @@ type lane struct {
 	users           int     // the transactions that count in it, or will once they run
 	queue           []*Turn // oldest first
 	overloadedUntil time.Duration
+	backlogUntil    time.Duration // a transaction that came MaxTurnWait late may still be waiting
 	excused         time.Duration // how long its leader has been silent while transactions waited, in all
 	silenced        bool          // some of that was since the queue was last empty
 }
@@ -73,6 +74,7 @@ type Turn struct {
 	targets        []Target
 	lanes          []*lane
 	since, arrived time.Duration // when it first came, and when this duplicate did
+	began          time.Duration // since, or its date if that is earlier
 	excused        time.Duration // of its lane, when it began to wait
 	decided        chan error    // if it had to wait
 }
@@ -169,10 +171,10 @@ func (w *Writes) Answered(node base.NodeID, of base.RangeID, round time.Duration
 }
 
 // Enter returns once a transaction may begin, and the caller must then call [Turn.Leave]. id is the same for all duplicates of the transaction.
-// targets are its ranges: at least one, and each once. It waits only in the fullest of its lanes, but counts in all.
-func (w *Writes) Enter(ctx context.Context, id uint64, targets []Target) (*Turn, error) {
+// late is how long ago its client dated it. targets are its ranges: at least one, and each once. It waits only in the fullest of its lanes, but counts in all.
+func (w *Writes) Enter(ctx context.Context, id uint64, late time.Duration, targets []Target) (*Turn, error) {
 	t := &Turn{writes: w, id: id, targets: targets, lanes: make([]*lane, 0, len(targets))}
-	waitingFor := w.arrive(t)
+	waitingFor := w.arrive(t, late)
 	if waitingFor == nil {
 		return t, nil
 	}
@@ -188,11 +190,12 @@ func (w *Writes) Enter(ctx context.Context, id uint64, targets []Target) (*Turn,
 }
 
 // arrive admits a transaction, or else returns the lane that decides its turn.
-func (w *Writes) arrive(t *Turn) *lane {
+func (w *Writes) arrive(t *Turn, late time.Duration) *lane {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
 	t.since, t.arrived = w.seniority.take(t.id, now), now
+	t.began = min(t.since, now-late)
 	w.assign(t, now)
 	l := slices.MaxFunc(t.lanes, func(a, b *lane) int { return cmp.Compare(a.fullness(), b.fullness()) })
 	if l.fullness() < 1 {
@@ -201,7 +204,10 @@ func (w *Writes) arrive(t *Turn) *lane {
 	}
 	t.decided, t.excused = make(chan error, 1), l.excused
 	l.silenced = l.silenced && len(l.queue) > 0
-	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].since > t.since }), t)
+	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].began > t.began }), t)
+	if late > MaxTurnWait {
+		l.backlogUntil = now + MaxTurnWait
+	}
 	if len(l.queue) > longQueue && !l.silenced || len(l.queue) > silentQueue || w.all > mostWaiting {
 		l.overloadedUntil = now + calmAfter
 	}
@@ -228,9 +234,13 @@ func (l *lane) admitWaiting(now time.Duration) {
 	}
 }
 
-// shed refuses the youngest of a standing queue.
+// shed refuses the youngest of a standing queue. While its clients have a backlog of their own, it keeps all that fit:
+// a refusal would shorten nobody's wait, and the leader would be idle until the refused were due back.
 func (w *Writes) shed(l *lane, now time.Duration) {
 	keep := min(l.limit, longQueue)
+	if now < l.backlogUntil {
+		keep = max(keep, min(silentQueue, len(l.queue)+mostWaiting-w.all))
+	}
 	if now >= l.overloadedUntil || len(l.queue) <= keep {
 		return
 	}

@@ -73,7 +73,7 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 	id, first := m.serial.Add(1), time.Now()
 	for time.Since(first) < patience {
 		sent := time.Now()
-		turn, err := m.Enter(context.Background(), id, spread(id, nodes...))
+		turn, err := m.Enter(context.Background(), id, 0, spread(id, nodes...))
 		if refusal, refused := errors.AsType[*base.Error](err); refused {
 			m.mu.Lock()
 			if m.refused[nodes[0]]++; m.steady() {
@@ -201,7 +201,7 @@ func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 		w, nodes := NewWrites(), spread(0, 1)
 		var waited []time.Duration
 		for _, hasOutcome := range []bool{false, false, true, false} {
-			turn := must.Get(w.Enter(t.Context(), 7, nodes))
+			turn := must.Get(w.Enter(t.Context(), 7, 0, nodes))
 			waited = append(waited, turn.Waited)
 			turn.Leave(hasOutcome)
 			time.Sleep(time.Second)
@@ -209,13 +209,13 @@ func TestATransactionKeepsItsAgeUntilItHasAnOutcome(t *testing.T) {
 		must.Equal(t, "how long each duplicate had waited", waited, []time.Duration{0, time.Second, 2 * time.Second, 0})
 
 		for id := range uint64(usualWindow) {
-			defer must.Get(w.Enter(t.Context(), 100+id, spread(id, 1))).Leave(true)
+			defer must.Get(w.Enter(t.Context(), 100+id, 0, spread(id, 1))).Leave(true)
 		}
 		impatient, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		_, err := w.Enter(impatient, 8, nodes)
+		_, err := w.Enter(impatient, 8, 0, nodes)
 		must.Equal(t, "one that hung up in the queue", base.CodeOf(err), base.Busy)
-		must.Equal(t, "its next duplicate", must.Get(w.Enter(t.Context(), 8, spread(0, 2))).Waited, time.Millisecond)
+		must.Equal(t, "its next duplicate", must.Get(w.Enter(t.Context(), 8, 0, spread(0, 2))).Waited, time.Millisecond)
 		time.Sleep(time.Second)
 	})
 }
@@ -238,7 +238,7 @@ func TestARangeThatIsStuckTakesNoPlacesFromOthers(t *testing.T) {
 		for ; time.Since(m.began) < length; time.Sleep(time.Second / capacity) {
 			all.Go(func() {
 				id := m.serial.Add(1)
-				if turn, err := m.Enter(context.Background(), id, append(spread(id, 2), Target{1, 7})); err == nil {
+				if turn, err := m.Enter(context.Background(), id, 0, append(spread(id, 2), Target{1, 7})); err == nil {
 					time.Sleep(5 * time.Second)
 					turn.Leave(false)
 				}
@@ -258,7 +258,7 @@ func TestACrowdedRangeDoesNotHideThatAnotherLeaderIsSwamped(t *testing.T) {
 	crowd := func(m *model) {
 		for time.Since(m.began) < length {
 			id := m.serial.Add(1)
-			turn, err := m.Enter(context.Background(), id, append(spread(id, 2), Target{1, 7}))
+			turn, err := m.Enter(context.Background(), id, 0, append(spread(id, 2), Target{1, 7}))
 			if err != nil {
 				time.Sleep(time.Second)
 				continue
@@ -279,4 +279,52 @@ func TestACrowdedRangeDoesNotHideThatAnotherLeaderIsSwamped(t *testing.T) {
 	if rate, slowest := float64(len(m.waits[2]))/(length/2).Seconds(), slices.Max(m.waits[2]); slowest > 2*longestRound || rate < 0.95*capacity/10 {
 		t.Errorf("the swamped leader's rounds took up to %v, and %.0f a second committed", slowest, rate)
 	}
+}
+
+func TestAClientsBacklogIsServedOldestFirstAndNotRefused(t *testing.T) {
+	const backlog = 3 * capacity / 2
+	var served []time.Duration
+	runModel(t, func(m *model) {
+		var all sync.WaitGroup
+		for id, nth := range rand.New(rand.NewPCG(1, 2)).Perm(backlog) {
+			late := 3*time.Second + time.Duration(nth)*time.Millisecond
+			all.Go(func() {
+				turn, err := m.Enter(context.Background(), uint64(id), late, []Target{{1, 7}})
+				if err != nil {
+					return
+				}
+				m.mu.Lock()
+				served = append(served, late)
+				m.mu.Unlock()
+				time.Sleep(m.occupy(1, time.Second/capacity))
+				turn.Leave(true)
+			})
+			synctest.Wait()
+		}
+		all.Wait()
+	})
+	must.Equal(t, "served", len(served), backlog)
+	queued := served[min(minWindow+usualWindow, len(served)):]
+	slices.Reverse(queued)
+	must.Equal(t, "whether the oldest went first", slices.IsSorted(queued), true)
+}
+
+func TestABacklogFillsNoMoreThanANodesRoom(t *testing.T) {
+	runModel(t, func(m *model) {
+		var all sync.WaitGroup
+		var refused atomic.Int64
+		for id := range uint64(2 * mostWaiting) {
+			all.Go(func() {
+				if turn, err := m.Enter(context.Background(), id, time.Minute, spread(id, base.NodeID(1+id%3))); err != nil {
+					refused.Add(1)
+				} else {
+					time.Sleep(time.Millisecond)
+					turn.Leave(true)
+				}
+			})
+			synctest.Wait()
+		}
+		all.Wait()
+		must.Equal(t, "refused", refused.Load(), mostWaiting)
+	})
 }

@@ -42,8 +42,8 @@ func (s *Service) Commit(client context.Context, req txn.Request) (base.Timestam
 	if err := s.checkRoom(req); err != nil {
 		return 0, err
 	}
-	arrived := time.Now()
-	turn, err := s.cfg.Writes.Enter(client, identify(req), s.targetsOf(req))
+	arrived, dated := time.Now(), req.Expires.Add(-base.RequestLifetime)
+	turn, err := s.cfg.Writes.Enter(client, identify(req), s.cfg.Clock.Now().Sub(dated), s.targetsOf(req))
 	if err != nil {
 		if client.Err() == nil {
 			s.cfg.Governor.Refused()
