@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// An observer's node asks each source for news every FetchEvery, or every IdleFetchEvery if it had none the last time.
-	FetchEvery     = 100 * time.Millisecond
+	// FetchEvery is how often an observer's node asks each source for news.
+	FetchEvery = 100 * time.Millisecond
+	// IdleFetchEvery takes its place if the source had none the last time.
 	IdleFetchEvery = 400 * time.Millisecond
 	fetchTime      = 5 * time.Second
 	// fallbackTime is how long an observer uses another voter after the leader has failed it.

@@ -23,7 +23,7 @@ type savepoint struct {
 	moment  store.Moment
 }
 
-// Savepoints, the oldest first, are kept only on a damaged node. They are added and dropped, and never changed.
+// Savepoints are kept only on a damaged node, the oldest first. They are added and dropped, and never changed.
 type Savepoints []savepoint
 
 // Add notes that a store now has a range's records as of an entry, and drops those that are of no more use.

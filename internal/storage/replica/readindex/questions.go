@@ -18,8 +18,10 @@ const (
 	MostQuestions = 8
 	// mostInline is how many reads one answer may finish on the connection's reader, which Raft's messages need too.
 	mostInline = 4
+)
 
-	// No answer depends on these times. They only say when to ask another voter.
+// No answer depends on these times. They only say when to ask another voter.
+const (
 	questionTime = 2 * time.Second        // after which a question no longer holds its place
 	slowSlack    = 500 * time.Microsecond // a node is slow if it takes this much more than twice its usual time
 	LostSlack    = 100 * time.Millisecond // and a first try fails if it takes this much more

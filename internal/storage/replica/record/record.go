@@ -52,6 +52,7 @@ func (r Record) Values(id base.RangeID) iter.Seq2[string, []byte] {
 // PartsOf returns how many values a state of some length is stored in.
 func PartsOf(stateBytes int) int { return max(1, (stateBytes+PartBytes-1)/PartBytes) }
 
+// PartKey is where one part of a range's record is saved.
 func PartKey(id base.RangeID, part int) string {
 	key := rangeKey(statemachine.StateSpace, id)
 	if part == 0 {
