@@ -274,44 +274,45 @@ func TestNoStreamGoesToANodeThatKnowsNoDates(t *testing.T) {
 }
 
 func TestFewCallsGoAroundAStreamThatIsFull(t *testing.T) {
-	t.Parallel()
-	s := startStreaming(t)
-	var plain atomic.Int32
-	held := make(chan struct{})
-	s.set(func(_ net.Conn, f stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
-		if f.Kind != stream.Ping {
-			<-held
+	fake.Simulate(t, func(t *testing.T) {
+		s := startStreaming(t)
+		var plain atomic.Int32
+		held := make(chan struct{})
+		s.set(func(_ net.Conn, f stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
+			if f.Kind != stream.Ping {
+				<-held
+			}
+			reply(run())
+		})
+		s.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if r.Method == http.MethodPost {
+				plain.Add(1)
+				<-held
+			}
+			serve(w, r)
+		})
+		var calls sync.WaitGroup
+		until(t, "the stream is full of reads that were given up", func() bool {
+			hasty, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			var around atomic.Bool
+			for range stream.MaxCalls {
+				calls.Go(func() {
+					if _, err := s.client.Get(hasty, "ledger", key(1)); err == nil {
+						around.Store(true)
+					}
+				})
+			}
+			calls.Wait()
+			return around.Load()
+		})
+		for range 200 {
+			calls.Go(func() { must.Do(s.commit(t.Context())) })
 		}
-		reply(run())
-	})
-	s.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if r.Method == http.MethodPost {
-			plain.Add(1)
-			<-held
-		}
-		serve(w, r)
-	})
-	var calls sync.WaitGroup
-	until(t, "the stream is full of reads that were given up", func() bool {
-		hasty, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		var around atomic.Bool
-		for range stream.MaxCalls {
-			calls.Go(func() {
-				if _, err := s.client.Get(hasty, "ledger", key(1)); err == nil {
-					around.Store(true)
-				}
-			})
-		}
+		until(t, "commits go around it", func() bool { return plain.Load() >= 64 })
+		time.Sleep(100 * time.Millisecond)
+		must.Equal(t, "plain requests at once", plain.Load(), 64)
+		close(held)
 		calls.Wait()
-		return around.Load()
 	})
-	for range 200 {
-		calls.Go(func() { must.Do(s.commit(t.Context())) })
-	}
-	until(t, "commits go around it", func() bool { return plain.Load() >= 64 })
-	time.Sleep(100 * time.Millisecond)
-	must.Equal(t, "plain requests at once", plain.Load(), 64)
-	close(held)
-	calls.Wait()
 }

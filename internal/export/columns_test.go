@@ -21,6 +21,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -31,36 +32,38 @@ func (l *liveTable) newColumnsPartner() *partner {
 }
 
 func TestColumnsTakeHalfTheBytesAndShareTheirWork(t *testing.T) {
-	t.Parallel()
-	l := newLiveTable(t, narrowRows(4000))
-	text, packed, first := l.newPartner(), l.newColumnsPartner(), l.pin(nil)
-	asText := l.cost(func() { text.check(first, base.NDJSON) })
-	asColumns := l.cost(func() { packed.check(first, base.NDJSON) })
-	if packed.columnar == 0 || 100*asColumns["wire_bytes"] > 55*asText["wire_bytes"] {
-		t.Errorf("%d answers came as columns, and cost %v; text cost %v", packed.columnar, asColumns, asText)
-	}
-	must.Equal(t, "bytes rendered for a second copy", l.cost(func() { packed.check(first, base.NDJSON) })["rendered_bytes"], 0)
-	l.put(l.ledger.Row(1000, 1))
-	if cost := l.cost(func() { packed.check(l.pin(nil), base.NDJSON) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 1 {
-		t.Errorf("the next instant cost %v", cost)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		l := newLiveTable(t, narrowRows(4000))
+		text, packed, first := l.newPartner(), l.newColumnsPartner(), l.pin(nil)
+		asText := l.cost(func() { text.check(first, base.NDJSON) })
+		asColumns := l.cost(func() { packed.check(first, base.NDJSON) })
+		if packed.columnar == 0 || 100*asColumns["wire_bytes"] > 55*asText["wire_bytes"] {
+			t.Errorf("%d answers came as columns, and cost %v; text cost %v", packed.columnar, asColumns, asText)
+		}
+		must.Equal(t, "bytes rendered for a second copy", l.cost(func() { packed.check(first, base.NDJSON) })["rendered_bytes"], 0)
+		l.put(l.ledger.Row(1000, 1))
+		if cost := l.cost(func() { packed.check(l.pin(nil), base.NDJSON) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 1 {
+			t.Errorf("the next instant cost %v", cost)
+		}
+	})
 }
 
 func TestOneScanServesBothFormatsOnAnExportNode(t *testing.T) {
-	t.Parallel()
-	l := newLiveTable(t, narrowRows(6000))
-	l.makeExportNode()
-	p, at := l.newColumnsPartner(), l.pin(nil)
-	p.check(at, base.NDJSON)
-	must.Equal(t, "bytes rendered for the other format", l.cost(func() { p.check(at, base.CSV) })["rendered_bytes"], 0)
+	memnet.Simulate(t, func(t *testing.T) {
+		l := newLiveTable(t, narrowRows(6000))
+		l.makeExportNode()
+		p, at := l.newColumnsPartner(), l.pin(nil)
+		p.check(at, base.NDJSON)
+		must.Equal(t, "bytes rendered for the other format", l.cost(func() { p.check(at, base.CSV) })["rendered_bytes"], 0)
 
-	// The index that was made without a scan must place and total a patch.
-	l.put(l.ledger.Row(1000, 1))
-	l.delete(5000)
-	if cost := l.cost(func() { p.check(l.pin(nil), base.CSV) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 2 {
-		t.Errorf("the next instant cost %v", cost)
-	}
-	must.Equal(t, "second tries", p.retries+l.retries()+l.counted("mismatches"), 0)
+		// The index that was made without a scan must place and total a patch.
+		l.put(l.ledger.Row(1000, 1))
+		l.delete(5000)
+		if cost := l.cost(func() { p.check(l.pin(nil), base.CSV) }); cost["rendered_bytes"] > 400 || cost["patched_pieces"] != 2 {
+			t.Errorf("the next instant cost %v", cost)
+		}
+		must.Equal(t, "second tries", p.retries+l.retries()+l.counted("mismatches"), 0)
+	})
 }
 
 func TestADamagedBlockOfOneFormatDoesNotReachTheOther(t *testing.T) {

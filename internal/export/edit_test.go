@@ -21,6 +21,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
@@ -192,22 +193,23 @@ func TestOneChangeCostsOneRowOrOneBlock(t *testing.T) {
 		for _, way := range []string{"forward", "backward", "restarted"} {
 			for grain, most := range map[string]int{"row": 400, "block": render.BlockBytes + 1000} {
 				t.Run(name+", "+way+", "+grain, func(t *testing.T) {
-					t.Parallel()
-					l := newLiveTable(t, narrowRows(1500))
-					p, first := l.newPartner(), l.pin(nil)
-					change(l)
-					second := l.pin(nil)
-					if p.declines = grain == "block"; way == "backward" {
-						first, second = second, first
-					}
-					p.check(first, base.NDJSON)
-					if l.unpin(first.ts); way == "restarted" {
-						l.restart()
-					}
-					cost := l.cost(func() { p.check(second, base.NDJSON) })
-					if cost["rendered_bytes"] > most || cost["cache_written_bytes"] > most || (cost["surveyed_bytes"] > 0) != (way == "restarted") {
-						t.Errorf("it cost %v", cost)
-					}
+					memnet.Simulate(t, func(t *testing.T) {
+						l := newLiveTable(t, narrowRows(1500))
+						p, first := l.newPartner(), l.pin(nil)
+						change(l)
+						second := l.pin(nil)
+						if p.declines = grain == "block"; way == "backward" {
+							first, second = second, first
+						}
+						p.check(first, base.NDJSON)
+						if l.unpin(first.ts); way == "restarted" {
+							l.restart()
+						}
+						cost := l.cost(func() { p.check(second, base.NDJSON) })
+						if cost["rendered_bytes"] > most || cost["cache_written_bytes"] > most || (cost["surveyed_bytes"] > 0) != (way == "restarted") {
+							t.Errorf("it cost %v", cost)
+						}
+					})
 				})
 			}
 		}
@@ -315,84 +317,88 @@ func TestDamagedStackIsRenderedAgain(t *testing.T) {
 }
 
 func TestRenderingIsKeptForAPartnerThatIsBehind(t *testing.T) {
-	t.Parallel()
-	l := newLiveTable(t, narrowRows(1000))
-	p := l.newPartner()
-	var pins [3]pinned
-	for i := range pins {
-		l.put(l.ledger.Row(500, uint32(i)))
-		pins[i] = l.pin(nil)
-	}
-	behind := p.export(pins[1], base.CSV)
-	for _, at := range []pinned{pins[0], pins[2]} {
-		p.check(at, base.CSV)
-		l.unpin(at.ts)
-	}
-	for _, n := range l.nodes {
-		n.service.PruneAfter(time.Hour)
-	}
-	if cost := l.cost(func() { p.download(behind, l.want(pins[1], base.CSV)) }); cost["rendered_bytes"] > 400 {
-		t.Errorf("it cost %v", cost)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		l := newLiveTable(t, narrowRows(1000))
+		p := l.newPartner()
+		var pins [3]pinned
+		for i := range pins {
+			l.put(l.ledger.Row(500, uint32(i)))
+			pins[i] = l.pin(nil)
+		}
+		behind := p.export(pins[1], base.CSV)
+		for _, at := range []pinned{pins[0], pins[2]} {
+			p.check(at, base.CSV)
+			l.unpin(at.ts)
+		}
+		for _, n := range l.nodes {
+			n.service.PruneAfter(time.Hour)
+		}
+		if cost := l.cost(func() { p.download(behind, l.want(pins[1], base.CSV)) }); cost["rendered_bytes"] > 400 {
+			t.Errorf("it cost %v", cost)
+		}
+	})
 }
 
 func TestInstantsAskedForTogetherShareOneRendering(t *testing.T) {
-	t.Parallel()
-	l := newLiveTable(t, narrowRows(8000))
-	p := l.newPartner()
-	var downloads []func()
-	var size int
-	for i := range uint32(10) {
-		l.put(l.ledger.Row(4000, i))
-		at := l.pin(nil)
-		e, want := p.export(at, base.CSV), l.want(at, base.CSV)
-		downloads, size = append(downloads, func() { p.download(e, want) }), len(want)
-	}
-	var running sync.WaitGroup
-	for _, download := range downloads {
-		running.Go(download)
-	}
-	running.Wait()
-	if got, most := l.counted("rendered_bytes"), size+len(downloads)*400; got > most {
-		t.Errorf("rendered %d bytes, want %d at most", got, most)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		l := newLiveTable(t, narrowRows(8000))
+		p := l.newPartner()
+		var downloads []func()
+		var size int
+		for i := range uint32(10) {
+			l.put(l.ledger.Row(4000, i))
+			at := l.pin(nil)
+			e, want := p.export(at, base.CSV), l.want(at, base.CSV)
+			downloads, size = append(downloads, func() { p.download(e, want) }), len(want)
+		}
+		var running sync.WaitGroup
+		for _, download := range downloads {
+			running.Go(download)
+		}
+		running.Wait()
+		if got, most := l.counted("rendered_bytes"), size+len(downloads)*400; got > most {
+			t.Errorf("rendered %d bytes, want %d at most", got, most)
+		}
+	})
 }
 
 func TestANodeThatIsNotAPiecesHomeBorrowsIt(t *testing.T) {
-	t.Parallel()
-	o := narrowRows(4000)
-	o.segmentBytes = 100 << 10
-	l := newLiveTable(t, o)
-	p, at := l.newPartner(), l.pin(nil)
-	e, want := p.export(at, base.NDJSON), l.want(at, base.NDJSON)
-	p.diverted = must.Get(p.client.Pieces(t.Context(), e.ID, 0))
-	p.download(e, want)
+	memnet.Simulate(t, func(t *testing.T) {
+		o := narrowRows(4000)
+		o.segmentBytes = 100 << 10
+		l := newLiveTable(t, o)
+		p, at := l.newPartner(), l.pin(nil)
+		e, want := p.export(at, base.NDJSON), l.want(at, base.NDJSON)
+		p.diverted = must.Get(p.client.Pieces(t.Context(), e.ID, 0))
+		p.download(e, want)
 
-	var borrowed int
-	for _, n := range l.nodes {
-		for _, name := range n.cacheFiles() {
-			borrowed += strings.Count(filepath.Base(name), "borrowed")
+		var borrowed int
+		for _, n := range l.nodes {
+			for _, name := range n.cacheFiles() {
+				borrowed += strings.Count(filepath.Base(name), "borrowed")
+			}
 		}
-	}
-	must.Equal(t, "the pieces that were borrowed", borrowed, len(p.diverted))
-	must.Equal(t, "the bytes that were rendered", l.counted("rendered_bytes"), len(want))
+		must.Equal(t, "the pieces that were borrowed", borrowed, len(p.diverted))
+		must.Equal(t, "the bytes that were rendered", l.counted("rendered_bytes"), len(want))
+	})
 }
 
 func TestIndexStaysOffTheNetwork(t *testing.T) {
-	t.Parallel()
-	o := narrowRows(8000)
-	o.segmentBytes = 300 << 10
-	l := newLiveTable(t, o)
-	p := l.newPartner()
-	p.check(l.pin(nil), base.NDJSON)
-	for id := int64(0); id < o.Rows; id += 500 {
-		l.put(l.ledger.Row(id, 1))
-	}
-	before := l.counted("peer_bytes")
-	p.check(l.pin(nil), base.NDJSON)
-	if sent := l.counted("peer_bytes") - before; sent == 0 || sent > 16*400 {
-		t.Errorf("16 changed rows took %d bytes between the nodes", sent)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		o := narrowRows(8000)
+		o.segmentBytes = 300 << 10
+		l := newLiveTable(t, o)
+		p := l.newPartner()
+		p.check(l.pin(nil), base.NDJSON)
+		for id := int64(0); id < o.Rows; id += 500 {
+			l.put(l.ledger.Row(id, 1))
+		}
+		before := l.counted("peer_bytes")
+		p.check(l.pin(nil), base.NDJSON)
+		if sent := l.counted("peer_bytes") - before; sent == 0 || sent > 16*400 {
+			t.Errorf("16 changed rows took %d bytes between the nodes", sent)
+		}
+	})
 }
 
 func TestStacksAreBounded(t *testing.T) {

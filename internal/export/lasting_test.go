@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -31,27 +32,27 @@ func giveUp(t *testing.T, f *export.File, scanner *exporttest.Node) {
 }
 
 func TestARenderingOutlastsTheRequestThatBeganIt(t *testing.T) {
-	t.Parallel()
 	for name, o := range map[string]exporttest.Options{
 		"on one node":        {Nodes: 1, CacheBytes: 1 << 30},
 		"for an export node": {Nodes: 1, ExportNodes: 1, CacheBytes: 1 << 30},
 		"without a cache":    {Nodes: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			o.Replicas, o.Rows, o.RowsPerPiece = 1, 2000, 3000
-			c := exporttest.Start(t, o)
-			e, scanner, home := c.Export(base.NDJSON, 1), c.Nodes[0], c.Nodes[len(c.Nodes)-1]
-			giveUp(t, open(t, home, e), scanner)
-			again := make(chan struct{})
-			go func() {
-				defer close(again)
-				wantWholeFile(t, c, home, e)
-			}()
-			eventually(t, "the next request waits for the piece", func() bool { return home.Fillers() == 2 })
-			scanner.Governor.Shut.Store(false)
-			<-again
-			must.Equal(t, "the rows that were scanned", scanned(c), o.Rows)
+			memnet.Simulate(t, func(t *testing.T) {
+				o.Replicas, o.Rows, o.RowsPerPiece = 1, 2000, 3000
+				c := exporttest.Start(t, o)
+				e, scanner, home := c.Export(base.NDJSON, 1), c.Nodes[0], c.Nodes[len(c.Nodes)-1]
+				giveUp(t, open(t, home, e), scanner)
+				again := make(chan struct{})
+				go func() {
+					defer close(again)
+					wantWholeFile(t, c, home, e)
+				}()
+				eventually(t, "the next request waits for the piece", func() bool { return home.Fillers() == 2 })
+				scanner.Governor.Shut.Store(false)
+				<-again
+				must.Equal(t, "the rows that were scanned", scanned(c), o.Rows)
+			})
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +27,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/api"
 	"github.com/quarrytide/tidemark/internal/server/listener"
@@ -100,8 +100,9 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 	for i := range l.nodes {
 		n := &liveNode{table: l, id: base.NodeID(i + 1), descriptor: descriptor, cacheDir: t.TempDir(), metrics: prometheus.NewRegistry()}
 		mux := http.NewServeMux()
-		peers, web := httptest.NewServer(mux), httptest.NewUnstartedServer(nil)
-		cfg := export.Config{Source: n, Governor: &n.governor, Peers: peers.Client(), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
+		peers, web := memnet.Of(t).NewServer(mux), memnet.Of(t).NewServer(nil)
+		peers.Start()
+		cfg := export.Config{Source: n, Governor: &n.governor, Peers: memnet.Of(t).Client(t), Mux: mux, CacheDir: n.cacheDir, CacheBytes: o.cacheBytes, Logger: quiet, Metrics: n.metrics}
 		n.service = must.Get(export.New(cfg))
 		n.service.StopSweeping()
 		n.service.OnRetry(l.noteRetry)

@@ -25,6 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -32,9 +33,10 @@ var decoder, codec = must.Get(zstd.NewReader(nil)), must.Get(piece.NewCodec())
 
 // partner is the real client, behind a link that watches what passes, and can drop.
 type partner struct {
-	table  *liveTable
-	key    meta.Key
-	client *client.Client
+	transport http.RoundTripper
+	table     *liveTable
+	key       meta.Key
+	client    *client.Client
 
 	declines bool       // the link takes the request for patches off
 	columns  bool       // unless it is set, the link takes the request for columns off, as release 0.1's client makes none
@@ -54,7 +56,7 @@ type partner struct {
 }
 
 func (l *liveTable) newPartner() *partner {
-	p := &partner{table: l, key: l.newKey(meta.Partner, "ledger"), shown: map[uint64]bool{}}
+	p := &partner{table: l, transport: memnet.Of(l.t).Client(l.t).Transport, key: l.newKey(meta.Partner, "ledger"), shown: map[uint64]bool{}}
 	onRetry := func(err error, _ time.Duration) {
 		if l.holdUps.recent() && outOfTime.MatchString(err.Error()) {
 			return
@@ -91,7 +93,7 @@ func (p *partner) download(e client.Export, want []byte) {
 
 func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 	if !strings.HasPrefix(req.URL.Path, "/download/") {
-		return http.DefaultTransport.RoundTrip(req)
+		return p.transport.RoundTrip(req)
 	}
 	if p.declines {
 		req.Header.Del(patch.AcceptHeader)
@@ -108,7 +110,7 @@ func (p *partner) RoundTrip(req *http.Request) (*http.Response, error) {
 			req.URL.Host = strings.TrimPrefix(other.URL, "http://")
 		}
 	}
-	resp, err := http.DefaultTransport.RoundTrip(req)
+	resp, err := p.transport.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -45,16 +46,17 @@ func wantParts(t *testing.T, c *exporttest.Cluster, f *export.File) (all []byte)
 }
 
 func TestPartsAreMadeFromOneScanForAllNodes(t *testing.T) {
-	t.Parallel()
-	o := inParts
-	o.RowsPerPiece, o.SegmentBytes = 20, 1 // for several pages of the list
-	c := exporttest.Start(t, o)
-	e := asParquet(t, c, c.Export(base.NDJSON, 0))
-	for _, n := range c.Nodes[2:] {
-		wantParts(t, c, open(t, n, e))
-	}
-	must.Equal(t, "parts", len(must.Get(open(t, c.Nodes[0], e).Parts(t.Context(), 0, 1000))), 300)
-	must.Equal(t, "rows scanned", scanned(c), o.Rows)
+	memnet.Simulate(t, func(t *testing.T) {
+		o := inParts
+		o.RowsPerPiece, o.SegmentBytes = 20, 1 // for several pages of the list
+		c := exporttest.Start(t, o)
+		e := asParquet(t, c, c.Export(base.NDJSON, 0))
+		for _, n := range c.Nodes[2:] {
+			wantParts(t, c, open(t, n, e))
+		}
+		must.Equal(t, "parts", len(must.Get(open(t, c.Nodes[0], e).Parts(t.Context(), 0, 1000))), 300)
+		must.Equal(t, "rows scanned", scanned(c), o.Rows)
+	})
 }
 
 func TestAPartResumesAtAnyByteWhateverTheCacheHolds(t *testing.T) {
@@ -120,34 +122,36 @@ func TestPartsAreServedWhileLaterOnesAreBeingMade(t *testing.T) {
 }
 
 func TestLostPartsAreMadeAheadOfTheirReader(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, inParts)
-	f := open(t, c.Nodes[3], asParquet(t, c, c.Export(base.NDJSON, 0)))
-	for _, n := range c.Nodes {
-		n.DropCache()
-	}
-	want := inParts.Rows
-	for _, p := range must.Get(f.Parts(t.Context(), 0, 5)) {
-		want += int(p.Totals.Rows)
-	}
-	must.Get(read(t, f, 0, 1, false))
-	eventually(t, "five parts have been made again", func() bool { return scanned(c) == want })
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, inParts)
+		f := open(t, c.Nodes[3], asParquet(t, c, c.Export(base.NDJSON, 0)))
+		for _, n := range c.Nodes {
+			n.DropCache()
+		}
+		want := inParts.Rows
+		for _, p := range must.Get(f.Parts(t.Context(), 0, 5)) {
+			want += int(p.Totals.Rows)
+		}
+		must.Get(read(t, f, 0, 1, false))
+		eventually(t, "five parts have been made again", func() bool { return scanned(c) == want })
+	})
 }
 
 func TestASlicesPartsShowNothingOfTheRestOfTheTable(t *testing.T) {
-	t.Parallel()
-	var lists []string
-	for _, o := range []exporttest.Options{{Rows: 50_000, RowsPerPiece: 700}, {Rows: 60_000, RowsPerPiece: 9000}} {
-		o.Nodes, o.Replicas, o.CacheBytes, o.SegmentBytes = 2, 1, 1<<30, 1<<10
-		c := exporttest.Start(t, o)
-		parts := must.Get(open(t, c.Nodes[0], asParquet(t, c, prepare(t, c, between("id", 1000, 50_000)))).Parts(t.Context(), 0, 1000))
-		must.Equal(t, "whether there are several parts", len(parts) > 1, true)
-		for i := range parts {
-			parts[i].Home = meta.Node{ID: parts[i].Home.ID}
+	memnet.Simulate(t, func(t *testing.T) {
+		var lists []string
+		for _, o := range []exporttest.Options{{Rows: 50_000, RowsPerPiece: 700}, {Rows: 60_000, RowsPerPiece: 9000}} {
+			o.Nodes, o.Replicas, o.CacheBytes, o.SegmentBytes = 2, 1, 1<<30, 1<<10
+			c := exporttest.Start(t, o)
+			parts := must.Get(open(t, c.Nodes[0], asParquet(t, c, prepare(t, c, between("id", 1000, 50_000)))).Parts(t.Context(), 0, 1000))
+			must.Equal(t, "whether there are several parts", len(parts) > 1, true)
+			for i := range parts {
+				parts[i].Home = meta.Node{ID: parts[i].Home.ID}
+			}
+			lists = append(lists, fmt.Sprint(parts))
 		}
-		lists = append(lists, fmt.Sprint(parts))
-	}
-	must.Equal(t, "the parts in a table with other rows and ranges", lists[1], lists[0])
+		must.Equal(t, "the parts in a table with other rows and ranges", lists[1], lists[0])
+	})
 }
 
 // A report has no effect if it comes between the end of one export and the creation of another that waits for the same. The leader may see neither of those.
@@ -161,13 +165,14 @@ func TestAnExportIsPreparedAlthoughTheFirstReportFoundNoExport(t *testing.T) {
 }
 
 func TestAListOfPartsWaitsWhileTheMetaGroupHasTooMany(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, inParts)
-	huge := asParquet(t, c, c.Export(base.NDJSON, 0))
-	c.ChangeExport(huge.ID, func(e *meta.Export) { e.TextBytes = 1 << 50 })
-	e := c.Encode(c.Export(base.CSV, 0).ID, base.Zstd)
-	time.Sleep(300 * time.Millisecond)
-	must.Equal(t, "rows scanned", scanned(c), inParts.Rows)
-	c.ChangeExport(huge.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
-	eventually(t, "the parts have been made", func() bool { return c.Prepared(e.ID) })
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, inParts)
+		huge := asParquet(t, c, c.Export(base.NDJSON, 0))
+		c.ChangeExport(huge.ID, func(e *meta.Export) { e.TextBytes = 1 << 50 })
+		e := c.Encode(c.Export(base.CSV, 0).ID, base.Zstd)
+		time.Sleep(300 * time.Millisecond)
+		must.Equal(t, "rows scanned", scanned(c), inParts.Rows)
+		c.ChangeExport(huge.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
+		eventually(t, "the parts have been made", func() bool { return c.Prepared(e.ID) })
+	})
 }

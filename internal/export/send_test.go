@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -55,37 +56,39 @@ func TestEmptyTable(t *testing.T) {
 }
 
 func TestPartnersShareOneScan(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, standard)
-	var partners sync.WaitGroup
-	for i := range 12 {
-		e := c.Export(base.NDJSON, meta.KeyID(i))
-		partners.Go(func() { wantWholeFile(t, c, c.Nodes[i%len(c.Nodes)], e) })
-	}
-	partners.Wait()
-	if got := scanned(c); got != standard.Rows {
-		t.Errorf("scanned %d rows, want %d", got, standard.Rows)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, standard)
+		var partners sync.WaitGroup
+		for i := range 12 {
+			e := c.Export(base.NDJSON, meta.KeyID(i))
+			partners.Go(func() { wantWholeFile(t, c, c.Nodes[i%len(c.Nodes)], e) })
+		}
+		partners.Wait()
+		if got := scanned(c); got != standard.Rows {
+			t.Errorf("scanned %d rows, want %d", got, standard.Rows)
+		}
+	})
 }
 
 func TestPartnersOnOneNodeShareEachTransfer(t *testing.T) {
-	t.Parallel()
-	o := standard
-	o.Replicas = o.Nodes // so that nodes ask each other only for whole pieces
-	c := exporttest.Start(t, o)
-	var partners sync.WaitGroup
-	for i := range 6 {
-		e := c.Export(base.NDJSON, meta.KeyID(i))
-		partners.Go(func() { wantWholeFile(t, c, c.Nodes[0], e) })
-	}
-	partners.Wait()
-	var asked int64
-	for _, n := range c.Nodes {
-		asked += n.Asked.Load()
-	}
-	if pieces := int64(o.Rows / o.RowsPerPiece); asked == 0 || asked > pieces {
-		t.Errorf("the homes of %d pieces were asked %d times", pieces, asked)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		o := standard
+		o.Replicas = o.Nodes // so that nodes ask each other only for whole pieces
+		c := exporttest.Start(t, o)
+		var partners sync.WaitGroup
+		for i := range 6 {
+			e := c.Export(base.NDJSON, meta.KeyID(i))
+			partners.Go(func() { wantWholeFile(t, c, c.Nodes[0], e) })
+		}
+		partners.Wait()
+		var asked int64
+		for _, n := range c.Nodes {
+			asked += n.Asked.Load()
+		}
+		if pieces := int64(o.Rows / o.RowsPerPiece); asked == 0 || asked > pieces {
+			t.Errorf("the homes of %d pieces were asked %d times", pieces, asked)
+		}
+	})
 }
 
 func TestOneBadNodeIsRoutedAround(t *testing.T) {
@@ -117,23 +120,25 @@ func TestOneBadNodeIsRoutedAround(t *testing.T) {
 
 // A piece that spans two ranges must be had even if each range has only one sound replica.
 func TestCorruptReplicasAtEveryPosition(t *testing.T) {
-	t.Parallel()
-	for bad := range 4 {
-		c := exporttest.Start(t, exporttest.Options{Nodes: 4, Replicas: 2, Rows: 400, RowsPerPiece: 10})
-		c.Nodes[bad].Corrupt.Store(true)
-		c.Nodes[0].SetMaxWait(5 * time.Second)
-		wantWholeFile(t, c, c.Nodes[0], c.Export(base.NDJSON, 1))
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		for bad := range 4 {
+			c := exporttest.Start(t, exporttest.Options{Nodes: 4, Replicas: 2, Rows: 400, RowsPerPiece: 10})
+			c.Nodes[bad].Corrupt.Store(true)
+			c.Nodes[0].SetMaxWait(5 * time.Second)
+			wantWholeFile(t, c, c.Nodes[0], c.Export(base.NDJSON, 1))
+		}
+	})
 }
 
 func TestBusyPeerIsNotTakenForDead(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, exporttest.Options{Nodes: 2, Replicas: 1, Rows: 9, RowsPerPiece: 10, CacheBytes: 1 << 20})
-	c.Nodes[0].ScanDelay.Store(int64(1500 * time.Millisecond))
-	wantWholeFile(t, c, c.Nodes[1], c.Export(base.NDJSON, 1))
-	if got := scanned(c); got != 9 {
-		t.Errorf("scanned %d rows, want 9", got)
-	}
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, exporttest.Options{Nodes: 2, Replicas: 1, Rows: 9, RowsPerPiece: 10, CacheBytes: 1 << 20})
+		c.Nodes[0].ScanDelay.Store(int64(1500 * time.Millisecond))
+		wantWholeFile(t, c, c.Nodes[1], c.Export(base.NDJSON, 1))
+		if got := scanned(c); got != 9 {
+			t.Errorf("scanned %d rows, want 9", got)
+		}
+	})
 }
 
 func TestUnreadableRangeIsNeverSkipped(t *testing.T) {
@@ -302,42 +307,43 @@ func TestStalledClientsGiveUpWhatTheyReadAhead(t *testing.T) {
 }
 
 func TestActivity(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, standard)
-	e, n := c.Export(base.NDJSON, 1), c.Nodes[0]
-	f := open(t, n, e)
-	active := func() bool { return len(n.TakeActivity()) > 0 }
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, standard)
+		e, n := c.Export(base.NDJSON, 1), c.Nodes[0]
+		f := open(t, n, e)
+		active := func() bool { return len(n.TakeActivity()) > 0 }
 
-	if _, err := read(t, f, 0, 100_000, true); err != nil {
-		t.Fatal(err)
-	}
-	if got := n.TakeActivity(); len(got) != 1 || got[0].Export != e.ID || got[0].SentBytes != 100_000 {
-		t.Errorf("after a download: %v", got)
-	}
-	if _, err := f.PositionOf(t.Context(), 1000); err != nil || active() {
-		t.Errorf("asking for a token counts, or failed: %v", err)
-	}
-	if _, err := f.Pieces(t.Context(), f.Size()); err != nil || !active() {
-		t.Errorf("asking for pieces does not count, or failed: %v", err)
-	}
+		if _, err := read(t, f, 0, 100_000, true); err != nil {
+			t.Fatal(err)
+		}
+		if got := n.TakeActivity(); len(got) != 1 || got[0].Export != e.ID || got[0].SentBytes != 100_000 {
+			t.Errorf("after a download: %v", got)
+		}
+		if _, err := f.PositionOf(t.Context(), 1000); err != nil || active() {
+			t.Errorf("asking for a token counts, or failed: %v", err)
+		}
+		if _, err := f.Pieces(t.Context(), f.Size()); err != nil || !active() {
+			t.Errorf("asking for pieces does not count, or failed: %v", err)
+		}
 
-	client, _ := stall(t, f)
-	time.Sleep(300 * time.Millisecond)
-	active()
-	if time.Sleep(500 * time.Millisecond); active() {
-		t.Error("a client that has stopped reading counts")
-	}
-	client.delivered.Add(1)
-	eventually(t, "taking one byte counts", active)
+		client, _ := stall(t, f)
+		time.Sleep(300 * time.Millisecond)
+		active()
+		if time.Sleep(500 * time.Millisecond); active() {
+			t.Error("a client that has stopped reading counts")
+		}
+		client.delivered.Add(1)
+		eventually(t, "taking one byte counts", active)
 
-	for _, n := range c.Nodes {
-		n.Lagging.Store(true)
-	}
-	waiting := c.Export(base.CSV, 1)
-	go func() { _, _ = read(t, open(t, n, waiting), 1000, 2000, false) }()
-	for range 3 {
-		eventually(t, "waiting for the server counts", active)
-	}
+		for _, n := range c.Nodes {
+			n.Lagging.Store(true)
+		}
+		waiting := c.Export(base.CSV, 1)
+		go func() { _, _ = read(t, open(t, n, waiting), 1000, 2000, false) }()
+		for range 3 {
+			eventually(t, "waiting for the server counts", active)
+		}
+	})
 }
 
 func BenchmarkSend(b *testing.B) {

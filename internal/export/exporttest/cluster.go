@@ -20,6 +20,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -110,7 +111,8 @@ func Start(t testing.TB, o Options) *Cluster {
 	for i := range muxes {
 		n := &Node{cluster: c, id: base.NodeID(i + 1), CacheDir: t.TempDir()}
 		muxes[i] = http.NewServeMux()
-		n.server = httptest.NewServer(n.pausable(muxes[i]))
+		n.server = memnet.Of(t).NewServer(n.pausable(muxes[i]))
+		n.server.Start()
 		t.Cleanup(n.Kill)
 		c.Nodes = append(c.Nodes, n)
 		catalog.Nodes = append(catalog.Nodes, meta.Node{ID: n.id, Addr: n.server.Listener.Addr().String(), URL: fmt.Sprintf("http://node%d.test", n.id)})
@@ -121,7 +123,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.view.Store(meta.NewView(catalog))
 	for i, n := range c.Nodes {
 		cfg := export.Config{
-			Source: n, Governor: &n.Governor, Peers: n.server.Client(), Mux: muxes[i],
+			Source: n, Governor: &n.Governor, Peers: memnet.Of(t).Client(t), Mux: muxes[i],
 			CacheDir: n.CacheDir, CacheBytes: o.CacheBytes, Logger: slog.New(slog.DiscardHandler),
 		}
 		n.Service = must.Get(export.New(cfg))

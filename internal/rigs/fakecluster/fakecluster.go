@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 )
 
 const (
@@ -33,7 +34,7 @@ type Cluster struct {
 	// Homes, if set before an export is made, is how many of the nodes hold its pieces.
 	Homes int
 
-	network *memoryNetwork // nil for real sockets
+	network *memnet.Network // nil for real sockets
 
 	mu      sync.Mutex
 	table   client.Table
@@ -52,7 +53,7 @@ type export struct {
 
 // New starts a cluster that lasts until the test ends.
 func New(t testing.TB, nodes int) *Cluster {
-	c := &Cluster{network: networkOf(t), commits: map[string]int{}, table: client.Table{
+	c := &Cluster{network: memnet.Of(t), commits: map[string]int{}, table: client.Table{
 		Name: "ledger", PrimaryKey: []string{"id"},
 		Columns: []client.Column{{Name: "id", Type: schema.Int64}, {Name: "memo", Type: schema.String}},
 	}}
