@@ -150,6 +150,9 @@ func (n *nemesis) schedule(ctx context.Context, deck []kind) error {
 				if err := n.inject(ctx, deck[i], target, dice); err != nil {
 					return fmt.Errorf("%s: %w", deck[i].name, err)
 				}
+				if deck[i].harm != nil {
+					sleep(ctx, n.waitLimit) // a request that began in this fault is held to the limit, so the next one must not strike it
+				}
 			}
 		}
 	}
