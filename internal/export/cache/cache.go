@@ -150,7 +150,7 @@ func (c *Cache) share(ctx context.Context, e *Entry, b *piece.Buffer) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.recent.Contains(e) {
-		c.hot.keep(e, b)
+		c.hot.keep(e, b, 0)
 	}
 	return true
 }
@@ -185,7 +185,7 @@ func (c *Cache) dropUnreadable(ctx context.Context, e *Entry, err error) {
 }
 
 // Add keeps the answer to a request, which is in b, and reports whether it could. old is what the answer edits.
-// If that is nil, the caller will not write to b. The caller has the piece's turn.
+// If that is nil, the caller will not write to b, and an answer that finds no room still stays in memory for a while. The caller has the piece's turn.
 func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b *piece.Buffer, old *Entry) bool {
 	c.mu.Lock()
 	c.evicted.arrived(req.Piece(), req.TS)
@@ -216,13 +216,17 @@ func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b 
 		}
 	}
 	c.mu.Lock()
-	added := err == nil && c.limit > 0
-	if !added {
+	added, spare := err == nil && c.limit > 0, int64(0)
+	if added {
+		unused = c.insert(e)
+	} else {
 		c.log.Debug("not caching a piece", "error", err)
 		c.evicted.note(req.Piece(), req.TS)
 		unused = c.letGo(nil, file)
-	} else if unused = c.insert(e); old == nil && req.SortedBy == "" {
-		c.hot.keep(e, b)
+		e, spare = &Entry{piece: req.Piece(), ts: req.TS, holds: res.Holds}, c.mostHeld-c.heldBytes
+	}
+	if old == nil && req.SortedBy == "" {
+		c.hot.keep(e, b, spare)
 	}
 	c.mu.Unlock()
 	c.remove(unused)

@@ -67,7 +67,7 @@ func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
 	hot, buffers, e := must.Get(newHotSet(memory.Scale{})), piece.NewPool(2), new(Entry)
 	first, second := buffers.TryGet(), buffers.TryGet()
 	first.Frames = piece.Frames("a piece")
-	if hot.keep(e, first); !hot.lend(e, second) {
+	if hot.keep(e, first, 0); !hot.lend(e, second) {
 		t.Fatal("the piece was not kept")
 	}
 	first.Release()

@@ -47,6 +47,9 @@ func (c *Cache) Obtain(ctx context.Context, fill FillFunc, req piece.Request, b 
 	e := c.exact(req)
 	if e != nil {
 		c.hits.Inc()
+	} else if holds := c.hot.lendUnwritten(req, b); holds != nil {
+		c.hits.Inc()
+		return Obtained{Holds: *holds}, nil
 	}
 	for ctx.Err() == nil {
 		switch {

@@ -39,6 +39,7 @@ func (c *Cache) infoOf(e *Entry) Info {
 // Retain drops every rendering for which keep is false. It may miss those that are added meanwhile.
 func (c *Cache) Retain(keep func(Info) bool) {
 	c.dropIf(func(e *Entry) bool { return !keep(c.infoOf(e)) })
+	c.hot.retainUnwritten(keep)
 }
 
 // SetLimit drops the least recently used renderings until the files fit in so many bytes. What is being written cannot go yet.

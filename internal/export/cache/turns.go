@@ -2,10 +2,8 @@ package cache
 
 import (
 	"context"
-	"slices"
 	"sync"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 )
@@ -23,20 +21,11 @@ type turns struct {
 type fillers struct {
 	turn  chan struct{}
 	count int
-	// unclaimed is a rendering whose caller had gone when it was finished, and for which the cache had no room. The turn guards it.
-	unclaimed *unclaimed
-}
-
-type unclaimed struct {
-	piece  piece.ID
-	ts     base.Timestamp
-	holds  piece.Contents
-	frames piece.Frames
 }
 
 // await lets one caller at a time render a piece, at whatever instant, so that each can use
 // what the last one left. They go in the order in which they came.
-func (t *turns) await(ctx context.Context, id piece.ID) (_ *fillers, done func(), err error) {
+func (t *turns) await(ctx context.Context, id piece.ID) (done func(), err error) {
 	defer pace.Waiting(ctx)()
 	t.mu.Lock()
 	if t.byPiece == nil {
@@ -58,10 +47,10 @@ func (t *turns) await(ctx context.Context, id piece.ID) (_ *fillers, done func()
 	}
 	select {
 	case f.turn <- struct{}{}:
-		return f, func() { <-f.turn; leave() }, nil
+		return func() { <-f.turn; leave() }, nil
 	case <-ctx.Done():
 		leave()
-		return nil, nil, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 }
 
@@ -71,7 +60,7 @@ func (c *Cache) FillInTurn(ctx context.Context, fill FillFunc, req piece.Request
 	if id.Columns {
 		id.Format = 0 // the formats take turns too, since one's block serves the other
 	}
-	line, done, err := c.turns.await(ctx, id)
+	done, err := c.turns.await(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -80,16 +69,11 @@ func (c *Cache) FillInTurn(ctx context.Context, fill FillFunc, req piece.Request
 		// If forty partners' answers all began at once, they would keep live requests waiting for milliseconds.
 		return nil, c.disk.pacer.Charge(ctx, pace.FromCache, answerBytes)
 	}
-	if u := line.unclaimed; u != nil && u.piece == req.Piece() && u.ts == req.TS && u.holds.Suit(req.Entitled) {
-		b.Frames = append(b.Frames[:0], u.frames...)
-		return &u.holds, nil
+	if holds := c.hot.lendUnwritten(req, b); holds != nil {
+		return holds, nil
 	}
 	b.Frames = b.Frames[:0]
-	inBuffer, err := fill(ctx, req, b)
-	if inBuffer != nil && ctx.Err() != nil && c.exact(req) == nil {
-		line.unclaimed = &unclaimed{req.Piece(), req.TS, *inBuffer, slices.Clone(b.Frames)}
-	}
-	return inBuffer, err
+	return fill(ctx, req, b)
 }
 
 // Fillers returns how many callers have a turn, or are waiting for one. Tests use it.

@@ -37,8 +37,11 @@ func (s *Supplier) Cached(req piece.Request) (_ cache.Obtained, ok bool) {
 	return s.borrowed.Find(req)
 }
 
-// Prefetch puts a piece into this node's cache, unless it is there. b is room to work in.
+// Prefetch puts a piece into this node's cache, unless it is there or the disk is full. b is room to work in.
 func (s *Supplier) Prefetch(ctx context.Context, req piece.Request, b *piece.Buffer) error {
+	if s.cache.Limit() == 0 {
+		return nil // it would push out of memory the pieces that clients are reading
+	}
 	_, err := s.cache.FillInTurn(ctx, s.detached(s.fill), req, b)
 	return err
 }
