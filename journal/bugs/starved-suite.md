@@ -50,4 +50,25 @@ The second fix at first made work [swamp a slow link after each rest](slow-link-
 ## Full export disks
 
 With `export-full-disk` on both export nodes, the longest pause of a download was 15.6 s on roomy cores and 90 s on starved ones. With both killed it was 0.8 and 5 s.
-Meanwhile a storage node scanned only 3 to 60 kB/s, on 3 of the 50 millicores that its governor allowed. We have not found the cause.
+Meanwhile a storage node used only 3 of the 50 millicores that its governor allowed, so we first looked for a stalled scan or a blocked observer. There was none.
+
+**Cause.** The export nodes share their cores with live traffic, and so have a pace too. Their stacks and counters showed that they used all of it, mostly on work that was thrown away.
+A cache with no room kept nothing, not even in memory. So each request for 100 kB cost a whole piece, a client that gave up after a second found nothing when it came back, and pieces were still rendered ahead.
+Killed export nodes do less harm, because five storage nodes with sound caches then take their place.
+
+**Fix.** A rendering that finds no room on the disk stays in the cache's set of recent renderings, which may then use the node's spare memory too. A node with no room renders nothing ahead.
+We did not hand such a node's pieces to the storage nodes. An export node on its own cores renders them again far faster than those may send them.
+
+    faults --seed 70108 --duration 0 --wait-limit 0 --wide --rate 100 --every-role --faults export-full-disk \
+        --node-flags "--split-bytes 16MiB --memory-limit 4GiB"
+
+| Longest pause of a download | Before | After |
+|---|---|---|
+| Three cores with other heavy work | 81 s, in a run during which the machine's disk was swamped too | 14 s |
+| The same with `--memory-limit 512MiB` | 87 s; killed export nodes gave 19 s | 79 s |
+| Eight cores of its own | 4.9 s | 7.1 and 2.6 s; 8.9 s with the machine's disk swamped |
+
+These are single runs on a noisy machine, and we did not measure the two changes apart. They show no gain on idle cores.
+In `export.TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull`, five short requests cost five scans of a piece before, and one now.
+
+**What is left.** At the least memory limit, the set has 7 MB, which is one or two pieces of these rows. The suite's many partners push each other's pieces out of it.
