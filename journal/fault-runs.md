@@ -49,6 +49,13 @@ The earlier run had a tmpfs, no witnesses and no table being replaced. We did no
 We made three mistakes in the additions. Replacing a table all the time kept ranges moving, so the cluster never looked whole between faults. A `DELETE` that a paused node had held up removed the table for good,
 which left transactions unsettled and the replay wrong. A crowd that hung up after a second was never refused, because a transaction may wait 2 s for its turn.
 
+### A wait that was blamed on the wrong fault
+
+Seed 5 once reported a pin of 2.09 s during `export-dead-for-good`, where the limit is 2 s. The pin began at 204.69 s, just behind another, when pins were taking 0.2 to 0.3 s each.
+At 205.12 s the suite began its next fault, which muted the meta leader. A request is held to the limit of the fault in which it began, so the export nodes were blamed for that election.
+The check is unchanged. The suite now lets the limit pass after each fault of export nodes, so a request has either ended or broken it before the next fault.
+Excusing every request that overlaps a later fault would have hidden one that the export nodes had really held up.
+
 ## One-off checks
 
 These were done on one busy machine, after export nodes had been added and before `56fc634`.
