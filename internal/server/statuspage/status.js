@@ -291,7 +291,7 @@ function activeCells(e, { sent, rates }) {
   const bar = Object.assign(document.createElement("progress"), { value: e.bytes ? done / e.bytes : 1 });
   return [late ? "late" : "", [
     cell(bar, `${bytes(done)} of ${bytes(e.bytes)}`),
-    numberCell(perSecond(rate) + (e.limited_by ? `, limited by the ${e.limited_by}` : "")),
+    element("td", "number", perSecond(rate), e.limited_by ? element("small", "", `limited by the ${e.limited_by}`) : ""),
     numberCell(secondsLeft === null ? "–" : duration(secondsLeft)),
     numberCell(duration(e.lease_left_s)),
     numberCell(bytes(e.held_bytes) + (e.storage_budget_bytes ? ` of ${bytes(e.storage_budget_bytes)}` : "")),
