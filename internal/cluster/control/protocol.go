@@ -76,7 +76,7 @@ type Response struct {
 	Leader    string `msg:",omitempty"`
 	// Begun goes with Elsewhere if the node led when the request came, and so may have carried it out.
 	Begun bool `msg:",omitempty"`
-	// Repeated is set by the client, if an earlier duplicate of a change may have been carried out, or may yet be.
+	// Repeated is set by the client, if an earlier try of a change may have been carried out, or may yet be.
 	Repeated bool `msg:"-"`
 
 	// Revoked is a version of the catalog that lacks every key and table that was deleted before the request came.
@@ -130,7 +130,7 @@ type Heartbeat struct {
 	News []meta.Range `msg:",omitempty"`
 }
 
-// Footprint is a governor.Footprint.
+// Footprint is what a node uses of its machine, in the form in which it is sent.
 type Footprint struct {
 	Machine string
 	Disk    uint64

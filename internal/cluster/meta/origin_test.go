@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// from returns a duplicate of a request that the first admin sends now.
+// from returns a request as the first admin would send it now.
 func (r *rig) from(id string, c Command) Command {
 	c.Origin = &Origin{ID: []byte(id), Key: 1, Sent: r.now}
 	return c

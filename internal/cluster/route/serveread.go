@@ -81,7 +81,7 @@ func pointRead(rep *replica.Replica, key base.Key) ranges.PointRead {
 	return rep.Machine().(*ranges.Range).PointRead(key)
 }
 
-// read takes a row from a replica that has been confirmed since the point read.
+// read takes a row from a replica that has been confirmed since the point read began.
 func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.PointRead, c readindex.Confirmation, mayBlock bool) (Reading, error) {
 	got := Reading{Leader: r.host.Node, Revoked: UnknownRevoked, Era: base.Descriptor{Generation: c.Generation}.Era()}
 	// Revocations are checked against the voters in the map. The briefing that showed these there brought all earlier ones.

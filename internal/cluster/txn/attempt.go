@@ -160,7 +160,7 @@ func (a *attempt) decide(ctx context.Context, request meta.VerdictRequest) (base
 }
 
 // abort releases the locks of an attempt that will never commit. Any locks that it misses count as orphans at
-// once, because the transaction may go on to wait for an earlier duplicate of itself that those very locks hold up.
+// once, because the transaction may go on to wait for a duplicate of itself that those very locks hold up.
 func (a *attempt) abort() {
 	a.end(a.id)
 	a.cluster.Post(a.aborts(slices.Concat(a.locked, a.unsure))...)

@@ -75,7 +75,7 @@ type Cluster interface {
 	// Catalog returns the version of the node's catalog.
 	Catalog() meta.CatalogVersion
 	// AskVerdict returns the meta group's verdict on an attempt. After an error other than [ErrNotApplied], the request may yet be heard.
-	// repeated says that it was sent more than once, so that a duplicate may be. Like a timestamp, an answer brings the time and the catalog.
+	// repeated says that it was sent more than once, so that a duplicate may still be heard. Like a timestamp, an answer brings the time and the catalog.
 	AskVerdict(ctx context.Context, request meta.VerdictRequest) (_ meta.VerdictReply, repeated bool, _ error)
 	// Finish tells the meta group, in the background, of commits that it can forget: see [meta.VerdictBatch].
 	Finish(commits []ranges.TxnID)

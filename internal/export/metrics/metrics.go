@@ -35,7 +35,7 @@ func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
 		Scanned:      counter("scanned_bytes_total", "Bytes of stored rows scanned for an export node to render."),
 		Compared:     counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
 		Sorted:       counter("sorted_bytes_total", "Bytes of stored rows checked and put into sorted batches, for slices."),
-		Filtered:     counter("sifted_bytes_total", "Bytes of stored rows read from sorted batches."),
+		Filtered:     counter("filtered_bytes_total", "Bytes of stored rows read from sorted batches."),
 		Measured:     counter("measured_bytes_total", "Bytes of slices measured while their exports were preparing, as NDJSON."),
 		Encoded:      counter("encoded_bytes_total", "Bytes of stored rows made into parts."),
 		Parts:        counter("parts_made_total", "Parts made, or made again."),

@@ -123,7 +123,7 @@ func (c *call) allowForRepeat(err error) error {
 	if c.r.Method != http.MethodDelete || e.Code != base.Unavailable && e.Code != base.Busy {
 		return err
 	}
-	unknown := base.Errorf(base.OutcomeUnknown, "%v: this duplicate of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
+	unknown := base.Errorf(base.OutcomeUnknown, "%v: this try of the deletion has changed nothing, but a proxy may have sent another, so send it again", err)
 	unknown.RetryAfter = max(e.RetryAfter, time.Second)
 	return unknown
 }
@@ -133,7 +133,7 @@ func (c *call) origin(settings ...any) *meta.Origin {
 	content, _ := encode(append(settings, c.r.Pattern)) // plain values always encode
 	id := c.change.repeat(c.key, content)
 	if id == "" {
-		id = rand.Text() // for the duplicates that this node makes
+		id = rand.Text() // for this node's own retries
 	}
 	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent}
 }

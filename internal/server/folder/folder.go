@@ -143,7 +143,7 @@ func (f *Folder) create() error {
 	return f.fs.RemoveAll(filepath.Join(f.dir, formerName))
 }
 
-// RenewToken makes a store that has yet to join a new one, which is no clone of any other.
+// RenewToken gives a store that has yet to join a token of its own, so that it is no clone of any other.
 func (f *Folder) RenewToken() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
