@@ -101,7 +101,7 @@ func (cfg Config) noteCorruption(info pebble.DataCorruptionInfo) {
 }
 
 // expects reports whether an error is from a bad block of a store that is known to have one.
-func (cfg Config) expects(err error) bool { return cfg.Damaged && IsCorrupt(err) }
+func (cfg *Config) expects(err error) bool { return cfg.Damaged && IsCorrupt(err) }
 
 // checkJob takes the error of a flush or a compaction, which Pebble would repeat at once, and for ever.
 // Meanwhile the node would go on leading ranges whose writes it cannot store.
