@@ -41,3 +41,23 @@ A small program that kept starting processes found no FIN at the other end after
 
 `TestAFullNodeTakesOnlyTheEntriesThatItsRangeNeeds` wrote after sleeping a whole number of ticks in virtual time, so its write raced with that tick's probe of the full node. A probe that ends in an entry which is not yet committed is one that such a node is meant to take.
 The test now lets that instant's messages settle first. It failed 51 times in 12,800 runs before, and never in as many after.
+
+## Holding goroutines up
+
+A simulated clock fixes when things happen, but not their order within an instant. One replica test failed in CI on such an order, and in 33 of 6,353 runs afterwards.
+Stopping the whole process changes no order, so we built the tests with `go test -overlay` and a changed copy of Go's runtime. That shuffles the run queues, and sleeps for up to 5 ms at a random few of the locks, channel operations and `go` statements.
+The same test then failed in 101 of 989 runs. Each unit test got time in proportion to the root of its cost, at 2, 8 and 32 threads, for about a million runs in all. A test that takes seconds had only some dozens.
+
+| Test | Failed | Cause | Change |
+|---|--:|---|---|
+| `TestARestartIsConfirmedAtOnceAndKeepsTheLeader` | 33 of 6,353 | We suspected the product, but the rig dropped what a host sent before `Start` had returned. The repeat came at the instant at which the test looked. | The rig keeps those frames, and the test now allows no time at all. Another covers the repeat. |
+| `TestARemovedObserverLeavesNothingAndMayReturn` hung | 2 of 83 | **A bug in the product.** The feed fetched in a loop for an observer that was being removed, until its next tick, which a simulated clock never reached. | It asks again at once only if the answer moved some observer on. |
+| `TestTheMetaGroupGoesOnHoweverManyRecordsAreHidden` | 2 of 3 | It crashed a store during a compaction, and then opened the half-written table. | Tests that damage a store first let its compactions end. |
+| Mending from a voter that is ahead | 2 of 76 | It asked a new leader once to pass its range on, before any follower had answered. | It asks until that is done, and the rig looks only when the hosts are idle. |
+| A long job's share of a line | 6 of 33 | Jobs that started first found slots free. | All line up first. |
+| The bench missed a torn transfer | 1 of 8 | On a starved machine the export came before any transfer. | The fake's export waits for transfers. |
+| The tests of exports that count scans or compare homes | 9 in one run | With stops of up to 1.6 s, nodes rightly gave up on peers that were silent for 0.9 s. | They run on a simulated clock, in `rigs/memnet`. We had thought that their sockets ruled that out. |
+| `TestFewCallsGoAroundAStreamThatIsFull` | 2 of 4 | With those stops, it never saw a read go around the stream within 50 ms. | The same. |
+| `TestSimultaneousDialsLoseNothing` | 1 of 9 | With those stops, messages were lost, as they are when a dial times out. | Its dials have the long timeout. |
+
+The race detector also finds a race inside Pebble 2.1.7, between `EstimateDiskUsage` and the choice of a compaction, on a cache of figures about tables. We have seen no effect of it, and have left it.

@@ -6,24 +6,26 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull(t *testing.T) {
-	t.Parallel()
-	o := exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 1, Rows: 2000, RowsPerPiece: 200}
-	c := exporttest.Start(t, o)
-	e, want, home := c.Export(base.NDJSON, 1), c.File(base.NDJSON), c.Nodes[1]
-	take := func(from int64) {
-		t.Helper()
-		got := must.Get(read(t, open(t, home, e), from, from+100, false))
-		must.Equal(t, "the bytes are right", bytes.Equal(got, want[from:from+100]), true)
-	}
-	for i := range int64(5) {
-		take(100 * i)
-	}
-	must.Equal(t, "the rows scanned for five requests within one piece", scanned(c), o.RowsPerPiece)
-	home.DropCache()
-	take(0)
-	must.Equal(t, "and for one more, after the cache was dropped", scanned(c), 2*o.RowsPerPiece)
+	memnet.Simulate(t, func(t *testing.T) {
+		o := exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 1, Rows: 2000, RowsPerPiece: 200}
+		c := exporttest.Start(t, o)
+		e, want, home := c.Export(base.NDJSON, 1), c.File(base.NDJSON), c.Nodes[1]
+		take := func(from int64) {
+			t.Helper()
+			got := must.Get(read(t, open(t, home, e), from, from+100, false))
+			must.Equal(t, "the bytes are right", bytes.Equal(got, want[from:from+100]), true)
+		}
+		for i := range int64(5) {
+			take(100 * i)
+		}
+		must.Equal(t, "the rows scanned for five requests within one piece", scanned(c), o.RowsPerPiece)
+		home.DropCache()
+		take(0)
+		must.Equal(t, "and for one more, after the cache was dropped", scanned(c), 2*o.RowsPerPiece)
+	})
 }

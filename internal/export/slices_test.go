@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/rigs/slicetest"
 )
@@ -48,32 +49,34 @@ func wantSlice(t *testing.T, c *exporttest.Cluster, f *export.File, slice schema
 }
 
 func TestSlicesThatComeInTurnShareOneScan(t *testing.T) {
-	t.Parallel()
-	o := standard
-	o.Rows, o.RowsPerPiece, o.ExportNodes = 2000, 200, 2
-	c := exporttest.Start(t, o)
-	for i := range int64(20) {
-		f := open(t, c.Nodes[i%6], prepare(t, c, share(i, 20)))
-		wantSlice(t, c, f, share(i, 20))
-		must.Equal(t, "pieces of a small slice", len(must.Get(f.Pieces(t.Context(), 0))), 1)
-	}
-	must.Equal(t, "rows scanned", scanned(c), o.Rows)
+	memnet.Simulate(t, func(t *testing.T) {
+		o := standard
+		o.Rows, o.RowsPerPiece, o.ExportNodes = 2000, 200, 2
+		c := exporttest.Start(t, o)
+		for i := range int64(20) {
+			f := open(t, c.Nodes[i%6], prepare(t, c, share(i, 20)))
+			wantSlice(t, c, f, share(i, 20))
+			must.Equal(t, "pieces of a small slice", len(must.Get(f.Pieces(t.Context(), 0))), 1)
+		}
+		must.Equal(t, "rows scanned", scanned(c), o.Rows)
+	})
 }
 
 func TestRowsThatVotersSentForSlicesAreNotFetchedAgainForAWholeCopy(t *testing.T) {
-	t.Parallel()
-	o := standard
-	o.Rows, o.RowsPerPiece, o.ExportNodes = 2000, 200, 2
-	c := exporttest.Start(t, o)
-	prepare(t, c, share(0, 20))
-	for scans, format := range []base.Format{base.NDJSON, base.CSV} {
-		f := open(t, c.Nodes[o.Nodes], c.Export(format, 0))
-		must.Equal(t, "the whole copy is right", bytes.Equal(must.Get(read(t, f, 0, f.Size(), false)), c.File(format)), true)
-		must.Equal(t, "rows scanned", scanned(c), (1+scans)*o.Rows)
-		for _, n := range c.Nodes {
-			n.DropCache()
+	memnet.Simulate(t, func(t *testing.T) {
+		o := standard
+		o.Rows, o.RowsPerPiece, o.ExportNodes = 2000, 200, 2
+		c := exporttest.Start(t, o)
+		prepare(t, c, share(0, 20))
+		for scans, format := range []base.Format{base.NDJSON, base.CSV} {
+			f := open(t, c.Nodes[o.Nodes], c.Export(format, 0))
+			must.Equal(t, "the whole copy is right", bytes.Equal(must.Get(read(t, f, 0, f.Size(), false)), c.File(format)), true)
+			must.Equal(t, "rows scanned", scanned(c), (1+scans)*o.Rows)
+			for _, n := range c.Nodes {
+				n.DropCache()
+			}
 		}
-	}
+	})
 }
 
 func TestASmallSliceAsksEachHomeOnceForAllOfItsSections(t *testing.T) {
@@ -97,15 +100,16 @@ func TestASmallSliceAsksEachHomeOnceForAllOfItsSections(t *testing.T) {
 }
 
 func TestAConditionOnTheKeyScansOnlyItsPieces(t *testing.T) {
-	t.Parallel()
-	c := exporttest.Start(t, standard)
-	slice := between("id", 2500, 3300) // in the fourth and fifth pieces
-	wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, slice)), slice)
-	must.Equal(t, "rows scanned", scanned(c), 2*standard.RowsPerPiece)
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, standard)
+		slice := between("id", 2500, 3300) // in the fourth and fifth pieces
+		wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, slice)), slice)
+		must.Equal(t, "rows scanned", scanned(c), 2*standard.RowsPerPiece)
 
-	none := between("id", 5, 5)
-	wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, none)), none)
-	must.Equal(t, "rows scanned, after a slice that can have none", scanned(c), 2*standard.RowsPerPiece)
+		none := between("id", 5, 5)
+		wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, none)), none)
+		must.Equal(t, "rows scanned, after a slice that can have none", scanned(c), 2*standard.RowsPerPiece)
+	})
 }
 
 func TestASliceIsNeverMeasuredFromWrongRows(t *testing.T) {
@@ -149,21 +153,22 @@ func TestASliceHasTheSameBytesWhateverTheCachesHaveLost(t *testing.T) {
 }
 
 func TestASlicesPiecesShowNothingOfTheRestOfTheTable(t *testing.T) {
-	t.Parallel()
-	var lists []string
-	for _, o := range []exporttest.Options{{Rows: 50_000, RowsPerPiece: 700}, {Rows: 60_000, RowsPerPiece: 9000}} {
-		o.Nodes, o.Replicas, o.CacheBytes = 2, 1, 1<<30
-		c := exporttest.Start(t, o)
-		f, list := open(t, c.Nodes[0], prepare(t, c, between("id", 1000, 50_000))), ""
-		pieces := must.Get(f.Pieces(t.Context(), 0))
-		for _, p := range pieces {
-			list += fmt.Sprintln(p.Offset, p.Size, p.Home.ID)
+	memnet.Simulate(t, func(t *testing.T) {
+		var lists []string
+		for _, o := range []exporttest.Options{{Rows: 50_000, RowsPerPiece: 700}, {Rows: 60_000, RowsPerPiece: 9000}} {
+			o.Nodes, o.Replicas, o.CacheBytes = 2, 1, 1<<30
+			c := exporttest.Start(t, o)
+			f, list := open(t, c.Nodes[0], prepare(t, c, between("id", 1000, 50_000))), ""
+			pieces := must.Get(f.Pieces(t.Context(), 0))
+			for _, p := range pieces {
+				list += fmt.Sprintln(p.Offset, p.Size, p.Home.ID)
+			}
+			if lists = append(lists, list); len(pieces) < 2 {
+				t.Fatalf("there are only %d pieces", len(pieces))
+			}
 		}
-		if lists = append(lists, list); len(pieces) < 2 {
-			t.Fatalf("there are only %d pieces", len(pieces))
-		}
-	}
-	must.Equal(t, "the pieces in a table with other rows and ranges", lists[1], lists[0])
+		must.Equal(t, "the pieces in a table with other rows and ranges", lists[1], lists[0])
+	})
 }
 
 func TestASectionOfManyPiecesIsListedByMeasuringItAgain(t *testing.T) {

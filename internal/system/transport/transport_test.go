@@ -100,6 +100,9 @@ func TestSizeLimits(t *testing.T) {
 
 func TestSimultaneousDialsLoseNothing(t *testing.T) {
 	const nodes, messages = 6, 200
+	usual := quick
+	t.Cleanup(func() { quick = usual })
+	quick = patient // a dial that times out on a busy machine rightly loses its messages
 	for range 5 {
 		var all []*node
 		var received atomic.Int64
