@@ -56,6 +56,12 @@ At 205.12 s the suite began its next fault, which muted the meta leader. A reque
 The check is unchanged. The suite now lets the limit pass after each fault of export nodes, so a request has either ended or broken it before the next fault.
 Excusing every request that overlaps a later fault would have hidden one that the export nodes had really held up.
 
+### A give-up that never reached a moved node
+
+`TestAClusterMovesWithoutADeadNodeOnceThatIsGivenUp` failed in one of seven runs on a crowded machine, and the fault was the product's. The word came 60 ms after two nodes had started at new addresses, before they had found each other.
+A node repeats a give-up until the meta group records it, but did so only to nodes that were connected as members, and one that waits at a new address is not. So the cluster waited until the command was given again.
+The word now goes to those too. `TestAGiveUpReachesAMovedNodeThatIsFoundLater` forces that order.
+
 ## One-off checks
 
 These were done on one busy machine, after export nodes had been added and before `56fc634`.

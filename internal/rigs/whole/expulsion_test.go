@@ -105,3 +105,32 @@ func TestACutOffNodePassesOnNoGiveUpOfANodeThatRuns(t *testing.T) {
 		c.Mend()
 	})
 }
+
+// Nodes that wait at new addresses are not connected as members, and the one that must name the lineage has missed the word.
+func TestAGiveUpReachesAMovedNodeThatIsFoundLater(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		byID := map[uint32]*Machine{}
+		for _, m := range c.Storage {
+			byID[c.ID(m)] = m
+		}
+		late, told, dead := byID[1], byID[2], byID[3]
+		time.Sleep(5 * time.Second) // for the members to be saved
+		for _, m := range c.Storage {
+			m.PowerOff()
+			m.TakeName("new-" + m.Name())
+		}
+		c.Retire(dead)
+		told.Start()
+		time.Sleep(5 * time.Second)
+		c.GiveUp(3)
+		late.Start()
+		if !Await(outageTime, func() bool { return c.Logged("the cluster has moved") == 2 }) {
+			c.Fatalf("%d nodes have taken the word, and the cluster has not moved", c.Logged("an operator has given up a node"))
+		}
+		time.Sleep(5 * time.Second)
+		c.Vouch()
+		c.MustServe(outageTime)
+		c.Add(dead.Role).Start()
+	})
+}

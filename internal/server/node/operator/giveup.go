@@ -51,12 +51,14 @@ func (s *Service) anyRuns(ctx context.Context, members []meta.Node) bool {
 	return len(control.CallMembers(ctx, s.cfg.Transport, members, func(base.NodeID) control.Order { return control.Order{} })) > 0
 }
 
-// repeatGiveUp passes an order on to the members that this node is connected to, unless the node that was given up is running.
+// repeatGiveUp passes an order on to the members that this node is connected to, or that wait at new addresses, unless the node that was given up is running.
 // The meta group may be waiting for it, and may have been out of reach when it was given.
 func (s *Service) repeatGiveUp(id base.NodeID) {
 	members, _ := s.cfg.Peers.Members() // without any, there is nobody to tell
 	if !s.anyRuns(s.life, slices.DeleteFunc(slices.Clone(members), func(m meta.Node) bool { return m.ID != id })) {
-		connected := slices.DeleteFunc(members, func(m meta.Node) bool { return m.ID == id || s.cfg.Transport.Occupant(m.Addr) != m.ID })
+		connected := slices.DeleteFunc(members, func(m meta.Node) bool {
+			return m.ID == id || s.cfg.Transport.Occupant(m.Addr) != m.ID && !s.cfg.Peers.Moving(m.ID)
+		})
 		control.CallMembers(s.life, s.cfg.Transport, connected, func(base.NodeID) control.Order { return control.Order{GiveUp: id} })
 	}
 }

@@ -47,6 +47,9 @@ func (s *Service) Members() ([]meta.Node, error) {
 	return members, nil
 }
 
+// Moving reports whether a member has said that it waits at a new address. Such a one is not connected as a member yet.
+func (s *Service) Moving(id base.NodeID) bool { return s.movers.addressOf(id) != "" }
+
 // Resume begins to act as a member, by the roster that the folder has.
 func (s *Service) Resume(saved identity.Roster) { s.members.Store(&saved) }
 
