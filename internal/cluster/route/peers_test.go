@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -26,9 +27,9 @@ type member struct {
 }
 
 func startMember(t *testing.T, id base.NodeID, run uint64) member {
-	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	l := memnet.Of(t).Listen()
 	m := member{Node: meta.Node{ID: id, Addr: l.Addr().String()}}
-	m.Book = NewBook(must.Get(transport.New(transport.Config{Addr: m.Node.Addr, Secret: []byte("a secret for the tests")})))
+	m.Book = NewBook(must.Get(transport.New(transport.Config{Addr: m.Node.Addr, Secret: []byte("a secret for the tests"), Dial: memnet.Of(t).Dial})))
 	t.Cleanup(func() { m.Transport.Close() })
 	m.Transport.Handle(MethodPoke, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
 	m.Transport.Identify(transport.Identity{Cluster: "test", Node: id, Run: run}, nil)

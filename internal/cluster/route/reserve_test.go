@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -49,19 +50,22 @@ func isFree(r *Router) bool {
 }
 
 func TestTwoOfTheLargestTransactionsDoNotMeetOnAFollower(t *testing.T) {
-	t.Parallel()
-	nodes := smallNodes(t)
-	first := must.Get(nodes[5].Reserve(putOf(3, 16<<20), 0, nothingStranded))
-	_, err := nodes[1].Reserve(putOf(1, 16<<20), 0, nothingStranded)
-	must.Equal(t, "a second on node 3", base.CodeOf(err), base.Busy)
-	eventually(t, "it has left the nodes before that one", func() bool { return isFree(nodes[1]) && isFree(nodes[2]) })
+	memnet.Simulate(t, func(t *testing.T) {
+		nodes := smallNodes(t)
+		first := must.Get(nodes[5].Reserve(putOf(3, 16<<20), 0, nothingStranded))
+		_, err := nodes[1].Reserve(putOf(1, 16<<20), 0, nothingStranded)
+		must.Equal(t, "a second on node 3", base.CodeOf(err), base.Busy)
+		eventually(t, "it has left the nodes before that one", func() bool { return isFree(nodes[1]) && isFree(nodes[2]) })
 
-	must.Equal(t, "the nodes of a small one", len(must.Get(nodes[1].Reserve(putOf(1, 1<<20), 0, nothingStranded)).nodes), 0)
-	must.Equal(t, "those of a stranded one", len(must.Get(nodes[1].Reserve(putOf(1, 16<<20), 0, func(base.Key) bool { return true })).nodes), 0)
+		must.Equal(t, "the nodes of a small one", len(must.Get(nodes[1].Reserve(putOf(1, 1<<20), 0, nothingStranded)).nodes), 0)
+		must.Equal(t, "those of a stranded one", len(must.Get(nodes[1].Reserve(putOf(1, 16<<20), 0, func(base.Key) bool { return true })).nodes), 0)
 
-	time.AfterFunc(100*time.Millisecond, first.Release)
-	next := must.Get(nodes[5].Reserve(putOf(1, 1), txn.MaxRowBytes, nothingStranded))
-	must.Equal(t, "the nodes of a short one on long rows", next.nodes, []base.NodeID{1, 2, 3, 5})
+		time.AfterFunc(100*time.Millisecond, first.Release)
+		next := must.Get(nodes[5].Reserve(putOf(1, 1), txn.MaxRowBytes, nothingStranded))
+		must.Equal(t, "the nodes of a short one on long rows", next.nodes, []base.NodeID{1, 2, 3, 5})
+		next.Release()
+		time.Sleep(commandTime) // so that no claim outlives the simulation
+	})
 }
 
 func TestANodeThatIsGoneKeepsNoRoomAndHoldsNobodyUp(t *testing.T) {

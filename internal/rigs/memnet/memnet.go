@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // simulations has the *Network of each test that [Simulate] is running.
@@ -52,15 +54,20 @@ func Of(t testing.TB) *Network {
 
 // NewServer returns a server, which the caller must start and close.
 func (n *Network) NewServer(handler http.Handler) *httptest.Server {
+	return &httptest.Server{Listener: n.Listen(), Config: &http.Server{Handler: handler}}
+}
+
+// Listen listens on a new port.
+func (n *Network) Listen() net.Listener {
 	if n == nil {
-		return httptest.NewUnstartedServer(handler)
+		return must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := &listener{addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + len(n.listeners)}, conns: make(chan net.Conn)}
 	l.open, l.close = context.WithCancel(context.Background())
 	n.listeners[l.addr.String()] = l
-	return &httptest.Server{Listener: l, Config: &http.Server{Handler: handler}}
+	return l
 }
 
 // Client returns a client of the network's servers, whose connections end with the test.
