@@ -95,11 +95,30 @@ In a profile of those first seconds, an export node used 2.5 cores. A third of t
 
 ## The settlement night again
 
-Sorts now [go ahead of whole copies](settlement-speed.md), and each section is measured once. One machine still cannot carry this night's live load. On the same 12 + 3 machines, when is the sort done, and what do the slices wait for after that?
+Sorts now [go ahead of whole copies](settlement-speed.md), and each section is measured once. One machine still cannot carry this night's live load. On 12 + 3 machines, when is the sort done, and what do the slices wait for after that?
+
+Both builds ran the undisturbed night once, with the same seed, on machines that were slower than the last. Every copy was right, and no partner was in time.
+
+| Build | Longest wait | Median wait | Each export node's sort ended at | Slowest export to prepare | Reads without exports |
+|---|--:|--:|---|--:|---|
+| `888e6d0`, before | 183 s | 62 s | 47 to 52 s | 127 s | 11.3, 89 |
+| `12dc564`, after | 171 s | 53 s | 15, 30 and 50 s | 84 s | 7.2, 44 |
+
+The hosts were busier in the night of the older build, so some of that gain is theirs. Without that night we would have read 171 s as a loss against 129.
+Each node sorts 4.5 GB. The quickest had sorted and measured its share after 20 s and then idled, while the slowest measured until 75 s. So fixed shares make every slice wait for the worst machine.
+Writing the sorted batches to the cache took 17% of a slow node's CPU, all of it in the kernel, and following the live writes took 18%.
+
+## The final nights
+
+One machine has neither the links nor the cores for these questions, so they go to separate machines, with the release's code.
+
+1. Does the reference night pass five times, as the method asks? The seeds are declared here beforehand: 401 to 405. A control night and two nights of `3d4643c` go between them, on the same 32 machines.
+2. Where does the settlement night stand, with a zone killed (seed 406)?
+3. Where does the production night stand, now that the meta leader leads nothing else (seed 407)? And what do its 64 nodes commit at most, against 4?
 
 ## The earlier releases' nights
 
-These have the machines and loads of [the performance page](../docs/performance.md). Unless a line says otherwise, it is from the second release.
+These have the machines and loads of [the performance page](../docs/performance.md). Unless a line says otherwise, it is from release 0.2.
 
 **Each line is one run, and these machines are noisy.** Their hosts take 5 to 45% of some machine's CPU in every night, and a night with no exports has failed the gates.
 Some baselines were shorter than the method asks, and no night has yet been run five times. So the times are much surer than the verdicts.
@@ -116,7 +135,7 @@ Some baselines were shorter than the method asks, and no night has yet been run 
 | An export node killed | 16 + 4 | 82 s | 69 s | 15.4 ms | **1.51, 1.90, 2.40** | 1.05, 1.09, 1.20 | Void |
 | A storage node killed, and back after 20 s | 12 + 4 | 64 s | 60 s | 12.8 ms | 1.33, 1.45, **1.53** | 1.55, 1.66, 1.00 | Void |
 | No export nodes | 16 + 0 | | 285 s | 17.4 ms | 1.05, 1.28, 1.22 | 1.29, 1.62, 1.69 | Void |
-| The first release, all at once | 16 + 0 | | 341 s | 18.1 ms | | | Failed |
+| Release 0.1, all at once | 16 + 0 | | 341 s | 18.1 ms | | | Failed |
 
 \* 9 million rows of 1,667 bytes, and 6,750 row writes a second. A copy is 15 GB, and 3.1 on the wire. Each storage node had 1.6 GB of memory, page cache included, for about 2.8 GB of rows.
 
@@ -129,15 +148,15 @@ and a machine that made the live load lost a quarter of its CPU to its host. [Th
 | Build | Partners' cores | Longest wait, s | Read p99 without exports, ms | With them, ms | Verdicts |
 |---|--:|---|---|---|---|
 | `2d55d9d`, with two export nodes, and baselines of 25 s ([method](one-machine.md#quicker-reads-and-pulls)) | 6 | 13, 10, 11 | 1.52, 1.49, 1.46 | **5.76**, 1.76, 1.66 | The first **failed**, while the host took CPU |
-| The third release, in turn with those | 6 | 16, 13, 13 | 3.63, 3.49, 3.29 | **6.62**, 3.71, 3.68 | The same |
+| Release 0.3, in turn with those | 6 | 16, 13, 13 | 3.63, 3.49, 3.29 | **6.62**, 3.71, 3.68 | The same |
 | An earlier build of that with no export nodes, and 19 cores for the storage nodes | 6 | 63, 43, 36 | 2.99, 3.13, 3.12 | 3.63, 3.81, 3.58 | All passed |
-| The second release, with two export nodes | 6 | 13, 13, 14 | 0.97, 0.85, 0.89 | 1.05, 1.03, **1.39** | Two passed, and one **failed** |
+| Release 0.2, with two export nodes | 6 | 13, 13, 14 | 0.97, 0.85, 0.89 | 1.05, 1.03, **1.39** | Two passed, and one **failed** |
 | The same with no export nodes | 6 | 40, 54, 32 | 0.86, 1.20, 0.90 | 0.93, 1.18, 0.94 | All passed |
-| The first release | 6 | 41, 30, 35 | 1.74, 1.08, 1.06 | 2.13, 1.11, 1.47 | All failed its own gates, in their worst 5 s |
-| The second release, with two export nodes | 10 | 9.7, 10, 11 | 0.96, 0.88, 1.33 | **2.5, 2.9, 5.1** | Two **failed**, and one was void |
+| Release 0.1 | 6 | 41, 30, 35 | 1.74, 1.08, 1.06 | 2.13, 1.11, 1.47 | All failed its own gates, in their worst 5 s |
+| Release 0.2, with two export nodes | 10 | 9.7, 10, 11 | 0.96, 0.88, 1.33 | **2.5, 2.9, 5.1** | Two **failed**, and one was void |
 | The baseline, `38ff094` | 10 | 10, 8.6, 8.6 | 6.2, 2.1, 1.8 | 23, 7.1, 6.4 | All failed |
 
-The first release and the baseline had the same 19 cores for their nodes, and each alternated with the nights that have export nodes and as many cores for the partners.
+Release 0.1 and the baseline had the same 19 cores for their nodes, and each alternated with the nights that have export nodes and as many cores for the partners.
 With export nodes, the partners' CPU is the bottleneck, and the wait **misses its target of 8 s**: with [today's client](text-cost.md#where-it-stands) and short baselines it was 8.4 to 9.3 s. With ten cores for the partners, **nights often fail the gates.**
 The guest's host takes CPU from it once many of its cores are busy, and reads slowed in step with that. On another guest, two nights with ten cores passed, in 9.3 s.
 A copy costs the nodes 0.6 to 0.9 s of CPU, and takes 119 MB on the wire. [The journal](one-machine.md) has every run.
@@ -148,9 +167,9 @@ A copy costs the nodes 0.6 to 0.9 s of CPU, and takes 119 MB on the wire. [The j
 | 16 machines, uniform | The same | **11 to 18 ms** | **85 to 110 ms** | 21 to 22 of 64 |
 | 12 machines, Zipf 0.99 | The same | **13 to 15 ms** | **125 to 159 ms** | 17 to 18 of 48 |
 | Five processes on one machine, with `2d55d9d` | Reads 2 ms | 1.5 ms | 9.5 to 9.6 ms | 7.9 to 8.4 of 16 |
-| The same with the third release | The same | **3.3 to 3.6 ms** | 10.2 to 11.0 ms | 10.8 to 11.2 of 16 |
-| The same with the second release | The same | 0.9 to 1.0 ms | 9.6 to 10.3 ms | 7.5 to 8.2 of 16 |
-| The same with the first release, in alternating runs | | 1.1 to 1.7 ms | 14 to 18 ms | 9.5 to 10.3 of 16 |
+| The same with release 0.3 | The same | **3.3 to 3.6 ms** | 10.2 to 11.0 ms | 10.8 to 11.2 of 16 |
+| The same with release 0.2 | The same | 0.9 to 1.0 ms | 9.6 to 10.3 ms | 7.5 to 8.2 of 16 |
+| The same with release 0.1, in alternating runs | | 1.1 to 1.7 ms | 14 to 18 ms | 9.5 to 10.3 of 16 |
 
 With `2d55d9d` on one machine, the median read takes 0.6 ms, and the median write 6 ms.
 The median write takes 38 to 50 ms on 16 machines, and 50 to 61 on 12. The machines are up to 75% busy, tunnels included. The limits are packets and syncs, which [alone cost 7 to 11 cores](live-floor.md).

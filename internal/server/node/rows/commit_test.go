@@ -17,7 +17,7 @@ import (
 
 // twoTables returns a service of five nodes, and a transaction on two tables. One is on nodes 1 to 3, and the other on nodes 3 to 5.
 func twoTables(t *testing.T) (*Service, txn.Request) {
-	links := must.Get(transport.New(transport.Config{Addr: "node1:1", Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }, Secret: make([]byte, 32)}))
+	links := must.Get(transport.New(transport.Config{Addr: "db1:1", Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }, Secret: make([]byte, 32)}))
 	t.Cleanup(func() { links.Close() })
 	s := New(Config{Book: route.NewBook(links), Ranges: new(route.Map)})
 	s.cfg.Book.Learn(fiveNodes())
