@@ -68,7 +68,6 @@ func (s *Service) keepPreparing(ctx context.Context) {
 		}
 		if v, err := s.source.View(); err == nil {
 			s.prepare(ctx, v)
-			s.renderNewSlices(v)
 		}
 	}
 }

@@ -66,7 +66,6 @@ const (
 	readingPieces = 128 // being sent to clients
 	smallPieces   = 32  // the same, of small slices
 	aheadPieces   = 64  // fetched before a client needs them
-	firstPieces   = 32  // of slices that have just been measured
 )
 
 // sweepEvery bounds the life of whatever a fetch in flight adds after the last [Service.Prune].
@@ -93,14 +92,14 @@ type Service struct {
 	replies   *replies
 	partPages *lru.Cache[partPage, meta.Parts]
 
-	entitled                     entitlements
-	activity                     activity
-	downloads                    sync.Map // has each *download that may be broken off
-	makingAhead                  errgroup.Group
-	prefetcher                   prefetcher
-	preparer                     preparer
-	reading, small, ahead, first *piece.Pool
-	comparisons                  *semaphore.Weighted // of a piece with a client's earlier copy
+	entitled              entitlements
+	activity              activity
+	downloads             sync.Map // has each *download that may be broken off
+	makingAhead           errgroup.Group
+	prefetcher            prefetcher
+	preparer              preparer
+	reading, small, ahead *piece.Pool
+	comparisons           *semaphore.Weighted // of a piece with a client's earlier copy
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
 	maxWait atomic.Pointer[time.Duration]
@@ -135,7 +134,6 @@ func New(cfg Config) (*Service, error) {
 		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
 		small:       piece.NewPool(cfg.Memory.Bytes(smallPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
-		first:       piece.NewPool(cfg.Memory.Bytes(firstPieces)),
 		views:       make(chan *meta.View, 1),
 		preparer:    preparer{changed: make(chan struct{}, 1)},
 	}
