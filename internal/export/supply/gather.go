@@ -286,7 +286,7 @@ func (s *Supplier) answerHere(ctx context.Context, produce producer, req piece.R
 		case <-ctx.Done():
 			return derived{}, context.Cause(ctx)
 		case <-tick:
-			if s.pacer.Stuck(stuckAfter) && len(s.source.LiveNodes()) > 1 {
+			if s.isStuck() && len(s.source.LiveNodes()) > 1 {
 				s.peers.slowAt.Store(s.source.Self(), time.Now())
 				return derived{}, errSilent
 			}

@@ -240,7 +240,7 @@ func (s *Supplier) keepAlive(w io.Writer) (stop func()) {
 				return nil
 			case <-tick.C:
 			}
-			if time.Since(began) > stuckAfter && s.pacer.Stuck(stuckAfter) {
+			if time.Since(began) > stuckAfter && s.isStuck() {
 				continue
 			}
 			if _, err := w.Write(nil); err != nil {
@@ -252,6 +252,12 @@ func (s *Supplier) keepAlive(w io.Writer) (stop func()) {
 		close(quit)
 		<-ended
 	}
+}
+
+// isStuck reports whether some step of the node's work has hung. Hundreds of waiting requests ask that, and each look goes through them all, so they share one.
+func (s *Supplier) isStuck() bool {
+	s.stuckLooks.Do(func() { s.stuck.Store(s.pacer.Stuck(stuckAfter)) })
+	return s.stuck.Load()
 }
 
 func (s *Supplier) sendToPeer(ctx context.Context, w io.Writer, payload []byte) error {

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -94,6 +95,9 @@ type Supplier struct {
 	closed   atomic.Bool
 	layouts  *layout.Layouts
 
+	stuck      atomic.Bool // at the last of these looks
+	stuckLooks rate.Sometimes
+
 	recipes           sync.Map // base.RecipeID to *Recipe
 	calls             callLimits
 	sortingAhead      sortingSections
@@ -142,6 +146,7 @@ func New(cfg Config) (*Supplier, error) {
 		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
 	}
+	s.stuckLooks.Interval = keepAliveEvery
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
 	cfg.Mux.Handle("POST "+gatherPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(gatheredPieces)), s.renderGathered))
