@@ -11,7 +11,7 @@ In [the production night](nights-on-machines.md#the-production-night) the median
 | The meta leader | 2 | 3.0, and 0.3 stolen | 19 | 27 | 46 | 42 | 54 |
 
 So the meta leader was the busiest and the slowest of the 64 machines, and a write waits for it twice: for its verdict, and while a hot key's range asks about the other holders.
-The planner counted a batch of pleas as one request, like a read, and so left that node two ranges and their clients.
+The planner counted a batch of verdicts as one request, like a read, and so left that node two ranges and their clients.
 About a tenth of its process's CPU also went to our own script, which scraped every node's metrics each 2 s. Each scrape asks the meta leader for the cluster's state.
 
 We had guessed that hot ranges shared a machine. They did not: the two hottest already had a leader each. But nothing made sure of that.
@@ -25,6 +25,19 @@ The reads have another cause. Their time follows each machine's stolen CPU, from
 It hands those leaders' other ranges away, and gives them one only if no other voter is fit to lead. The meta group itself is never handed over for this.
 
 The meta group's weight depends only on the cluster's size, so it cannot flap. A range that cools to just under the limit still fills its node, so nothing comes back.
+
+## Measured
+
+**The gain on one machine is small, and shows only while the meta leader is slower than the rest.** Each cell has three runs in turns, on 12 nodes with one thread each and a round trip of 2 ms.
+
+| Model | Build | Read p99, ms | Median write |
+|---|---|---|---|
+| `--steal meta=5ms/10ms --reads 3000 --writes 3000` | Before | 9.0, 8.7, 9.0 | 18.6, 18.4, 18.7 |
+| | This change alone | 7.1, 7.4, 8.5 | 17.7, 17.4, 18.1 |
+| A core for each node, `--reads 16000 --writes 20000` | Before | 42, 18.8, 11.8 | 70, 39.2, 35.8 |
+| | With other changes too | 25, 16.1, **14.5** | 52, 37.1, **36.6** |
+
+The host took CPU in the second model's first pair. With 24 nodes and twice the load, the model's relays ran out of CPU, so we have no figure. Loopback has no tunnels, so only separate machines can show what the production night gains.
 
 ## Options
 

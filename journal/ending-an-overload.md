@@ -70,6 +70,33 @@ So the other changes were hardly tried there, and we did not prove that the spli
 - **A spike of 2 s was in the load.** Reads waited up to 2.4 s in the benchmark's own queue, which fits only those two windows. We do not know what held that machine up.
 - **A spike of 192 ms is unexplained.** No leader changed then.
 
+## The order of a backlog
+
+The hot model still failed 857 to 1,350 transactions in four of five runs, and over 16,000 in the fifth. Counts for each second showed that the backlog was gone about 7 s after the stall, so in the order of their ages nearly all would have met their deadlines.
+But a node took a transaction's age from when it first saw it. The oldest had failed most often, so they left the client last, counted as the youngest, and were sent away for up to 3 s.
+
+| Change | By itself |
+|---|---|
+| The Go client dates a commit that a stall has held up when it began, up to 20 s back, and a node queues by that date. To the protocol that is only a late duplicate. Locks still go by the node's own count. | 1,218 failed without, and 51 with, in one pair. With the probes below and fewer connections too, **9,750 and 1,989** did. |
+| While transactions come over 2 s late, a node keeps all that fit. It used to keep one window of them, and the rest came back together at whole seconds. | Refusals fell from up to 16,000 a second to at most 6,500. |
+| A node that answers a probe with 503 is probed again within 0.25 s, and not 2. | Not measured. |
+
+These are all three together, in turns, with data on a tmpfs. Each run had 73,000 to 88,000 transactions.
+
+| Guest | Failed before | Failed after |
+|---|--:|--:|
+| A busy Xeon | 1,121 | 4 |
+| The same, where both nights ran 2 s longer | 9,041 | **692** |
+| The same | 208 | 0 |
+| An AMD EPYC, on which the usual load nearly fills the six cores | 670 | **237** |
+
+Three runs with counters compiled in failed 98, none and **5,126**. Of four more on the EPYC, one of the old build failed 28,559, and three did not finish in their 30 s, two of them with the new build.
+**So the issue stays open.** Writes are usually normal 3 to 6 s after the stall, as before. The first two of those go to heartbeats and to 50,000 waiting reads, and in a bad run the hot account then drains hardly faster than it is loaded.
+
+- **Dating every commit when it began** kept the nodes' queues long in a lasting overload. Three nodes that were offered 15,000 transactions a second committed about 4,000, against 5,800. Dating only a stall's commits gave 5,200, in one run each.
+- **Dropping a late commit in the client only once others had timed out** left 4,182 of 60,000 with an unknown outcome in the client's test of overload.
+- **Having a commit wait for its node's next heartbeat, and opening fewer connections around a silent stream,** showed no gain above the noise. None of these three was committed.
+
 ## What is left
 
 A backlog drains only at the spare capacity. At the rates of the 64 machines, that takes twice as long as the stall. Meanwhile new transactions wait behind it, if they need a leader that has one.

@@ -246,3 +246,16 @@ Those entries say what each gained. Here the two builds took turns on a fresh 32
 | Verdict | Failed, passed, passed | Failed, passed, passed | |
 
 All 240 copies were right, and every target is still missed. Five nodes with 500,000 rows on six cores had given a median read of 0.21 ms, and we took that for the target being met. We do not yet know why this night's is three times as long.
+
+## A loss that was mostly the guest
+
+Later nights had a median read of 0.66 ms on 8.8 to 9.5 cores, where the one above had 0.61 on 8.0. So `2d55d9d` and `fd0b0b9`, or a build just after it, took turns under that live load.
+
+| Guest | Build | Median read, ms | Storage cores in each phase |
+|---|---|---|---|
+| AMD EPYC, 16 cores for the nodes, a million rows | Old | 0.67, 0.71 | 8.7 to 9.4 |
+| | New | 0.70 | 8.6 to 9.7 |
+| A busy Xeon, 7 cores, 300,000 rows | Old | 0.28, 0.32, 0.24 | 3.8 to 4.8 |
+| | New | 0.26, 0.27, 0.26 | 4.1 to 4.7 |
+
+The old build is as slow on the same guest, and these runs cannot show a difference of under about 5%. Three more on the EPYC are left out, since its host took 6 to 33% of the CPU in their baselines.
