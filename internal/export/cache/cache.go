@@ -36,13 +36,14 @@ const mostEntries = 400_000
 // Cache keeps renderings on disk, and drops the least recently used.
 // Its index lives only in memory, so nothing is ever synced.
 type Cache struct {
-	prefix      string
-	log         *slog.Logger
-	disk        *disk
-	hot         *hotSet
-	hits        prometheus.Counter
-	turns       turns
-	mostEntries int
+	prefix       string
+	log          *slog.Logger
+	disk         *disk
+	hot          *hotSet
+	hits         prometheus.Counter
+	turns        turns
+	mostEntries  int
+	mostKeptOpen int32
 
 	mu      sync.Mutex
 	pieces  map[piece.ID][]*Entry // by instant
@@ -68,7 +69,7 @@ func New(prefix string, limit int64, scale memory.Scale, pacer *pace.Pacer, metr
 	return &Cache{
 		// A frame's CRC covers its file's name, so no other run or node may use the same name.
 		prefix: prefix + rand.Text()[:13] + "-", log: log, disk: &disk{pacer}, hits: metrics.CacheHits, hot: hot, limit: limit,
-		mostEntries: scale.Count(mostEntries), pieces: map[piece.ID][]*Entry{}, recent: recent,
+		mostEntries: scale.Count(mostEntries), mostKeptOpen: mostKeptOpen(), pieces: map[piece.ID][]*Entry{}, recent: recent,
 	}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/system/host"
 )
 
 // Select puts some frames of a sorted batch into b: those that pick chooses by its index. It reports false if the batch is not cached, or is not sound.
@@ -40,14 +41,14 @@ func (c *Cache) Select(ctx context.Context, req piece.Request, known piece.Tag, 
 	return err == nil, context.Cause(ctx)
 }
 
-// mostKeptOpen bounds the files that the process keeps open between reads.
-const mostKeptOpen = 1024
+// mostKeptOpen bounds the files that the process keeps open between reads. Clients may take half of its limit, and a store that cannot open a file stops the node.
+func mostKeptOpen() int32 { return int32(min(1024, host.OpenFileLimit()/8)) }
 
 var keptOpen atomic.Int32
 
 // keepOpen leaves a file open for as long as it is cached, if there is room. Each of hundreds of slices reads a few kilobytes of it, which takes less time than opening it.
 func (c *Cache) keepOpen(file *cacheFile) {
-	if file.kept.Load() != nil || file.held.Load() != nil || keptOpen.Load() >= mostKeptOpen {
+	if file.kept.Load() != nil || file.held.Load() != nil || keptOpen.Load() >= c.mostKeptOpen {
 		return
 	}
 	opened, err := os.Open(file.path)

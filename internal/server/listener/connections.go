@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -55,13 +56,7 @@ func newConnections(limit int, scale memory.Scale) *connections {
 }
 
 // ConnectionLimit returns how many connections a node may keep open. It leaves half of the process's file descriptors to its store and its peers.
-func ConnectionLimit() int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return maxConnections
-	}
-	return int(min(maxConnections, files.Cur/2))
-}
+func ConnectionLimit() int { return min(maxConnections, host.OpenFileLimit()/2) }
 
 // admit is an [http.Server.ConnContext].
 func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context {

@@ -2,9 +2,19 @@ package host
 
 import (
 	"io/fs"
+	"math"
 	"path/filepath"
 	"syscall"
 )
+
+// OpenFileLimit returns how many files the process may have open.
+func OpenFileLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt32
+	}
+	return int(min(files.Cur, math.MaxInt32))
+}
 
 // FileBytes returns the sizes of the files under each of some folders. A file with several hard links,
 // or in folders that lie inside one another, counts for the first folder that has it.
