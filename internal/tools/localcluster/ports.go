@@ -16,7 +16,7 @@ const (
 	// Free ports are sought below the ephemeral range, where an outgoing connection
 	// could take a node's port while the node is down.
 	firstFreePort, lastFreePort = 10_000, 27_999
-	spareNodes                  = 4 // room left for AddNode
+	spareNodes                  = 12 // room left for AddNode; a node beyond these may find its port taken
 )
 
 func nodeAddr(port, node int) string {
