@@ -45,7 +45,7 @@ func TestDialingBackKeepsNothingOfTheLentRequest(t *testing.T) {
 		return theirs, nil
 	}
 	id := ticket{1, 2, 3}
-	request := append(id[:], "asker:7400"...)
+	request := []byte(string(id[:]) + "asker:7400")
 	peer.dialBack(request, nil)
 	clear(request) // as the link's next message does
 	close(reused)
