@@ -52,12 +52,17 @@ The same test then failed in 101 of 989 runs. Each unit test got time in proport
 |---|--:|---|---|
 | `TestARestartIsConfirmedAtOnceAndKeepsTheLeader` | 33 of 6,353 | We suspected the product, but the rig dropped what a host sent before `Start` had returned. The repeat came at the instant at which the test looked. | The rig keeps those frames, and the test now allows no time at all. Another covers the repeat. |
 | `TestARemovedObserverLeavesNothingAndMayReturn` hung | 2 of 83 | **A bug in the product.** The feed fetched in a loop for an observer that was being removed, until its next tick, which a simulated clock never reached. | It asks again at once only if the answer moved some observer on. |
-| `TestTheMetaGroupGoesOnHoweverManyRecordsAreHidden` | 2 of 3 | It crashed a store during a compaction, and then opened the half-written table. | Tests that damage a store first let its compactions end. |
+| `TestTheMetaGroupGoesOnHoweverManyRecordsAreHidden` | 2 of 3 | It crashed a store during a compaction, and then opened the half-written table. | It drops that table. The other tests that damage a store first let its compactions end. |
+| `TestTwoOfTheLargestTransactionsDoNotMeetOnAFollower` | 2 of 13 | With stops of up to 1.3 s, a node that answered late was rightly left out. | It runs on a simulated clock. |
 | Mending from a voter that is ahead | 2 of 76 | It asked a new leader once to pass its range on, before any follower had answered. | It asks until that is done, and the rig looks only when the hosts are idle. |
 | A long job's share of a line | 6 of 33 | Jobs that started first found slots free. | All line up first. |
 | The bench missed a torn transfer | 1 of 8 | On a starved machine the export came before any transfer. | The fake's export waits for transfers. |
 | The tests of exports that count scans or compare homes | 9 in one run | With stops of up to 1.6 s, nodes rightly gave up on peers that were silent for 0.9 s. | They run on a simulated clock, in `rigs/memnet`. We had thought that their sockets ruled that out. |
 | `TestFewCallsGoAroundAStreamThatIsFull` | 2 of 4 | With those stops, it never saw a read go around the stream within 50 ms. | The same. |
 | `TestSimultaneousDialsLoseNothing` | 1 of 9 | With those stops, messages were lost, as they are when a dial times out. | Its dials have the long timeout. |
+
+**A mistake.** At first the test of hidden records let its compactions end too. That made it another case, which took 75 s in place of 26, and in 2 runs of 12 had not ended after 200 s.
+A voter had logged a large entry that it could not apply, and replayed it whenever a member asked for its versions. Each hidden key cost a read of a bad block, in which Pebble searches for a flipped bit.
+A trial that found all the bad blocks once, after 64 failed reads, ended such runs in 152 s.
 
 The race detector also finds a race inside Pebble 2.1.7, between `EstimateDiskUsage` and the choice of a compaction, on a cache of figures about tables. We have seen no effect of it, and have left it.

@@ -127,12 +127,17 @@ func (r registerRig) apply(commands ...string) {
 	}
 }
 
-// spoil stops a node, and flips a bit in some wide rows. It cannot found the group again.
-func (r registerRig) spoil(id base.NodeID, rows ...int) {
+// forgetFounding keeps a node from founding the group again.
+func (r registerRig) forgetFounding(id base.NodeID) {
 	time.Sleep(time.Second)
 	founding := r.host(id).Store.NewBuffer()
 	founding.Delete(record.FoundingKey(base.MetaRange))
 	founding.Commit()
+}
+
+// spoil stops a node, and flips a bit in some wide rows.
+func (r registerRig) spoil(id base.NodeID, rows ...int) {
+	r.forgetFounding(id)
 	r.checkpoint(id)
 	r.crash(id)
 	for _, i := range rows {
@@ -210,15 +215,22 @@ func TestTheMetaGroupGoesOnWhileEachRecordCanBeReadSomewhere(t *testing.T) {
 	}
 }
 
-// hideCrowd stops a node, and spoils every block from one row of the crowd to another.
+// hideCrowd stops a node before it compacts its last flush, and spoils every block from one row of the crowd to another.
 func (r registerRig) hideCrowd(id base.NodeID, from, to int) {
-	r.spoil(id)
+	r.forgetFounding(id)
+	r.host(id).Checkpoint()
+	r.crash(id)
+	r.damaged = append(r.damaged, id)
 	for _, name := range must.Get(r.disks[id].List("/store")) {
 		if !strings.HasSuffix(name, ".sst") {
 			continue
 		}
 		file := must.Get(r.disks[id].OpenReadWrite("/store/"+name, vfs.WriteCategoryUnspecified))
-		table := must.Get(sstable.NewMemReader(must.Get(io.ReadAll(file)), sstable.ReaderOptions{}))
+		table, err := sstable.NewMemReader(must.Get(io.ReadAll(file)), sstable.ReaderOptions{})
+		if err != nil { // the compaction had begun to write it; a store that did use it would not start
+			must.Do(file.Close(), r.disks[id].Remove("/store/"+name))
+			continue
+		}
 		offset := func(row int) int64 {
 			return int64(must.Get(table.EstimateDiskUsage(nil, []byte(statemachine.MetaSpace+crowdRow(row)), sstable.NoReadEnv)))
 		}
