@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+
 	"github.com/quarrytide/tidemark/internal/storage/recordsum"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
@@ -46,15 +48,42 @@ func (r Replayer) FromFounding(last uint64) []recordsum.Candidate {
 	return written
 }
 
+// surveyAfter is how many reads fail before all the bad blocks are looked for at once. Each takes milliseconds, since Pebble searches the block for a flipped bit.
+const surveyAfter = 64
+
 // guessingStore passes over bad blocks, and notes each write.
 type guessingStore struct {
 	*store.Buffer
-	written []recordsum.Candidate
+	written  []recordsum.Candidate
+	failures int
+	// These are set by survey.
+	hidden   []statemachine.Interval
+	readable []string // in order
 }
 
 func (s *guessingStore) Get(key string) []byte {
-	value, _ := s.TryGet(key)
+	if slices.ContainsFunc(s.hidden, func(in statemachine.Interval) bool { return in.Start <= key && key < in.End }) {
+		if _, found := slices.BinarySearch(s.readable, key); !found {
+			value, _ := s.Cached(key)
+			return value
+		}
+	}
+	value, err := s.TryGet(key)
+	if err != nil {
+		if s.failures++; s.failures == surveyAfter {
+			s.survey()
+		}
+	}
 	return value
+}
+
+// survey finds which of the meta group's records bad blocks hide.
+func (s *guessingStore) survey() {
+	for in := record.WholeSpace(statemachine.MetaSpace); in.Start < in.End; {
+		page := s.Page(in, wire.PageBytes)
+		in.Start, s.hidden, s.readable = page.Next, append(s.hidden, page.Doubtful...), append(s.readable, page.Keys...)
+	}
+	s.hidden = statemachine.Union(s.hidden)
 }
 
 func (s *guessingStore) Scan(start, end string, yield func(key, value []byte) bool) {
