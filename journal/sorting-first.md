@@ -45,12 +45,16 @@ Each figure is one run, under a light live load. We did not measure the parts of
 
 ## The full night
 
-These are on one machine, with `eac95c5a`. The live load alone filled 11.3 to 11.5 of the 12 storage cores, so latency cannot be judged. Every copy was right.
+These are on one machine of 32 cores, with baselines of 10 s. The live load alone filled 11.3 to 11.5 of the 12 storage cores, so latency cannot be judged. Every copy was right, and every night failed.
+Each build had a new virtual machine, and its later nights used the table of its first. No earlier build ran beside them, so they show where the night stands, and not a gain.
 
-| Night | Sorted | Longest wait | In time: near, mid, far | Serving again |
-|---|--:|--:|---|--:|
-| A zone killed; the first night of a new virtual machine | 13 s | 61 s | 12 of 22, 0 of 84, 0 of 94 | 10.4 s |
-| Undisturbed; its second night | 5.5 s | 41 s | 12, 7, 84 | |
+| Build | Night | Sorted | Longest wait | In time, of 22 near, 84 mid and 94 far | Serving again |
+|---|---|--:|--:|---|--:|
+| `eac95c5a` | First, a zone killed | 13 s | 61 s | 12, 0, 0 | 10.4 s |
+| | Second, undisturbed | 5.5 s | 41 s | 12, 7, 84 | |
+| `182f572c` | First, a zone killed | | 59 s | 12, 0, 0 | 4.9 s |
+| | Second, a zone killed | | 42 s | 13, 23, 27 | 5.6 s |
+| | Third, a zone killed | | 42 s | 14, 46, 72 | 7.6 s |
 
 On one set of 12 + 3 machines, `888e6d04` took 183 s and `12dc5647` 171 s, with no partner in time. Those machines were slower than the ones that gave 129 s.
 
