@@ -116,6 +116,24 @@ One machine has neither the links nor the cores for these questions, so they go 
 2. Where does the settlement night stand, with a zone killed (seed 406)?
 3. Where does the production night stand, now that the meta leader leads nothing else (seed 407)? And what do its 64 nodes commit at most, against 4?
 
+### The reference night, five times
+
+They are in the order in which they ran. Every copy and read was right, and every transaction committed. **All were void, and none met the target of 42 s.**
+
+| Build | Seed | Longest wait | Median wait | Reads | Reads in the night | Read p99 after it | Writes | Most stolen from a storage node before, in and after the night |
+|---|--:|--:|--:|---|---|--:|---|---|
+| `c4a97b0` | 401 | 58.3 s | 53.9 s | 9.5, 81 | 10.9, 110 | 432 | 56, 157 | 43, 29, 22% |
+| `3d4643c` | 401 | 76.4 s | 70.7 s | 35, 401 | 41, 258 | 305 | 183, 7,504 | 43, 57, 63% |
+| `7d8f570` | 402 | 53.1 s | 44.8 s | 14.9, 136 | 13.4, 311 | 91 | 84, 412 | 57, 52, 49% |
+| `7d8f570` | 403 | 53.2 s | 43.0 s | 14.5, 130 | 11.0, 124 | 72 | 98, 444 | 47, 47, 49% |
+| `7d8f570` | 404 | 55.8 s | 44.7 s | 12.6, 84 | 14.0, 130 | 93 | 92, 281 | 20, 36, 25% |
+| `7d8f570` | 405 | 50.6 s | 44.7 s | 16.6, 142 | 14.9, 133 | 148 | 111, 444 | 35, 40, 50% |
+
+The two new builds differ only in how a damaged meta replica is salvaged. We left out the control night and the second night of `3d4643c`, for lack of time.
+
+These were the noisiest machines that we have had. We kept them, since changing machines until a night passes would prove nothing. The ratio to the old build is what carries over: its wait was 1.3 to 1.5 times as long, and its median read 2.1 to 3.7 times.
+We cannot tell how much of the gap to the earlier 39.8 s is the hosts', since that build did not run here. In three of the five nights the worst 30 s of reads began with the rush, so the exports may share the blame for those.
+
 ## The earlier releases' nights
 
 These have the machines and loads of [the performance page](../docs/performance.md). Unless a line says otherwise, it is from release 0.2.
