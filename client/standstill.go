@@ -40,14 +40,15 @@ func gaveUp(after time.Duration, cause error) error {
 }
 
 // watchPreparing returns a function that is shown an export again and again, and fails once that has been preparing for too long without progress.
+// The figure falls when a node takes the work over, so any change is progress. Zero is not: a node that cannot learn the figure says that too.
 func (c *Client) watchPreparing() func(Export) error {
-	s, best := c.newStandstill(), 0.0
+	s, last := c.newStandstill(), 0.0
 	return func(e Export) error {
-		if e.Progress != nil && *e.Progress > best {
-			best = *e.Progress
+		if e.Progress != nil && *e.Progress > 0 && *e.Progress != last {
+			last = *e.Progress
 			s.noteProgress()
 			return nil
 		}
-		return s.check(&Error{Code: Unavailable, Message: fmt.Sprintf("export %s is preparing, and has not got beyond %.0f%%", e.ID, 100*best)})
+		return s.check(&Error{Code: Unavailable, Message: fmt.Sprintf("export %s is preparing, and has not got beyond %.0f%%", e.ID, 100*last)})
 	}
 }

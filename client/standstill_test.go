@@ -71,3 +71,23 @@ func TestAWaitForTheClustersWorkEndsOnceThatStandsStill(t *testing.T) {
 		}
 	}
 }
+
+func TestPreparingThatBeginsAgainIsProgress(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		cluster, began := fake.New(t, 1), time.Now()
+		// Each figure lasts a minute. A node says 0 while it cannot reach the meta leader, which is no progress.
+		figures := []float64{0.7, 0.1, 0.2, 0.3, 0, 0.3, 0, 0.3}
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if r.URL.Path != "/v1/exports/e" {
+				serve(w, r)
+				return
+			}
+			fmt.Fprintf(w, `{"id":"e","state":"preparing","progress":%g}`, figures[min(int(time.Since(began).Minutes()), len(figures)-1)])
+		})
+		_, err := cluster.Client(t, client.Config{RetryFor: 90 * time.Second}).AwaitExport(t.Context(), client.Export{ID: "e", State: "preparing"}, nil)
+		const want, cause = 270 * time.Second, "has not got beyond 30%"
+		if took := time.Since(began); took < want || took > want+5*time.Second || !strings.Contains(fmt.Sprint(err), cause) {
+			t.Errorf("got %q after %s, and not %q after %s", err, took, cause, want)
+		}
+	})
+}

@@ -1492,7 +1492,7 @@ components:
         table: {type: string}
         format: {$ref: "#/components/schemas/Format"}
         state: {type: string, enum: [preparing, active, released, expired]}
-        progress: {type: number, minimum: 0, maximum: 1, description: "The share of the work that is done, while it is preparing."}
+        progress: {type: number, minimum: 0, maximum: 1, description: "The share of the work that is done, while it is preparing. It can fall when a node fails."}
         reason: {$ref: "#/components/schemas/Reason"}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}

@@ -70,7 +70,8 @@ Nothing near 5 TB was run. By arithmetic it is 37,000 parts, a manifest of about
 On full disks a backup waited for minutes without a word. It was within its `--retry-for` of ten minutes, and only the progress bar, which needs a terminal, showed the cause. So it was with `restore` and `pull`, and `load` never showed it.
 Printing each failed attempt would have made cron send mail about every election. So these commands speak once one call has stood still for a sixtieth of `--retry-for`, and then once a minute.
 
-Nor did `--retry-for` bound a wait in which the cluster kept answering that an export was preparing, or that a part was not stored yet. It now counts from the last rise of the export's progress, or the last step of any of the call's parts.
+Nor did `--retry-for` bound a wait in which the cluster kept answering that an export was preparing, or that a part was not stored yet. It now counts from the last change of the export's progress, or the last step of any of the call's parts.
+At first only a new highest figure counted. But a node that takes a measurement over counts from zero, so `pull` gave up while that node was scanning steadily.
 The default of 30 s would have failed slices that only wait their turn, so it becomes an hour there.
 
 ## What is left

@@ -206,7 +206,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
 		if a.Prepared > 0 {
-			e.prepared = max(e.prepared, a.Prepared)
+			e.notePrepared(hb.Node, a.Prepared)
 			continue
 		}
 		e.usedAt(hb.Node, l.presence.now())

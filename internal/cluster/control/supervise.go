@@ -33,6 +33,19 @@ type exportReport struct {
 	held      holding       // as it was then
 	speed     speed
 	prepared  int // out of [meta.AllPrepared]
+	// preparedBy is the last such figure from each node.
+	preparedBy map[base.NodeID]int
+}
+
+// notePrepared keeps the figure that changed last. A node that takes the work over counts from zero,
+// and two that both think that they lead it must not seem to make progress by repeating themselves.
+func (r *exportReport) notePrepared(node base.NodeID, prepared int) {
+	if r.preparedBy == nil {
+		r.preparedBy = map[base.NodeID]int{}
+	}
+	if r.preparedBy[node] != prepared {
+		r.prepared, r.preparedBy[node] = prepared, prepared
+	}
 }
 
 func (r *exportReport) usedAt(node base.NodeID, now time.Time) {
