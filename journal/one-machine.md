@@ -259,3 +259,22 @@ Later nights had a median read of 0.66 ms on 8.8 to 9.5 cores, where the one abo
 | | New | 0.26, 0.27, 0.26 | 4.1 to 4.7 |
 
 The old build is as slow on the same guest, and these runs cannot show a difference of under about 5%. Three more on the EPYC are left out, since its host took 6 to 33% of the CPU in their baselines.
+
+## The finished release
+
+`3d4643c` and `c4a97b01` took turns with the same command, on the new seeds 74101 to 74103. There was no warm-up round, but `dd` first touched up to 48 GiB of the guest's memory.
+For once the first nights passed. We did not try that guest without it, so the cause is not proved.
+
+| | `3d4643c` | `c4a97b01` | Target |
+|---|---|---|--:|
+| Longest wait, s | 12.6, 12.2, 13.1 | **9.4, 8.7, 8.4** | 8 |
+| The partners' CPU, s a GB | 2.10, 2.08, 2.18 | 1.44, 1.38, 1.30 | |
+| Median read without exports, ms | 1.70, 1.72, 1.74 | **0.63, 0.65, 0.64** | 0.4 |
+| With them | 1.74, 1.75, 1.78 | 0.67, 0.64, 0.65 | |
+| Read p99 without exports, ms | 3.39, 3.26, 3.47 | 1.64, 1.67, 1.57 | |
+| With them | 3.62, 3.73, 3.68 | 2.01, 1.80, 1.82 | |
+| Median write without exports, ms | 6.1, 6.0, 6.2 | 6.3, 6.5, 6.1 | |
+| Storage nodes' busy cores without exports | 11.0, 11.1, 11.1 | **9.1, 9.3, 8.7** | 6 |
+| Verdict | All passed | All passed | |
+
+All 240 copies were right, and all three targets are missed. The storage nodes used a core more than at `c85bb36`, while `3d4643c` used the same on both guests. So that is probably a regression, and we have not looked for its cause.
