@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,7 +75,9 @@ func TestHintsThatComeTooLateAreNotKept(t *testing.T) {
 		r.awaitValue(id, "k", "old+")
 		follower := r.host(id).Holding("k")
 		wantNone := func(when string) {
+			synctest.Wait() // so that no hint arrives while the store's field is read without its lock
 			follower.Inspect(func(statemachine.Machine) {
+				must.Equal(t, "no room for hints "+when, reflect.ValueOf(&follower.store).Elem().FieldByName("received").IsNil(), true)
 				must.Equal(t, "bytes of hints "+when, follower.store.HintBytes(), 0)
 			})
 		}

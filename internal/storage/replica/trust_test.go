@@ -222,6 +222,9 @@ func TestAReplicaIsNotConfirmedUntilItHasCaughtUp(t *testing.T) {
 			}
 		}))
 		must.Equal(t, "the unconfirmed nodes", unconfirmed, []base.NodeID{2})
+		must.Equal(t, "the nodes that are reported as behind", r.host(1).Standings([]*Replica{leader})[0].Behind, []base.NodeID{2})
+		must.Equal(t, "the nodes that are reported as needed", r.host(1).Needed(), []base.NodeID{2, 3})
+		must.Equal(t, "the ranges that node 2 reports as unconfirmed", len(r.host(2).Unconfirmed()), 1)
 		r.heal()
 		r.awaitConfirmed(2)
 	})
