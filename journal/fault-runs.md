@@ -120,7 +120,7 @@ The run of seed 3301 had no such commit, but that of seed 4401 had one again. No
 
 These runs did not step clocks, fill disks, use TLS, or measure read latency. Their tables are far smaller than a node's memory.
 
-One weakness of the suite remains. If a fault of a storage node follows one of export nodes at once, a write that meets both can be blamed on the export nodes. That was seen once, at `--rate 3000`.
+If a fault of a storage node followed one of export nodes at once, a write that met both could be blamed on the export nodes. That was seen at `--rate 3000`, and [has since been fixed](#a-wait-that-was-blamed-on-the-wrong-fault).
 
 ## Recovery times
 
