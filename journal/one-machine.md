@@ -278,3 +278,21 @@ For once the first nights passed. We did not try that guest without it, so the c
 | Verdict | All passed | All passed | |
 
 All 240 copies were right, and all three targets are missed. The storage nodes used a core more than at `c85bb36`, while `3d4643c` used the same on both guests. So that is probably a regression, and we have not looked for its cause.
+
+On another such guest, `c4a97b01` took turns with the baseline, on seeds 74201 to 74203. That ran [as before](#against-the-baseline-and-the-first-release), but with six cores for the partners and a baseline of 25 s.
+
+| | `38ff094` | `c4a97b01` |
+|---|---|---|
+| Longest wait, s | 12.8, 12.1, 11.7 | **8.8, 8.8, 9.0** |
+| MB a copy on the wire | 270 | 119 |
+| Median read without exports, ms | 0.46, 0.42, 0.42 | **0.65, 0.63, 0.63** |
+| With them | 0.51, 0.46, 0.45 | 0.65, 0.64, 0.65 |
+| Read p99 without exports, ms | 3.33, 2.30, 2.33 | 1.70, 1.62, 1.62 |
+| With them | 4.85, 3.86, 3.36 | 1.93, 1.78, 1.77 |
+| Median write without exports, ms | 6.9, 6.4, 6.2 | 6.4, 6.1, 6.2 |
+| Storage nodes' busy cores without exports | 12.1, 11.7, 11.6 | **9.2, 8.8, 8.6** |
+| The old gate: worst 5 s over the baseline, for reads | **1.78, 1.78, 1.53** | 1.18, 1.10, 1.17 |
+| For writes | **2.68, 2.22, 2.13** | 1.06, 1.05, 1.22 |
+| Verdict | All failed | All passed |
+
+All 240 copies were right here too. The baseline's median read is still the quicker. None of these nights had baselines as long as the method asks.
