@@ -101,8 +101,8 @@ Both builds ran the undisturbed night once, with the same seed, on machines that
 
 | Build | Longest wait | Median wait | Each export node's sort ended at | Slowest export to prepare | Reads without exports |
 |---|--:|--:|---|--:|---|
-| `888e6d0`, before | 183 s | 62 s | 47 to 52 s | 127 s | 11.3, 89 |
-| `12dc564`, after | 171 s | 53 s | 15, 30 and 50 s | 84 s | 7.2, 44 |
+| `888e6d0`, before | 183 s | 62 s | 42 to 49 s | 127 s | 11.3, 89 |
+| `12dc564`, after | 171 s | 53 s | 16, 31 and 34 s | 84 s | 7.2, 44 |
 
 The hosts were busier in the night of the older build, so some of that gain is theirs. Without that night we would have read 171 s as a loss against 129.
 Each node sorts 4.5 GB. The quickest had sorted and measured its share after 20 s and then idled, while the slowest measured until 75 s. So fixed shares make every slice wait for the worst machine.
@@ -133,6 +133,16 @@ The two new builds differ only in how a damaged meta replica is salvaged. We lef
 
 These were the noisiest machines that we have had. We kept them, since changing machines until a night passes would prove nothing. The ratio to the old build is what carries over: its wait was 1.3 to 1.5 times as long, and its median read 2.1 to 3.7 times.
 We cannot tell how much of the gap to the earlier 39.8 s is the hosts', since that build did not run here. In three of the five nights the worst 30 s of reads began with the rush, so the exports may share the blame for those.
+
+### The settlement night, with a zone killed
+
+`7d8f570` ran it on the same machines, and **it was the worst that we have measured.** No partner was in time, and the median wait was 174 s. All 1,184 slices were right. The 16 whole copies were unfinished at our limit of 300 s.
+No write was lost, and 3,104 of 3.2 million transactions failed or were late. Even before the exports, reads took 17 and 171 ms, and writes 128 and 774. Write p99 was over 6 s for 30 s after the kill.
+
+For the first 170 s the partners got hardly anything, mostly 1 to 4 MB/s in all. The export node that came back at 75 s was sent all its 65 ranges again, which took until 160 s, and a surviving one was sent 38 in that time.
+We did not profile this night. Our guess is that the lost share was sorted from starved voters and then sorted again, while the whole copies waited behind the sorts.
+
+`931ae81` took 205 s with a median of 76, on machines where reads were three times as quick. So we cannot tell how much is the hosts' doing, and **[sorting first](sorting-first.md) may have made this case worse.** The next step is to run both builds with a zone killed on one set of machines.
 
 ## The earlier releases' nights
 
