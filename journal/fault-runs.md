@@ -122,6 +122,44 @@ These runs did not step clocks, fill disks, use TLS, or measure read latency. Th
 
 If a fault of a storage node followed one of export nodes at once, a write that met both could be blamed on the export nodes. That was seen at `--rate 3000`, and [has since been fixed](#a-wait-that-was-blamed-on-the-wrong-fault).
 
+## The last check of release 0.4
+
+The promises were listed afresh, without the product's authors, and held against records of real processes on one busy machine. The checkers are not in this repository. **No run lost a write, applied one twice or gave a wrong answer.** Two other things failed, and are explained below.
+First the checkers caught all 52 lies that were planted in a record, four bugs that were planted in the product, and three commits that were added to a record or left out of it.
+
+| Build | Run | Commits | Faults | Result |
+|---|---|--:|--:|---|
+| `c4a97b01` | Mixed faults, two at once | 130,000 | 53 | Held |
+| | 13 + 2 nodes | 153,000 | 33 | Held |
+| | Stalls of all nodes, with 200 writers | 225,000 | 16 | Held |
+| | 8,000 callers of the Go client, through stalls, a freeze of 25 s and a kill of all nodes | 958,000 | 8 | Held |
+| | TLS, five S3 tools, grants, slices and 21 restores into new clusters, with zones and all nodes killed | 20,000 | 26 | Held |
+| | Upgrades from formats 1 to 3 under load, and again with a node that never returns | | | Held |
+| | The suite, seed 5 | 691,000 | 47 | **One check failed** |
+| | `pull --retry-for 10s` while an export node dies, two runs | | 2 | **5 of 24 pulls gave up** |
+| `7d8f570c` | 12 + 3 nodes in three zones | 270,000 | 16 | Held |
+| | Old and empty disks | 238,000 | 33 | Held, with one vouch |
+| | 40 partners, while the meta leader is replaced and returns | 172,000 | 4 | Held |
+| | 12 partners of wide rows | 79,000 | 42 | Held |
+| | 4,000 callers on 13 nodes, through stalls and lost meta leaders | 619,000 | 8 | Held |
+| | 8,000 callers, through stalls and a freeze of 95 s | 915,000 | 5 | Held |
+| | The run with TLS again, with 20 restores | 17,000 | 33 | Held |
+| `2411e51d` | Mixed faults for 70 s | 42,000 | 21 | Held |
+| | `pull --retry-for 10s`, after its fix | | 1 | All 12 pulls were right |
+
+The suite also ran seed 303477398 on `7d8f570c`, and was interrupted for lack of time after 20 minutes. Its record has not been judged.
+
+**Seed 5 broke "no write or pin waits for an export node" 11 times,** on three cores that were 5% idle. It was not run again. One pin took 2.39 s, and admission refused another for 1.2 s while an export node was drained.
+Two transactions got 503 because the suite had just created their table again. That answer came 36 times, also while the export nodes were well, and the check blames them for any 503. The seven breaches that were not printed fit a burst of it at 878 s.
+
+**Four pulls gave up wrongly.** When the node that leads a measurement dies, the next one counts from zero, but progress was kept as its highest value. It stood still for 16 s while the scan went on. `1821ebde` fixed that.
+The fifth gave up before any fault, when its export showed no progress for 10 s on nodes that we let run for only 3% of the time.
+
+Most other 503s and 504s came within 5 s of a fault. About 1,300 later ones came while ranges waited for that vouch, since a node had restarted 4 s after another lost its disk. A few others were not traced, because the record lacks their messages.
+In the floods, 7 to 9% of the calls were refused or ran out of time, and wrote nothing. A quarter had deadlines under 0.3 s.
+
+These runs did not cover latency, power cuts, memory and disk limits, proxies, deliveries, `give-up`, `ranges recover`, clones or bad blocks in the meta group. Only the suite had wrong clocks, corrupt or full disks, and rolling upgrades.
+
 ## Recovery times
 
 Each time below is the worst that one run saw for its kind of fault, and is not a bound. A write counts from its first attempt to its outcome. All are from before [confirmed replicas](confirmed-replicas.md).
