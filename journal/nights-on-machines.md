@@ -144,6 +144,21 @@ We did not profile this night. Our guess is that the lost share was sorted from 
 
 `931ae81` took 205 s with a median of 76, on machines where reads were three times as quick. So we cannot tell how much is the hosts' doing, and **[sorting first](sorting-first.md) may have made this case worse.** The next step is to run both builds with a zone killed on one set of machines.
 
+### The production night, with dedicated leaders
+
+`1821ebd` ran it on other machines. It differs from `7d8f570` only in how the progress of preparing is counted. All 6.5 million transactions committed, and every copy and read was right. It passed every gate, and was void because its baselines were slow and uneven.
+
+| Build | Longest wait | Median wait | Reads | Writes | Read p99 in the night |
+|---|--:|--:|---|---|--:|
+| The target | 50 s | | 5, 15 | | |
+| `090350b`, above | 51.7 s | 47.4 s | 10.1, 51 | 126, 283 | 1.04 times |
+| `1821ebd` | 66.8 s | 52.7 s | 9.7, 69 | 82, 226 | 0.89 times |
+
+The median write fell by a third. But the machines differed, and the earlier night had its metrics scraped every 2 s, so that is not the gain of [dedicated leaders](dedicated-leaders.md) alone.
+The export nodes again sent about 7 GB/s, and the last 12 s carried under 2% of the bytes. One export node lost 46% of its CPU to its host in the night, and one partner's machine 43%, which we take for the cause of that tail.
+
+We had no time left to measure what 64 nodes commit at most, so that question is still open.
+
 ## The earlier releases' nights
 
 These have the machines and loads of [the performance page](../docs/performance.md). Unless a line says otherwise, it is from release 0.2.
