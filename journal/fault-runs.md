@@ -124,7 +124,7 @@ If a fault of a storage node followed one of export nodes at once, a write that 
 
 ## The last check of release 0.4
 
-The promises were listed afresh, without the product's authors, and held against records of real processes on one busy machine. The checkers are not in this repository. **No run lost a write, applied one twice or gave a wrong answer.** Two other things failed, and are explained below.
+The promises were listed afresh, without the product's authors, and held against records of real processes on one busy machine. The checkers are not in this repository. **No run lost a write, applied one twice or gave a wrong answer.** Two other checks failed, and are explained below.
 First the checkers caught all 52 lies that were planted in a record, four bugs that were planted in the product, and three commits that were added to a record or left out of it.
 
 | Build | Run | Commits | Faults | Result |
@@ -147,7 +147,7 @@ First the checkers caught all 52 lies that were planted in a record, four bugs t
 | `2411e51d` | Mixed faults for 70 s | 42,000 | 21 | Held |
 | | `pull --retry-for 10s`, after its fix | | 1 | All 12 pulls were right |
 
-The suite also ran seed 303477398 on `7d8f570c`, and was interrupted for lack of time after 20 minutes. Its record has not been judged.
+**The suite failed the same check on a new seed, 303477398, on `7d8f570c`.** We interrupted it after 43 of its 47 faults and 572,000 commits, for lack of time. Its cores were 9% idle. Of 23 breaches it printed four: one such 503 as is described next, a write of 2.04 s, and pins of 2.1 and 3.2 s. Busy cores are the likely cause of those times, but we did not show that. Every other promise held.
 
 **Seed 5 broke "no write or pin waits for an export node" 11 times,** on three cores that were 5% idle. It was not run again. One pin took 2.39 s, and admission refused another for 1.2 s while an export node was drained.
 Two transactions got 503 because the suite had just created their table again. That answer came 36 times, also while the export nodes were well, and the check blames them for any 503. The seven breaches that were not printed fit a burst of it at 878 s.
