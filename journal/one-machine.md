@@ -279,7 +279,7 @@ For once the first nights passed. We did not try that guest without it, so the c
 
 All 240 copies were right, and all three targets are missed. The storage nodes used a core more than at `c85bb36`, while `3d4643c` used the same on both guests. So that is probably a regression, and we have not looked for its cause.
 
-On another such guest, `c4a97b01` took turns with the baseline, on seeds 74201 to 74203. That ran [as before](#against-the-baseline-and-the-first-release), but with six cores for the partners and a baseline of 25 s.
+On another such guest, `c4a97b01` took turns with the baseline, on seeds 74201 to 74203. That ran [as before](#against-the-baseline-and-release-01), but with six cores for the partners and a baseline of 25 s.
 
 | | `38ff094` | `c4a97b01` |
 |---|---|---|
