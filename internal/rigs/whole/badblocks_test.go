@@ -168,7 +168,7 @@ func firstKeyOf(fs vfs.FS, path string) string {
 
 // The third node is gone, so nobody can answer either of the two until it has started. Only the founder can make the meta group's state again.
 func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
-	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+	eachSeedWithArchives(t, Options{Storage: 3}, func(c *Cluster) {
 		machines := slices.SortedFunc(slices.Values(c.Storage), func(a, b *Machine) int { return cmp.Compare(c.ID(a), c.ID(b)) })
 		left, away := machines[:2], machines[2]
 		away.Kill()
