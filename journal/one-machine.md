@@ -296,3 +296,17 @@ On another such guest, `c4a97b01` took turns with the baseline, on seeds 74201 t
 | Verdict | All failed | All passed |
 
 All 240 copies were right here too. The baseline's median read is still the quicker. None of these nights had baselines as long as the method asks.
+
+## Wide rows and many nodes, with release 0.4
+
+These ran on `c4a97b01`, with baselines of 25 and 15 s. Every copy was right, and no write was lost.
+
+**A table larger than memory failed the latency gates.** It had 4 million rows of 1,667 bytes, and 40 partners. Each of 5 + 2 nodes had a cgroup of 1 GiB and `--memory-limit 512MiB`. A storage node held 3.6 GiB, and read 2.0 to 2.7 GiB from disk in the night.
+The longest wait was 124 s. Read p99 went from 2.7 to 7.8 ms, and write p99 rose 3.2 times. All nodes shared one disk, and the host took 7% of the CPU, so we have not isolated the cause.
+
+**No production night on one machine passed.** Its target for read p99 is 2 ms.
+
+| Build | Longest wait, s | Read p99 without exports, ms | With them | CPU stolen, % | Verdicts |
+|---|---|---|---|---|---|
+| `c4a97b01` | 4.5, 4.0, 3.8 | 22, 6.6, 3.0 | 29, 6.0, 14 | 16, 0.7, 6.5 | Void, void, failed |
+| `3d4643c` | 5.1, 5.1, 4.0 | 26, 35, 15 | 114, 111, 22 | 16, 19, 0.7 | Failed, void, failed |
