@@ -48,7 +48,7 @@ func TestADamagedFolderIsNeverTakenForANewOne(t *testing.T) {
 
 func TestAnotherFormatIsRefusedAndNotSetAside(t *testing.T) {
 	f := memberFolder(t)
-	must.Do(f.Update(func(id *Identity) { id.Format++ }))
+	must.Do(f.Update(func(id *Identity) { id.Format = int(base.LatestVersion) + 1 }))
 	if err := f.Load(); err == nil || errors.Is(err, ErrDamaged) {
 		t.Fatalf("loading it gave %v", err)
 	}
