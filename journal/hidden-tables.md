@@ -61,6 +61,7 @@ A row's version may fall at the swap, if the old row was written after the new o
 ## An empty pipe
 
 `failing-command | tidemark load t - --replace` would have emptied the table. A pipe with no rows therefore needs `--expect-rows 0`. One that ends early after some rows cannot be told from a whole one, except by that flag.
+That guard had holes, and [a wider rule](bugs/empty-pipe-wipes-table.md) has replaced it.
 
 ## A request that was granted and refused
 

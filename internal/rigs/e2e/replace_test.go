@@ -73,7 +73,7 @@ func TestAnUnfinishedLoadShowsNothingAndLeavesNothing(t *testing.T) {
 	c, old := newClient(t, cluster, client.Config{}), countersAt(10, 1)
 	tidemark(t, cluster, "load", "t", fileOf(t, old), "--create", "--key", "id")
 
-	load := command(t, cluster, "load", "t", "-", "--replace")
+	load := command(t, cluster, "load", "t", "-", "--replace", "--assume-whole")
 	pipe := must.Get(load.StdinPipe())
 	noError(t, load.Start())
 	must.Get(io.WriteString(pipe, countersAt(500_000, 2)))

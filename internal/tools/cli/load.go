@@ -36,6 +36,7 @@ func newLoadCommand() *cobra.Command {
 		Long: `Load puts the rows of each FILE (- is stdin) into TABLE. A file may be compressed with gzip or zstd.
 Each row replaces the one with its key, so it is safe to load a file again. With --replace, the table
 ends up with only these rows. That, and a table that --create makes, is whole or nothing.
+A pipe can end early, so to replace a table from one, pass --expect-rows or --assume-whole.
 
 Each CSV has its own header, and every record between that and the footer is a row.
 
@@ -71,6 +72,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines of each file; the header comes next")
 	flags.IntVar(&opts.SkipFooter, "skip-footer", 0, "ignore the last `N` lines of each file, not counting blank ones at its end")
 	flags.Int64Var(&own.expectRows, "expect-rows", 0, "load nothing unless the files have `N` rows in all")
+	flags.BoolVar(&opts.AssumeWhole, "assume-whole", false, "with --replace, take a pipe or an empty file as it comes, even if its source failed")
 	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
 	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
 	flags.StringVar(&opts.Null, "null", "", "CSV `text` that means null, such as NULL or \"\"")

@@ -32,6 +32,7 @@ type fakeCluster struct {
 	rows         map[string]schema.Row
 	load         *fakeLoad
 	loads, parts int      // so far
+	mayReplace   bool     // as the last load asked
 	starts       []string // of all ranges but the first
 	commits      [][]int  // the ranges that each touched
 }

@@ -18,9 +18,9 @@ import (
 const settleTime = 10 * time.Second
 
 var (
-	errUnsettled = errors.New("it is not known whether the loaded rows have become the table")
-	errEmptyPipe = errors.New("the pipe had no rows, as when the command that feeds it fails: if there are none, pass --expect-rows 0")
-	errLoadEnded = errors.New("the cluster has ended this load, because it was not heard from for a minute, or the table was deleted")
+	errUnsettled    = errors.New("it is not known whether the loaded rows have become the table")
+	errMayBePending = errors.New("the loaded rows have become the table, but nodes that are out of reach may still serve the old ones")
+	errLoadEnded    = errors.New("the cluster has ended this load, because it was not heard from for a minute, or the table was deleted")
 )
 
 // hiddenTable is a load that has begun, and whose lease is being kept.
@@ -30,9 +30,28 @@ type hiddenTable struct {
 	used  bool // it may have some parts
 }
 
+// settleColumns returns the definition by which the input is to be read, as [job.lookUp] does. For a replacement it begins the load,
+// which takes any change of columns from then on. One that came just before that shows in a second look.
+func (j *job) settleColumns(ctx context.Context, table string) (client.Table, error) {
+	var seen client.Table
+	for {
+		def, err := j.lookUp(ctx, table)
+		if err != nil || j.hidden != nil && !j.missing && reflect.DeepEqual(def, seen) {
+			return def, err
+		}
+		if err := j.abandon(ctx); err != nil || !j.destroys() || j.opts.DryRun {
+			return def, err
+		}
+		if err := j.begin(ctx, table); err != nil {
+			return def, err
+		}
+		seen = def
+	}
+}
+
 // begin creates a hidden table, in place of any that the job has.
 func (j *job) begin(ctx context.Context, table string) error {
-	req := client.LoadRequest{Table: table, Replace: j.opts.Replace}
+	req := client.LoadRequest{Table: table, Replace: j.opts.Replace && !j.doubted}
 	if j.missing {
 		req.Definition = &j.report.Table
 	}
@@ -60,7 +79,7 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 			err = j.writeHidden(ctx, table)
 		}
 	}
-	if err == nil || client.CodeOf(err) == client.Pending {
+	if hasSwapped(err) {
 		j.report.Created, j.report.Replaced = j.missing, !j.missing
 		return err
 	}
@@ -84,13 +103,6 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 }
 
 func (j *job) writeHidden(ctx context.Context, table string) error {
-	if j.piped() {
-		if err := j.check(ctx); err != nil {
-			return err
-		} else if j.report.Checked == 0 {
-			return errEmptyPipe
-		}
-	}
 	parts, err := j.ordered.parts(j.parts[0].reading.table)
 	if err != nil {
 		return err
@@ -104,14 +116,31 @@ func (j *job) writeHidden(ctx context.Context, table string) error {
 	if err := j.fill(ctx, j.hidden.Load, parts); err != nil {
 		return err
 	}
-	if err = j.cluster.FinishLoad(ctx, j.hidden.Load); err == nil || client.CodeOf(err) == client.Pending {
+	return j.finish(ctx)
+}
+
+// hasSwapped reports whether an outcome of [job.finish] means that the hidden table has its name.
+func hasSwapped(err error) bool {
+	return err == nil || client.CodeOf(err) == client.Pending || errors.Is(err, errMayBePending)
+}
+
+// finish gives the hidden table its name. It succeeds only once no node can serve the old rows.
+func (j *job) finish(ctx context.Context) error {
+	load := j.hidden.Load
+	err := j.cluster.FinishLoad(ctx, load)
+	if hasSwapped(err) {
 		j.hidden = nil
 		return err
 	}
 	// The answer may have been lost. An abandoned load can never finish, so this settles it either way.
 	switch settled := j.abandon(ctx); {
 	case client.CodeOf(settled) == client.AlreadyExists:
-		return nil
+		// Only the answer to a finish says whether that is still pending.
+		patient, cancel := wait.Outlasting(ctx, settleTime)
+		defer cancel()
+		if err = j.cluster.FinishLoad(patient, load); !hasSwapped(err) {
+			return fmt.Errorf("%v: %w", err, errMayBePending) //nolint:errorlint // as below
+		}
 	case settled != nil:
 		return fmt.Errorf("%v: %w", err, errUnsettled) //nolint:errorlint // its code says nothing any more
 	}

@@ -33,6 +33,7 @@ func (c *fakeCluster) BeginLoad(_ context.Context, req client.LoadRequest) (_ cl
 		c.table, c.rows = c.load.table, c.load.rows
 	}
 	c.load, c.rows = &fakeLoad{c.table, c.rows, time.Now().Add(fakeLease)}, map[string]schema.Row{}
+	c.mayReplace = req.Replace
 	if c.loads++; req.Definition != nil {
 		c.table, err = schema.Compile(*req.Definition)
 	}
@@ -115,7 +116,7 @@ const (
 	laterRows = "1,60\n3,40\n"
 )
 
-var replacing = Options{Replace: true}
+var replacing = Options{Replace: true, AssumeWhole: true}
 
 func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 	for name, source := range sources {
@@ -127,10 +128,10 @@ func TestAReplacementLeavesNoLaterRow(t *testing.T) {
 }
 
 func TestALoadThatFailsLeavesTheTableAsItWas(t *testing.T) {
-	for text, why := range map[string]string{backup + "4,x\n": "line 4", "": "--expect-rows 0"} {
+	for _, source := range sources {
 		c := laterBalances(t)
-		_, err := loadOne(t.Context(), c, pipe(t, text), replacing)
-		wantError(t, err, why, "Nothing was loaded.")
+		_, err := loadOne(t.Context(), c, source(t, backup+"4,x\n"), replacing)
+		wantError(t, err, "line 4", "Nothing was loaded.")
 		must.Equal(t, "the table", c.export(base.CSV), "id,n\n"+laterRows)
 	}
 
@@ -167,10 +168,13 @@ func TestALoadKeepsItsLeaseWhileItsPipeIsSilent(t *testing.T) {
 type unsureCluster struct {
 	*fakeCluster
 	finishes, silent bool
+	repeat           error // the answer to a finish of a load that has finished
 }
 
 func (c unsureCluster) FinishLoad(ctx context.Context, load client.Load) error {
-	if c.finishes {
+	if c.load == nil {
+		return c.repeat
+	} else if c.finishes {
 		must.Do(c.fakeCluster.FinishLoad(ctx, load))
 	}
 	return errors.New("no answer")
@@ -192,4 +196,32 @@ func TestALoadFindsOutWhetherItHasFinished(t *testing.T) {
 	must.Do(load(unsureCluster{finishes: true}))
 	wantError(t, load(unsureCluster{}), "Nothing was loaded.")
 	wantError(t, load(unsureCluster{finishes: true, silent: true}), "not known", "either as it was or whole")
+}
+
+func TestALoadThatMissesItsAnswerStillLearnsThatItIsPending(t *testing.T) {
+	c := unsureCluster{fakeCluster: laterBalances(t), finishes: true, repeat: &client.PendingError{}}
+	report, err := loadOne(t.Context(), c, file(t, backup), replacing)
+	must.Equal(t, "the code, and the table was replaced", []any{client.CodeOf(err), report.Replaced}, []any{client.Pending, true})
+
+	c.fakeCluster, c.repeat = laterBalances(t), errors.New("no answer")
+	_, err = loadOne(t.Context(), c, file(t, backup), replacing)
+	wantError(t, err, "may still serve the old ones", "All 2 rows were loaded.")
+}
+
+// alteredCluster has its columns changed just before the first load begins.
+type alteredCluster struct {
+	*fakeCluster
+	to *schema.Table
+}
+
+func (c alteredCluster) BeginLoad(ctx context.Context, req client.LoadRequest) (client.Load, error) {
+	c.table = c.to
+	return c.fakeCluster.BeginLoad(ctx, req)
+}
+
+func TestALoadReadsItsInputByTheColumnsOfItsHiddenTable(t *testing.T) {
+	const text = "id,n\n1,007\n"
+	c := alteredCluster{newBalances(), newCluster("*id int64", "n string?").table}
+	must.Get(loadOne(t.Context(), c, file(t, text), replacing))
+	must.Equal(t, "the table", c.export(base.CSV), text)
 }

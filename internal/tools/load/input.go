@@ -184,15 +184,18 @@ func watchFile(f *os.File) func() error {
 }
 
 // checkable returns r, or a copy in a file if r is a pipe that has to be read whole before any row is written. That is so if why gives
-// a reason, or if it is compressed: damage shows only at a checksum, after the wrong rows that it has made.
-func checkable(r io.Reader, why string) (_ io.Reader, done func(), _ error) {
+// a reason, or if it is compressed: damage shows only at a checksum, after the wrong rows that it has made. admit may refuse a pipe by its first bytes.
+func checkable(r io.Reader, admit func(magic []byte) error, why string) (_ io.Reader, done func(), _ error) {
 	if regularFile(r) != nil {
 		return r, func() {}, nil
 	}
 	r, magic, err := peek(r)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, nil, readError(err)
+	}
+	switch err := admit(magic); {
+	case err != nil:
+		return nil, nil, err
 	case why != "":
 	case isGzip(magic), isZstd(magic):
 		why = "to check that it is not damaged (set TMPDIR, or name a file)"

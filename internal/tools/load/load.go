@@ -10,7 +10,7 @@
 //   - Every record between a file's header and its footer is a row. A line that looks like none may stop the load, and is never left out.
 //   - Files are checked whole before any of their rows can be seen. From a lone pipe that adds to a table, exactly the rows before
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
-//   - A table that is created or replaced gets all of the rows at once, or none.
+//   - A table that is created or replaced gets all of the rows at once, or none. It is replaced only by input that is known to be whole.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -60,6 +60,8 @@ type Options struct {
 	Replace bool
 	// ExpectRows, if set, is how many rows the files must have together.
 	ExpectRows *int64
+	// AssumeWhole lets input replace a table although nothing shows that it is whole.
+	AssumeWhole bool
 	// DryRun checks the input and changes nothing.
 	DryRun bool
 
@@ -167,28 +169,23 @@ type job struct {
 	sample  sample       // of the keys that were checked
 	ordered *ordered     // the rows that were checked, if they are to be all of the table
 	skimmed bool         // they were not: see [job.skim]
+	doubted bool         // the input is not known to be whole, so it may only create the table
 	hidden  *hiddenTable // while there may be one
 	report  Report
 }
 
 func (j *job) run(ctx context.Context, table string, files []File) error {
-	def, err := j.lookUp(ctx, table)
+	defer func() { _ = j.abandon(ctx) }() // otherwise its lease runs out
+	def, err := j.settleColumns(ctx, table)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = j.abandon(ctx) }() // otherwise its lease runs out
-	// The rows are for the columns that the table has now, so the load must be there to take any change from here on.
-	if j.opts.Replace && !j.missing && !j.opts.DryRun {
-		if err := j.begin(ctx, table); err != nil {
-			return err
-		}
-	}
 	for _, file := range files {
-		p := new(part)
+		p := &part{fromPipe: regularFile(file.Content) == nil}
 		if len(files) > 1 {
 			p.name = file.Name
 		}
-		r, done, err := checkable(file.Content, j.whyCopy(len(files)))
+		r, done, err := checkable(file.Content, j.admitPipe, j.whyCopy(len(files)))
 		if err != nil {
 			return p.blame(err)
 		}
@@ -203,6 +200,9 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 			j.opts.Verbatim, j.opts.exported = true, true
 			err = j.prepare(ctx, table, def)
 		}
+	}
+	if err == nil && j.makesWhole() {
+		err = j.requireWhole(ctx)
 	}
 	switch {
 	case err != nil || j.opts.DryRun:
@@ -257,7 +257,7 @@ func (j *job) makesWhole() bool { return j.missing || j.opts.Replace }
 // piped reports whether the input can be read only once. It is then the only one.
 func (j *job) piped() bool { return j.parts[0].input.file == nil }
 
-// prepare decides how to read the files, and checks them unless they are a pipe that is to be loaded. def is the table, if that exists.
+// prepare decides how to read the files, and checks them unless they are a pipe that is to be added to the table. def is the table, if that exists.
 func (j *job) prepare(ctx context.Context, table string, def client.Table) (err error) {
 	if j.report.Notes, j.sample = nil, (sample{}); j.report.Proposed {
 		if def, j.report.Notes, err = propose(ctx, j.parts, table, j.opts); err != nil {
@@ -272,7 +272,8 @@ func (j *job) prepare(ctx context.Context, table string, def client.Table) (err 
 		}
 		j.report.Notes = append(j.report.Notes, notes...)
 	}
-	if j.piped() && !j.opts.DryRun {
+	if j.piped() && !j.opts.DryRun && !j.makesWhole() {
+		j.parts[0].unchecked = true
 		return nil
 	}
 	if j.skimmed = j.makesWhole() && !j.opts.DryRun && j.skim(ctx); j.skimmed {
@@ -302,6 +303,9 @@ func (j *job) check(ctx context.Context) error {
 	}
 	j.skimmed, j.report.Checked = false, 0
 	var checked int64
+	for _, p := range j.parts {
+		p.rows = 0
+	}
 	for b, err := range j.firstPass(ctx) {
 		if err != nil {
 			return err
@@ -312,6 +316,7 @@ func (j *job) check(ctx context.Context) error {
 			}
 		}
 		b.from.checked.add(b)
+		b.from.count(b)
 		for _, r := range b.rows {
 			j.sample.add(r)
 		}

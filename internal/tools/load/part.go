@@ -32,6 +32,11 @@ type part struct {
 	input   *input
 	reading *reading
 	checked keyIndex
+
+	fromPipe  bool  // though input may be a copy of that
+	unchecked bool  // its rows are written as they are read
+	rows      int64 // that have been checked or skimmed
+	unended   bool  // the last of those has no line end
 }
 
 // blocks is a sequence that ends at its first error. A block with an error has the good rows that came before that.
@@ -98,7 +103,7 @@ func (p *part) lastPass(ctx context.Context) blocks {
 
 // late returns the error for a bad line that shows only at the end of the input.
 func (p *part) late(bad *LineError) error {
-	if p.input.file != nil {
+	if !p.unchecked {
 		return bad
 	}
 	// It is no [LineError], since the rows after it have been loaded too.

@@ -25,6 +25,7 @@ func (j *job) skim(ctx context.Context) bool {
 				return false
 			}
 			o.stretches, rows = append(o.stretches, s.stretch), rows+s.rows
+			p.rows += s.rows
 			j.opts.OnProgress(Progress{Checking: true, Rows: rows})
 		}
 		if p.input.unchanged() != nil {

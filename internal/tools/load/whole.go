@@ -1,0 +1,72 @@
+package load
+
+// A pipe ends in the same way whether the command that feeds it has finished or failed, and a compressor between
+// the two makes a sound archive of either. So a table is replaced only by input that is known to be whole.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+)
+
+var (
+	errUnvouchedPipe = errors.New("nothing shows that the pipe is whole, since it also ends when the command that feeds it fails: " +
+		"pass --expect-rows N, or load a file once that command has succeeded, or pass --assume-whole to take whatever comes")
+	errUnendedRow = errors.New("the pipe's last row has no line end, so its last value may be cut short: end the line, or pass --assume-whole")
+	errNoRows     = errors.New("the input has no rows, as when the command that writes it fails: if that is right, pass --expect-rows with the total, or --assume-whole")
+)
+
+// destroys reports whether the rows are to take the place of others.
+func (j *job) destroys() bool { return j.opts.Replace && !j.missing }
+
+// admitPipe refuses a pipe at its first bytes if [job.doubtOf] is sure to, which spares it a dump of hours. Only zstd from pull states its own length.
+func (j *job) admitPipe(magic []byte) error {
+	if j.destroys() && !j.opts.AssumeWhole && j.opts.ExpectRows == nil && !isZstd(magic) {
+		return errUnvouchedPipe
+	}
+	return nil
+}
+
+// requireWhole judges the files once their rows have been counted. A missing table has nothing to lose, so it may be made from any input but a pipe without rows.
+func (j *job) requireWhole(ctx context.Context) error {
+	if !j.opts.Replace && j.report.Checked > 0 {
+		return nil
+	}
+	for _, p := range j.parts {
+		doubt := j.doubtOf(ctx, p)
+		if doubt != nil && j.destroys() {
+			return p.blame(doubt)
+		} else if doubt != nil && p.fromPipe && j.report.Checked == 0 {
+			return p.blame(errNoRows)
+		}
+		j.doubted = j.doubted || doubt != nil
+	}
+	return nil
+}
+
+// doubtOf returns why a file may lack some of what was meant to be in it, or nil. To name a file that has rows is to vouch for it.
+func (j *job) doubtOf(ctx context.Context, p *part) error {
+	counted, doubt := j.opts.ExpectRows != nil, errNoRows
+	switch {
+	case j.opts.AssumeWhole, !p.fromPipe && p.rows > 0:
+		return nil
+	case counted && p.fromPipe && p.unended:
+		return errUnendedRow
+	case counted:
+		return nil
+	case p.fromPipe:
+		doubt = errUnvouchedPipe
+	}
+	if is, err := j.isExport(ctx, p.input); !is {
+		return cmp.Or(err, doubt)
+	}
+	return nil
+}
+
+// count takes note of the file's next block. A JSON object shows its own end.
+func (p *part) count(b block) {
+	if p.rows += int64(len(b.rows)); len(b.rows) > 0 && p.reading.layout.csv != nil {
+		p.unended = !bytes.ContainsAny(b.text.text[len(b.text.text)-1:], "\r\n")
+	}
+}

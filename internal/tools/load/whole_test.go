@@ -1,0 +1,94 @@
+package load
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestOnlyInputThatIsKnownToBeWholeReplacesATable(t *testing.T) {
+	const header, first, second = "id,n\n", "id,n\n1,100\n", "id,n\n2,0\n"
+	const unvouched, noRows = "nothing shows that the pipe is whole", "has no rows"
+	zstdOf := func(text string) string { return string(zstd.EncodeTo(nil, []byte(text))) }
+	expecting := func(rows int64) Options { return Options{ExpectRows: &rows} }
+	for name, tc := range map[string]struct {
+		pipes, files   []string
+		opts           Options
+		refusal, table string
+	}{
+		"an empty pipe":                       {pipes: []string{""}, refusal: unvouched},
+		"an empty gzip pipe":                  {pipes: []string{gzipped("")}, refusal: unvouched},
+		"a header in a zstd pipe":             {pipes: []string{zstdOf(header)}, refusal: unvouched},
+		"two empty pipes":                     {pipes: []string{"", ""}, refusal: unvouched},
+		"an empty pipe beside a file":         {pipes: []string{""}, files: []string{first}, refusal: unvouched},
+		"a short pipe":                        {pipes: []string{first}, refusal: unvouched},
+		"a short pipe in a dry run":           {pipes: []string{first}, opts: Options{DryRun: true}, refusal: unvouched},
+		"a short pipe with a key":             {pipes: []string{first}, opts: byID, refusal: unvouched},
+		"a short gzip pipe":                   {pipes: []string{gzipped(first)}, refusal: unvouched},
+		"a short zstd pipe":                   {pipes: []string{zstdOf(first)}, refusal: unvouched},
+		"some of several copies":              {pipes: []string{backupOf("t", first) + backupOf("t", second)}, refusal: unvouched},
+		"too few rows":                        {pipes: []string{first}, opts: expecting(2), refusal: "has 1 rows"},
+		"a last value that is cut":            {pipes: []string{"id,n\n1,10"}, opts: expecting(1), refusal: "may be cut short"},
+		"a cut value in the first gzip pipe":  {pipes: []string{gzipped("id,n\n1,10"), second}, opts: expecting(2), refusal: "may be cut short"},
+		"an empty file":                       {files: []string{""}, refusal: noRows},
+		"an empty gzip file":                  {files: []string{gzipped("")}, refusal: noRows},
+		"a bare header beside a file":         {files: []string{first, header}, refusal: noRows},
+		"a counted pipe":                      {pipes: []string{backup}, opts: expecting(2), table: backup},
+		"a counted pipe beside an empty file": {pipes: []string{gzipped(backup)}, files: []string{header}, opts: expecting(2), table: backup},
+		"an object without a line end":        {pipes: []string{`{"id":1,"n":100}`}, opts: expecting(1), table: first},
+		"a count of none":                     {pipes: []string{""}, opts: expecting(0), table: header},
+		"the user's word":                     {pipes: []string{"id,n\n1,100"}, opts: Options{AssumeWhole: true}, table: first},
+		"a piped copy":                        {pipes: []string{backupOf("t", backup)}, table: backup},
+		"a stream from pull":                  {pipes: []string{streamOf("t", backup)}, table: backup},
+		"the copy of an empty table":          {files: []string{backupOf("t", header)}, table: header},
+		"a file without a last line end":      {files: []string{"id,n\n1,100"}, table: first},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var files []File
+			for _, text := range tc.files {
+				files = append(files, File{"a file", file(t, text)})
+			}
+			for _, text := range tc.pipes {
+				files = append(files, File{"a pipe", pipe(t, text)})
+			}
+			c := laterBalances(t)
+			tc.opts.Replace = true
+			_, err := Load(t.Context(), c, "t", tc.opts, files...)
+			if tc.refusal == "" {
+				must.Do(err)
+			} else {
+				wantError(t, err, tc.refusal, "Nothing was loaded.")
+				tc.table = header + laterRows
+			}
+			must.Equal(t, "the table", c.export(base.CSV), tc.table)
+		})
+	}
+}
+
+func TestAPipeThatCannotReplaceATableIsNotRead(t *testing.T) {
+	for _, start := range []string{backup, gzipped(backup)} {
+		_, err := loadOne(t.Context(), laterBalances(t), io.MultiReader(strings.NewReader(start), iotest.ErrReader(io.ErrNoProgress)), Options{Replace: true})
+		wantError(t, err, "--expect-rows", "--assume-whole")
+	}
+}
+
+func TestAPipeMayCreateATableButNotReplaceOneThatAppearsMeanwhile(t *testing.T) {
+	opts := Options{Definition: new(newBalances().table.Definition()), Replace: true}
+	for name, source := range sources {
+		c := new(fakeCluster)
+		must.Get(loadOne(t.Context(), c, source(t, backup), opts))
+		must.Equal(t, "the table, and leave to replace one, from a "+name, []any{c.export(base.CSV), c.mayReplace}, []any{backup, name == "file"})
+	}
+	for _, text := range []string{"", gzipped("")} {
+		c := new(fakeCluster)
+		_, err := loadOne(t.Context(), c, pipe(t, text), opts)
+		wantError(t, err, "has no rows")
+		must.Equal(t, "a table was created", c.table != nil, false)
+	}
+}
