@@ -75,7 +75,7 @@ func (s *story) post(path, body string, status int) answer {
 
 func (s *story) delete(path string) {
 	s.t.Helper()
-	s.call(debt{Method: "DELETE", Path: path, Status: 204})
+	s.call(debt{Method: "DELETE", Path: path, Repeat: "deletion", Status: 204})
 }
 
 func transaction(repeat string, status int, ops ...string) debt {
