@@ -865,7 +865,7 @@ paths:
       parameters:
         - {name: owner, in: query, description: A key's name., schema: {type: string}}
         - {name: table, in: query, schema: {type: string}}
-        - {name: snapshot, in: query, description: A snapshot's own name., schema: {type: string}}
+        - {name: snapshot, in: query, description: "A snapshot's name, or a schedule's for all that it took.", schema: {type: string}}
         - {name: latest, in: query, description: "Only each partner's last request, in the order of the keys.", schema: {type: boolean}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 2000}}
         - {name: after, in: query, description: The next of an earlier answer., schema: {type: string}}

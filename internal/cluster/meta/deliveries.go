@@ -33,7 +33,7 @@ type DeliveryQuery struct {
 	OwnerName string
 	Owner     KeyID // goes with OwnerName, which deleted keys may have had too
 	Table     string
-	Snapshot  string
+	Snapshot  string // or a schedule
 	// Latest asks only for the last request of each partner's key. The keys then come in the order in which they were made.
 	Latest bool
 	After  string // the Next of an earlier page
@@ -74,6 +74,25 @@ func (m *Machine) recordDelivery(e *Export) {
 func (m *Machine) amendDelivery(id ExportID, sent int64, verified bool) {
 	var d Delivery
 	if e, ok := m.Export(id); ok && m.load(deliverySpace+e.place(), &d) && d.Export.note(sent, verified) {
+		m.store.Set(deliverySpace+e.place(), statemachine.Encode(nil, &d))
+	}
+}
+
+// amendSum takes in the SHA-256 of a copy that was finished after its export had ended. The first one stands.
+func (m *Machine) amendSum(id ExportID, sum string) {
+	e, ok := m.Export(id)
+	if m.Format < 5 || !ok || sum == "" || e.SHA256 != "" {
+		return
+	}
+	e.SHA256 = sum
+	m.store.Set(endedExportSpace+id.Stem(), statemachine.Encode(nil, &e))
+	if listed := find(m.Catalog.Exports, func(e Export) bool { return e.ID == id }); listed != nil {
+		listed.SHA256 = sum
+		m.changed()
+	}
+	var d Delivery
+	if m.load(deliverySpace+e.place(), &d) {
+		d.Export.SHA256 = sum
 		m.store.Set(deliverySpace+e.place(), statemachine.Encode(nil, &d))
 	}
 }
@@ -162,9 +181,25 @@ func (m *Machine) Deliveries(q DeliveryQuery) (page DeliveryPage) {
 	}
 	page.Exports = slices.DeleteFunc(page.Exports, func(e Export) bool {
 		return e.Owner != cmp.Or(q.Owner, e.Owner) || e.OwnerName != cmp.Or(q.OwnerName, e.OwnerName) ||
-			e.TableName != cmp.Or(q.Table, e.TableName) || e.Snapshot != cmp.Or(q.Snapshot, e.Snapshot)
+			e.TableName != cmp.Or(q.Table, e.TableName) || q.Snapshot != "" && !e.isOfSnapshot(q.Snapshot)
 	})
 	return page
+}
+
+// lastRequest returns the exports that a key made last, all at one time.
+func (m *Machine) lastRequest(k *Key) (request []Export) {
+	for after, most := "", 4; ; most *= 2 {
+		exports, more := m.exportsAfter(k.Name, after, most)
+		for _, e := range exports {
+			if e.Owner != k.ID || len(request) > 0 && e.Created != request[0].Created {
+				return request
+			}
+			request, after = append(request, e), e.place()
+		}
+		if !more {
+			return request
+		}
+	}
 }
 
 // latestDeliveries returns whole requests, so it may pass its limit. Its cursor is a key's id.
@@ -176,12 +211,7 @@ func (m *Machine) latestDeliveries(after string, most int) (page DeliveryPage) {
 		if k.Role != Partner || cursor <= after {
 			continue
 		}
-		exports, _ := m.exportsAfter(k.Name, "", max(1, len(k.Tables)+len(k.Grants)))
-		for _, e := range exports {
-			if e.Owner == k.ID && e.Created == exports[0].Created {
-				page.Exports = append(page.Exports, e)
-			}
-		}
+		page.Exports = append(page.Exports, m.lastRequest(&k)...)
 		if keys++; keys == keysAtOnce || len(page.Exports) >= most || sizeOf(page.Exports) >= PageBytes {
 			page.Next = cursor
 			break

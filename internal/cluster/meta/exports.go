@@ -231,6 +231,7 @@ func (m *Machine) endExport(c *EndExport) {
 		e.note(c.Sent, c.Verified)
 	} else {
 		m.amendDelivery(c.ID, c.Sent, c.Verified)
+		m.amendSum(c.ID, c.SHA256)
 	}
 	m.endExports(c.Reason, active)
 }

@@ -36,6 +36,7 @@ const (
 	evictionSpace      = statemachine.MetaSpace + "v"
 	deliverySpace      = statemachine.MetaSpace + "x"
 	deliveryIndexSpace = statemachine.MetaSpace + "y"
+	pastScheduleSpace  = statemachine.MetaSpace + "q"
 	sectionsSpace      = statemachine.MetaSpace + "s"
 )
 
@@ -166,6 +167,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.hearTimers(c.Timers)
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
+	c.DeleteSnapshot = m.ownName(c.DeleteSnapshot)
 	apply := m.dispatch
 	if c.Origin != nil {
 		apply = m.administer

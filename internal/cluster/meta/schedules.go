@@ -105,6 +105,7 @@ func (m *Machine) createSchedule(s Schedule) Result {
 	case len(m.Catalog.Schedules) >= maxSchedules:
 		return failure(base.BadRequest, "the cluster is at its limit of %d schedules", maxSchedules)
 	}
+	s.Created = m.afterPastNights(s.Name, s.Created)
 	s.Last = s.Created
 	m.Catalog.Schedules = append(m.Catalog.Schedules, s)
 	m.changed()
@@ -117,6 +118,7 @@ func (m *Machine) deleteSchedule(name string) Result {
 	if m.Catalog.Schedule(name) == nil {
 		return failure(base.NotFound, "there is no schedule %q", name)
 	}
+	m.retire(m.Catalog.Schedule(name))
 	m.Catalog.Schedules = slices.DeleteFunc(m.Catalog.Schedules, func(s Schedule) bool { return s.Name == name })
 	for i := range m.Catalog.Snapshots {
 		if s := &m.Catalog.Snapshots[i]; s.Schedule == name {

@@ -17,6 +17,7 @@ func (m *Machine) liveSnapshot(name string) *Snapshot {
 
 // snapshot returns a live snapshot, or why there is none.
 func (m *Machine) snapshot(name string) (*Snapshot, *Result) {
+	name = m.ownName(name)
 	if s := m.liveSnapshot(name); s != nil {
 		return s, nil
 	}
@@ -43,11 +44,14 @@ func (m *Machine) tablesUnder(name string) []string {
 	if s := m.Catalog.Schedule(name); s != nil {
 		return s.Tables
 	}
+	name = m.ownName(name)
 	if live := m.liveSnapshot(name); live != nil {
 		return m.tableNames(live.Tables)
 	}
-	// A time before a schedule's creation belongs to an earlier schedule of that name, or to nobody.
-	if s, due := m.scheduleOwning(name); s != nil && due.After(s.Created) {
+	if s, _ := m.scheduleThatTook(name); s != nil {
+		return s.Tables
+	}
+	if s, due := m.scheduleOwning(name); s != nil && due.After(s.Created) { // it is yet to be taken
 		return s.Tables
 	}
 	return m.history(subject("snapshot", name)).Tables
@@ -76,12 +80,11 @@ func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
 }
 
 // endOfSnapshot returns why a snapshot that is not live has ended, or "" if there never was one.
-// A schedule's snapshot that runs out leaves no record, or a schedule would fill the store with them.
 func (m *Machine) endOfSnapshot(name string) base.EndReason {
 	if reason := m.store.Get(endedSnapshotSpace + name); reason != nil {
 		return base.EndReason(reason)
 	}
-	if s, due := m.scheduleOwning(name); s != nil && name == s.SnapshotName(due) && due.After(s.Created) && !due.After(s.Last) {
+	if s, due := m.scheduleThatTook(name); s != nil && name == s.SnapshotName(due) {
 		return base.EndLease
 	}
 	return ""
@@ -125,6 +128,9 @@ func (m *Machine) vetSnapshotName(spec *SnapshotSpec) *Result {
 	}
 	if _, refusal := m.snapshot(spec.Name); refusal != nil && refusal.Err.Code != base.SnapshotNotFound {
 		return refusal
+	}
+	if own := m.ownName(spec.Name); own != spec.Name {
+		return new(failure(base.AlreadyExists, "the name %q means the snapshot %q", spec.Name, own))
 	}
 	return nil
 }

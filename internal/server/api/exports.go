@@ -162,7 +162,7 @@ func (s *server) release(c *call, e *meta.Export) error {
 		return base.Errorf(base.BadRequest, "sha256 must be 64 hexadecimal digits, not %.100q", sum)
 	}
 	verified = (verified || sum != "") && (c.key == nil || c.key.ID == e.Owner)
-	if e.Ended != "" && (e.Verified || !verified) {
+	if e.Ended != "" && (!verified || e.Verified && (sum == "" || e.SHA256 != "")) { // there is no news
 		return c.replyDone(nil)
 	}
 	err = s.Cluster.ReleaseExport(c.ctx(), e.ID, strings.ToLower(sum), verified)

@@ -23,7 +23,7 @@ VERIFIED says whether the client reported a whole, checked copy, as pull does.`,
 	flags := addClientFlags(cmd)
 	cmd.PersistentFlags().StringVar(&filter.Owner, "owner", "", "only those of the key with this `name`")
 	cmd.PersistentFlags().StringVar(&filter.Table, "table", "", "only those of this `table`")
-	cmd.PersistentFlags().StringVar(&filter.Snapshot, "snapshot", "", "only those of the snapshot with this full `name`")
+	cmd.PersistentFlags().StringVar(&filter.Snapshot, "snapshot", "", "only those of the snapshot with this `name`, or of all that a schedule of that name took")
 	cmd.PersistentFlags().BoolVar(&filter.Latest, "latest", false, "only each partner's last request")
 	cmd.PersistentFlags().IntVar(&filter.Limit, "limit", 0, "only this many of the newest")
 	listing(cmd, flags, func(cmd *cobra.Command, c *client.Client) error {
