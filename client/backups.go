@@ -37,6 +37,15 @@ type Settings struct {
 	Schedules []ScheduleRequest `json:"schedules,omitempty"`
 	// SigningKey is the seed of the Ed25519 key that signs manifests. Whoever has it can forge one.
 	SigningKey []byte `json:"signing_key,omitempty"`
+	// Drops tell the backup's columns from others of their names. Every cluster takes them, new or not. They are nil in a backup of cluster version 4.
+	Drops []Drop `json:"drops,omitzero"`
+}
+
+// Drop is the last time before a backup that a column of some name was dropped.
+type Drop struct {
+	Table  string `json:"table"`
+	Column string `json:"column"`
+	ID     uint64 `json:"id,string"`
 }
 
 // HashedKey is an API key with the SHA-256 of its secret.
@@ -83,11 +92,21 @@ type RestoreRequest struct {
 	// Replace lets tables exist. Such a table keeps its definition, which must have the same key and be able to take the rows.
 	Replace      bool     `json:"replace,omitempty"`
 	LeaseSeconds *float64 `json:"lease_s,omitempty"` // the default is an hour
-	// Snapshot and SnapshotTS are the backup's. If one of its columns has been dropped and added again, and they do not show
+	// Snapshot, SnapshotTS and Drops are the backup's. If one of its columns has been dropped and added again, and they do not show
 	// that this was before the backup, the request fails with [ConditionFailed] unless it has ReviveColumns.
 	Snapshot      string    `json:"snapshot,omitempty"`
 	SnapshotTS    Timestamp `json:"snapshot_ts,string,omitzero"`
+	Drops         []Drop    `json:"drops,omitzero"`
 	ReviveColumns bool      `json:"revive_columns,omitempty"`
+	// Shard is set if several clients share the restore. It and Drops need cluster version 5.
+	Shard *RestoreShard `json:"shard,omitempty"`
+}
+
+// RestoreShard names one of the clients that share a restore. Each sends its parts, and then calls [Client.FinishRestore].
+// While parts are missing, that fails with [ConditionFailed] if another is still to call it, and otherwise with [NotFound].
+type RestoreShard struct {
+	Name    Shard `json:"name"`
+	Working int   `json:"working"` // how many of the shards have parts, and so take part
 }
 
 // Restore is some loads that are renewed, abandoned and finished together.
@@ -96,6 +115,8 @@ type Restore struct {
 	Loads []RestoreLoad `json:"loads,omitempty"` // in the order of the request's tables
 	// NewCluster says that the cluster had never had a table when the restore began. Only then does it take [Settings].
 	NewCluster bool `json:"new_cluster"`
+
+	shard *RestoreShard // as in the request
 }
 
 // RestoreLoad is a load, with the definition that its rows must fit.
@@ -106,19 +127,22 @@ type RestoreLoad struct {
 
 // RestoreEnd is the body of the request that finishes a restore.
 type RestoreEnd struct {
-	Loads    []string `json:"loads,omitempty"`
-	Settings Settings `json:"settings"`
+	Loads    []string      `json:"loads,omitempty"`
+	Settings Settings      `json:"settings"`
+	Shard    *RestoreShard `json:"shard,omitempty"`
 }
 
 // BeginRestore creates hidden tables for [Client.SendParts] to fill: all of them, or none.
 func (c *Client) BeginRestore(ctx context.Context, req RestoreRequest) (Restore, error) {
-	return exchange[Restore](ctx, c, call{method: http.MethodPost, path: "/v1/restores", effect: idempotent, admin: true}, req)
+	restore, err := exchange[Restore](ctx, c, call{method: http.MethodPost, path: "/v1/restores", effect: idempotent, admin: true}, req)
+	restore.shard = req.Shard
+	return restore, err
 }
 
 // FinishRestore is [Client.FinishLoad] for all of a restore's loads, in one step that also gives a new cluster the settings.
-// That cluster keeps its own keys and schedules where the names are the same.
+// That cluster keeps its own keys and schedules where the names are the same. It fails with [InUse] if another restore has finished meanwhile, and left it without some settings.
 func (c *Client) FinishRestore(ctx context.Context, restore Restore, settings Settings) error {
-	end := RestoreEnd{Settings: settings}
+	end := RestoreEnd{Settings: settings, Shard: restore.shard}
 	for _, l := range restore.Loads {
 		end.Loads = append(end.Loads, l.Load.ID)
 	}

@@ -327,10 +327,13 @@ func exchange[T any](ctx context.Context, c *Client, call call, in any) (T, erro
 
 func (c *Client) send(ctx context.Context, call call, in any) error {
 	if in != nil {
-		var err error
-		if call.body, err = json.Marshal(in); err != nil {
+		var body bytes.Buffer
+		encoder := json.NewEncoder(&body)
+		encoder.SetEscapeHTML(false) // which would make six bytes of one, and could take the body over its limit
+		if err := encoder.Encode(in); err != nil {
 			return err
 		}
+		call.body = bytes.TrimSpace(body.Bytes())
 	}
 	_, err := c.do(ctx, &call)
 	return err

@@ -180,6 +180,9 @@ type Grant struct {
 	Columns []string `json:"columns,omitzero"`
 	// Where may name any column. The partner is not shown it.
 	Where []Condition `json:"where,omitempty"`
+	// DroppedColumns were in Columns until they were dropped, and the partner still has them in snapshots and exports from before that.
+	// A change of the key's grants keeps only those that it names here. No request can add one.
+	DroppedColumns []string `json:"dropped_columns,omitempty"`
 }
 
 // Status describes the cluster.

@@ -517,7 +517,9 @@ paths:
                 replace: {type: boolean, default: false, description: "Whether tables may exist. Such a table keeps its definition, which must have the same key and be able to take the rows."}
                 snapshot: {type: string, description: The backup's.}
                 snapshot_ts: {type: string, description: The backup's.}
-                revive_columns: {type: boolean, default: false, description: "Without it, a column that was dropped and added again gives 409 `condition_failed`, unless this cluster took the backup after the drop."}
+                revive_columns: {type: boolean, default: false, description: "Without it, a column that was dropped and added again gives 409 `condition_failed`, unless `drops` show that the backup has the same column. Without those, this cluster must have taken the backup after the drop."}
+                drops: {$ref: "#/components/schemas/Drops"}
+                shard: {$ref: "#/components/schemas/RestoreShard"}
                 lease_s: {type: number, minimum: 1, default: 3600}
       responses:
         "200":
@@ -530,7 +532,7 @@ paths:
                 required: [id, new_cluster]
                 properties:
                   id: {type: string}
-                  new_cluster: {type: boolean, description: Whether the cluster had never had a table when the restore began.}
+                  new_cluster: {type: boolean, description: "Whether the cluster had never had a table when this restore of these tables began, and no other has finished since."}
                   loads:
                     type: array
                     description: In the order of the tables, each with the definition that its rows must fit.
@@ -547,7 +549,7 @@ paths:
       summary: Finish all of some loads in one step, or none (admin)
       description: >-
         The answers are as for one load. A new cluster takes the settings in the same step, but keeps its own keys and schedules where the names are the same.
-        Any other cluster ignores them. The body may have 16 MiB.
+        Any other cluster takes only the drops. If the restore was told `new_cluster`, and another has finished since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 16 MiB.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
@@ -558,6 +560,7 @@ paths:
               additionalProperties: false
               properties:
                 loads: {type: array, items: {type: string}}
+                shard: {$ref: "#/components/schemas/RestoreShard"}
                 settings: {$ref: "#/components/schemas/Settings"}
       responses:
         "202": {$ref: "#/components/responses/Pending"}
@@ -1421,6 +1424,10 @@ components:
         table: {type: string}
         columns: {$ref: "#/components/schemas/SliceColumns"}
         where: {$ref: "#/components/schemas/Where"}
+        dropped_columns:
+          type: array
+          description: Dropped columns that the partner still has at earlier instants. A change of grants keeps only those that it names, and no request can add one.
+          items: {type: string}
     SliceColumns:
       type: array
       description: The only columns to export. They must include the key's, and come out in the table's order.
@@ -1625,10 +1632,29 @@ components:
         waiting_for: {type: array, readOnly: true, description: "With 202, the ids of the nodes that have yet to hear of a change.", items: {type: integer}}
         key: {type: string, readOnly: true}
         etag: {$ref: "#/components/schemas/ETag"}
+    Drops:
+      type: array
+      description: The last drop of each column's name before a backup. A cluster of version 4 gives none, and ignores them.
+      items:
+        type: object
+        additionalProperties: false
+        required: [table, column, id]
+        properties: {table: {type: string}, column: {type: string}, id: {type: string}}
+    RestoreShard:
+      type: object
+      description: >-
+        One of the clients that share a restore, from cluster version 5. While parts are missing, its request to finish gets 409 `condition_failed`
+        if another shard is still to ask, and otherwise 404 `not_found`.
+      additionalProperties: false
+      required: [name, working]
+      properties:
+        name: {type: string, description: "I/N, such as 2/8."}
+        working: {type: integer, minimum: 1, description: How many of the shards have parts to send.}
     Settings:
       type: object
       additionalProperties: false
       properties:
+        drops: {$ref: "#/components/schemas/Drops"}
         signing_key: {type: string, format: byte, description: The seed of the Ed25519 key that signs manifests. Whoever has it can forge one.}
         schedules: {type: array, items: {type: object, description: As the request that creates a schedule.}}
         keys:

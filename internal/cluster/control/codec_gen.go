@@ -2617,8 +2617,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2703,6 +2703,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Balance == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.DropsAt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2933,6 +2937,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Balance"
 			o = append(o, 0xa7, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.Balance)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "DropsAt"
+			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x73, 0x41, 0x74)
+			if z.DropsAt == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.DropsAt.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DropsAt")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -3288,6 +3305,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Balance")
 				return
 			}
+		case "DropsAt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.DropsAt = nil
+			} else {
+				if z.DropsAt == nil {
+					z.DropsAt = new(base.Timestamp)
+				}
+				bts, err = z.DropsAt.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DropsAt")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3380,7 +3414,12 @@ func (z *Request) Msgsize() (s int) {
 	for za0006 := range z.Without {
 		s += z.Without[za0006].Msgsize()
 	}
-	s += 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 8
+	if z.DropsAt == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.DropsAt.Msgsize()
+	}
 	return
 }
 
@@ -3388,8 +3427,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -3431,8 +3470,12 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Drops == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -3581,6 +3624,19 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Recovery.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Drops"
+			o = append(o, 0xa5, 0x44, 0x72, 0x6f, 0x70, 0x73)
+			if z.Drops == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Drops.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Drops")
 					return
 				}
 			}
@@ -3818,6 +3874,23 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Drops":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Drops = nil
+			} else {
+				if z.Drops == nil {
+					z.Drops = new(meta.Drops)
+				}
+				bts, err = z.Drops.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drops")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3832,7 +3905,7 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Response) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + z.Logged.Msgsize() + 11 + msgp.ArrayHeaderSize
+	s = 3 + 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Leader) + 6 + msgp.BoolSize + 8 + z.Revoked.Msgsize() + 7 + z.Logged.Msgsize() + 11 + msgp.ArrayHeaderSize
 	for za0001 := range z.WaitingFor {
 		s += z.WaitingFor[za0001].Msgsize()
 	}
@@ -3873,6 +3946,12 @@ func (z *Response) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recovery.Msgsize()
+	}
+	s += 6
+	if z.Drops == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Drops.Msgsize()
 	}
 	return
 }

@@ -42,6 +42,8 @@ type Request struct {
 	Without []base.NodeID `msg:",omitempty"`
 	// Balance is answered once the planner has nothing left to move, or has had long enough.
 	Balance bool `msg:",omitempty"`
+	// DropsAt asks for the drops of columns up to a pinned instant.
+	DropsAt *base.Timestamp `msg:",omitempty" since:"5"`
 }
 
 // SectionsOf asks for a page of the sections of one table at one pin, or for those of a recipe's measurement there.
@@ -96,6 +98,7 @@ type Response struct {
 	Usage      *meta.Usage        `msg:",omitempty"`
 	Findings   *ranges.Findings   `msg:",omitempty"`
 	Recovery   *recovery.Report   `msg:",omitempty"`
+	Drops      *meta.Drops        `msg:",omitempty" since:"5"`
 }
 
 // Heartbeat is what a node tells the meta leader, a few times a second.

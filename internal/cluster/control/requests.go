@@ -85,6 +85,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Exports = l.lookUp(req.Exports)
 	case req.Deliveries != nil:
 		resp.Deliveries = l.deliveries(*req.Deliveries)
+	case req.DropsAt != nil:
+		l.inspect(func(m *meta.Machine) { resp.Drops = new(m.DropsAt(*req.DropsAt)) })
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
 	case req.Parts != nil:

@@ -522,49 +522,108 @@ func (z *BeginLoad) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, string(z.ID))
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0001 := range z.Tables {
-		o, err = z.Tables[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.Drops == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.Shard == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, string(z.ID))
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o, err = z.Tables[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0001)
+				return
+			}
+		}
+		// string "Random"
+		o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x64, 0x6f, 0x6d)
+		o = msgp.AppendString(o, z.Random)
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0001)
+			err = msgp.WrapError(err, "TS")
 			return
 		}
+		// string "Replace"
+		o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
+		o = msgp.AppendBool(o, z.Replace)
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		// string "Snapshot"
+		o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+		o = msgp.AppendString(o, z.Snapshot)
+		// string "SnapshotTS"
+		o = append(o, 0xaa, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x54, 0x53)
+		o, err = z.SnapshotTS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SnapshotTS")
+			return
+		}
+		// string "ReviveColumns"
+		o = append(o, 0xad, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
+		o = msgp.AppendBool(o, z.ReviveColumns)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Drops"
+			o = append(o, 0xa5, 0x44, 0x72, 0x6f, 0x70, 0x73)
+			if z.Drops == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "All"
+				o = append(o, 0x81, 0xa3, 0x41, 0x6c, 0x6c)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Drops.All)))
+				for za0002 := range z.Drops.All {
+					// map header, size 3
+					// string "Table"
+					o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+					o = msgp.AppendString(o, z.Drops.All[za0002].Table)
+					// string "Column"
+					o = append(o, 0xa6, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e)
+					o = msgp.AppendString(o, z.Drops.All[za0002].Column)
+					// string "ID"
+					o = append(o, 0xa2, 0x49, 0x44)
+					o = msgp.AppendUint64(o, uint64(z.Drops.All[za0002].ID))
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Shard"
+			o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+			if z.Shard == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "I"
+				o = append(o, 0x83, 0xa1, 0x49)
+				o = msgp.AppendInt(o, z.Shard.I)
+				// string "N"
+				o = append(o, 0xa1, 0x4e)
+				o = msgp.AppendInt(o, z.Shard.N)
+				// string "Working"
+				o = append(o, 0xa7, 0x57, 0x6f, 0x72, 0x6b, 0x69, 0x6e, 0x67)
+				o = msgp.AppendInt(o, z.Shard.Working)
+			}
+		}
 	}
-	// string "Random"
-	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x64, 0x6f, 0x6d)
-	o = msgp.AppendString(o, z.Random)
-	// string "TS"
-	o = append(o, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
-	}
-	// string "Replace"
-	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65)
-	o = msgp.AppendBool(o, z.Replace)
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendDuration(o, z.Lease)
-	// string "Snapshot"
-	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o = msgp.AppendString(o, z.Snapshot)
-	// string "SnapshotTS"
-	o = append(o, 0xaa, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x54, 0x53)
-	o, err = z.SnapshotTS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "SnapshotTS")
-		return
-	}
-	// string "ReviveColumns"
-	o = append(o, 0xad, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
-	o = msgp.AppendBool(o, z.ReviveColumns)
 	return
 }
 
@@ -657,6 +716,150 @@ func (z *BeginRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReviveColumns")
 				return
 			}
+		case "Drops":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Drops = nil
+			} else {
+				if z.Drops == nil {
+					z.Drops = new(Drops)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drops")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Drops")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "All":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Drops", "All")
+							return
+						}
+						if cap(z.Drops.All) >= int(zb0005) {
+							z.Drops.All = (z.Drops.All)[:zb0005]
+						} else {
+							z.Drops.All = make([]Drop, zb0005)
+						}
+						for za0002 := range z.Drops.All {
+							var zb0006 uint32
+							zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Drops", "All", za0002)
+								return
+							}
+							for zb0006 > 0 {
+								zb0006--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Drops", "All", za0002)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "Table":
+									z.Drops.All[za0002].Table, bts, err = msgp.ReadStringBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Drops", "All", za0002, "Table")
+										return
+									}
+								case "Column":
+									z.Drops.All[za0002].Column, bts, err = msgp.ReadStringBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Drops", "All", za0002, "Column")
+										return
+									}
+								case "ID":
+									{
+										var zb0007 uint64
+										zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+										if err != nil {
+											err = msgp.WrapError(err, "Drops", "All", za0002, "ID")
+											return
+										}
+										z.Drops.All[za0002].ID = DropID(zb0007)
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Drops", "All", za0002)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Drops")
+							return
+						}
+					}
+				}
+			}
+		case "Shard":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Shard = nil
+			} else {
+				if z.Shard == nil {
+					z.Shard = new(Shard)
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shard")
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shard")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "I":
+						z.Shard.I, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard", "I")
+							return
+						}
+					case "N":
+						z.Shard.N, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard", "N")
+							return
+						}
+					case "Working":
+						z.Shard.Working, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard", "Working")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -675,7 +878,21 @@ func (z *BeginRestore) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Random) + 3 + z.TS.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.SnapshotTS.Msgsize() + 14 + msgp.BoolSize
+	s += 7 + msgp.StringPrefixSize + len(z.Random) + 3 + z.TS.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.SnapshotTS.Msgsize() + 14 + msgp.BoolSize + 6
+	if z.Drops == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 4 + msgp.ArrayHeaderSize
+		for za0002 := range z.Drops.All {
+			s += 1 + 6 + msgp.StringPrefixSize + len(z.Drops.All[za0002].Table) + 7 + msgp.StringPrefixSize + len(z.Drops.All[za0002].Column) + 3 + msgp.Uint64Size
+		}
+	}
+	s += 6
+	if z.Shard == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize
+	}
 	return
 }
 
@@ -1711,27 +1928,58 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ColumnHistory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "At"
-	o = append(o, 0x83, 0xa2, 0x41, 0x74)
-	o, err = z.At.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Timeline == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Ceiling"
-	o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
-	o, err = z.Ceiling.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ceiling")
-		return
-	}
-	// string "Dropped"
-	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
-	o, err = z.Dropped.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Dropped")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "At"
+		o = append(o, 0xa2, 0x41, 0x74)
+		o, err = z.At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		// string "Ceiling"
+		o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+		o, err = z.Ceiling.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceiling")
+			return
+		}
+		// string "Dropped"
+		o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+		o, err = z.Dropped.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Dropped")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Timeline"
+			o = append(o, 0xa8, 0x54, 0x69, 0x6d, 0x65, 0x6c, 0x69, 0x6e, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Timeline)))
+			for za0001 := range z.Timeline {
+				// map header, size 2
+				// string "Ceiling"
+				o = append(o, 0x82, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+				o, err = z.Timeline[za0001].Ceiling.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Timeline", za0001, "Ceiling")
+					return
+				}
+				// string "ID"
+				o = append(o, 0xa2, 0x49, 0x44)
+				o = msgp.AppendUint64(o, uint64(z.Timeline[za0001].ID))
+			}
+		}
 	}
 	return
 }
@@ -1772,6 +2020,58 @@ func (z *ColumnHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Dropped")
 				return
 			}
+		case "Timeline":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timeline")
+				return
+			}
+			if cap(z.Timeline) >= int(zb0002) {
+				z.Timeline = (z.Timeline)[:zb0002]
+			} else {
+				z.Timeline = make([]DropSince, zb0002)
+			}
+			for za0001 := range z.Timeline {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Timeline", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Timeline", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Ceiling":
+						bts, err = z.Timeline[za0001].Ceiling.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Timeline", za0001, "Ceiling")
+							return
+						}
+					case "ID":
+						{
+							var zb0004 uint64
+							zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Timeline", za0001, "ID")
+								return
+							}
+							z.Timeline[za0001].ID = DropID(zb0004)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Timeline", za0001)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1786,7 +2086,10 @@ func (z *ColumnHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ColumnHistory) Msgsize() (s int) {
-	s = 1 + 3 + z.At.Msgsize() + 8 + z.Ceiling.Msgsize() + 8 + z.Dropped.Msgsize()
+	s = 1 + 3 + z.At.Msgsize() + 8 + z.Ceiling.Msgsize() + 8 + z.Dropped.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Timeline {
+		s += 1 + 8 + z.Timeline[za0001].Ceiling.Msgsize() + 3 + msgp.Uint64Size
+	}
 	return
 }
 
@@ -4675,6 +4978,190 @@ func (z *DeliveryQuery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Departure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Shard"
+	o = append(o, 0x82, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	// map header, size 3
+	// string "I"
+	o = append(o, 0x83, 0xa1, 0x49)
+	o = msgp.AppendInt(o, z.Shard.I)
+	// string "N"
+	o = append(o, 0xa1, 0x4e)
+	o = msgp.AppendInt(o, z.Shard.N)
+	// string "Working"
+	o = append(o, 0xa7, 0x57, 0x6f, 0x72, 0x6b, 0x69, 0x6e, 0x67)
+	o = msgp.AppendInt(o, z.Shard.Working)
+	// string "Newest"
+	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+	o, err = z.Newest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Departure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shard")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "I":
+					z.Shard.I, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shard", "I")
+						return
+					}
+				case "N":
+					z.Shard.N, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shard", "N")
+						return
+					}
+				case "Working":
+					z.Shard.Working, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shard", "Working")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shard")
+						return
+					}
+				}
+			}
+		case "Newest":
+			bts, err = z.Newest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Departure) Msgsize() (s int) {
+	s = 1 + 6 + 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize + 7 + z.Newest.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Departures) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "All"
+	o = append(o, 0x81, 0xa3, 0x41, 0x6c, 0x6c)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.All)))
+	for za0001 := range z.All {
+		o, err = z.All[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "All", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Departures) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "All":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "All")
+				return
+			}
+			if cap(z.All) >= int(zb0002) {
+				z.All = (z.All)[:zb0002]
+			} else {
+				z.All = make([]Departure, zb0002)
+			}
+			for za0001 := range z.All {
+				bts, err = z.All[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "All", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Departures) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.All {
+		s += z.All[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Done) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -5021,6 +5508,177 @@ func (z DoubtPart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Drop) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Table"
+	o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Table)
+	// string "Column"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e)
+	o = msgp.AppendString(o, z.Column)
+	// string "ID"
+	o = append(o, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.ID))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Drop) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Table":
+			z.Table, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Column":
+			z.Column, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Column")
+				return
+			}
+		case "ID":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = DropID(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Drop) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + msgp.StringPrefixSize + len(z.Column) + 3 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DropID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DropID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = DropID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DropID) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DropSince) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Ceiling"
+	o = append(o, 0x82, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+	o, err = z.Ceiling.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
+	// string "ID"
+	o = append(o, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.ID))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DropSince) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Ceiling":
+			bts, err = z.Ceiling.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceiling")
+				return
+			}
+		case "ID":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = DropID(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DropSince) Msgsize() (s int) {
+	s = 1 + 8 + z.Ceiling.Msgsize() + 3 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DroppedColumn) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -5095,6 +5753,125 @@ func (z *DroppedColumn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DroppedColumn) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + z.From.Msgsize() + 6 + z.Until.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Drops) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "All"
+	o = append(o, 0x81, 0xa3, 0x41, 0x6c, 0x6c)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.All)))
+	for za0001 := range z.All {
+		// map header, size 3
+		// string "Table"
+		o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendString(o, z.All[za0001].Table)
+		// string "Column"
+		o = append(o, 0xa6, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e)
+		o = msgp.AppendString(o, z.All[za0001].Column)
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.All[za0001].ID))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Drops) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "All":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "All")
+				return
+			}
+			if cap(z.All) >= int(zb0002) {
+				z.All = (z.All)[:zb0002]
+			} else {
+				z.All = make([]Drop, zb0002)
+			}
+			for za0001 := range z.All {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "All", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "All", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Table":
+						z.All[za0001].Table, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "All", za0001, "Table")
+							return
+						}
+					case "Column":
+						z.All[za0001].Column, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "All", za0001, "Column")
+							return
+						}
+					case "ID":
+						{
+							var zb0004 uint64
+							zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "All", za0001, "ID")
+								return
+							}
+							z.All[za0001].ID = DropID(zb0004)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "All", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Drops) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.All {
+		s += 1 + 6 + msgp.StringPrefixSize + len(z.All[za0001].Table) + 7 + msgp.StringPrefixSize + len(z.All[za0001].Column) + 3 + msgp.Uint64Size
+	}
 	return
 }
 
@@ -6873,39 +7650,98 @@ func (z *FinishRecovery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinishRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Loads"
-	o = append(o, 0x85, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
-	for za0001 := range z.Loads {
-		o = msgp.AppendString(o, string(z.Loads[za0001]))
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Drops == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0002 := range z.Keys {
-		o, err = z.Keys[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0002)
-			return
+	if z.Shard == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Loads"
+		o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+		for za0001 := range z.Loads {
+			o = msgp.AppendString(o, string(z.Loads[za0001]))
+		}
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+		for za0002 := range z.Keys {
+			o, err = z.Keys[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+		}
+		// string "Schedules"
+		o = append(o, 0xa9, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Schedules)))
+		for za0003 := range z.Schedules {
+			o, err = z.Schedules[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedules", za0003)
+				return
+			}
+		}
+		// string "SigningKey"
+		o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
+		o = msgp.AppendBytes(o, z.SigningKey)
+		// string "WallTime"
+		o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendTime(o, z.WallTime)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Drops"
+			o = append(o, 0xa5, 0x44, 0x72, 0x6f, 0x70, 0x73)
+			if z.Drops == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "All"
+				o = append(o, 0x81, 0xa3, 0x41, 0x6c, 0x6c)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Drops.All)))
+				for za0004 := range z.Drops.All {
+					// map header, size 3
+					// string "Table"
+					o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+					o = msgp.AppendString(o, z.Drops.All[za0004].Table)
+					// string "Column"
+					o = append(o, 0xa6, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e)
+					o = msgp.AppendString(o, z.Drops.All[za0004].Column)
+					// string "ID"
+					o = append(o, 0xa2, 0x49, 0x44)
+					o = msgp.AppendUint64(o, uint64(z.Drops.All[za0004].ID))
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Shard"
+			o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+			if z.Shard == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "I"
+				o = append(o, 0x83, 0xa1, 0x49)
+				o = msgp.AppendInt(o, z.Shard.I)
+				// string "N"
+				o = append(o, 0xa1, 0x4e)
+				o = msgp.AppendInt(o, z.Shard.N)
+				// string "Working"
+				o = append(o, 0xa7, 0x57, 0x6f, 0x72, 0x6b, 0x69, 0x6e, 0x67)
+				o = msgp.AppendInt(o, z.Shard.Working)
+			}
 		}
 	}
-	// string "Schedules"
-	o = append(o, 0xa9, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Schedules)))
-	for za0003 := range z.Schedules {
-		o, err = z.Schedules[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Schedules", za0003)
-			return
-		}
-	}
-	// string "SigningKey"
-	o = append(o, 0xaa, 0x53, 0x69, 0x67, 0x6e, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79)
-	o = msgp.AppendBytes(o, z.SigningKey)
-	// string "WallTime"
-	o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendTime(o, z.WallTime)
 	return
 }
 
@@ -7000,6 +7836,150 @@ func (z *FinishRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WallTime")
 				return
 			}
+		case "Drops":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Drops = nil
+			} else {
+				if z.Drops == nil {
+					z.Drops = new(Drops)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drops")
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Drops")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "All":
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Drops", "All")
+							return
+						}
+						if cap(z.Drops.All) >= int(zb0007) {
+							z.Drops.All = (z.Drops.All)[:zb0007]
+						} else {
+							z.Drops.All = make([]Drop, zb0007)
+						}
+						for za0004 := range z.Drops.All {
+							var zb0008 uint32
+							zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Drops", "All", za0004)
+								return
+							}
+							for zb0008 > 0 {
+								zb0008--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Drops", "All", za0004)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "Table":
+									z.Drops.All[za0004].Table, bts, err = msgp.ReadStringBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Drops", "All", za0004, "Table")
+										return
+									}
+								case "Column":
+									z.Drops.All[za0004].Column, bts, err = msgp.ReadStringBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Drops", "All", za0004, "Column")
+										return
+									}
+								case "ID":
+									{
+										var zb0009 uint64
+										zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+										if err != nil {
+											err = msgp.WrapError(err, "Drops", "All", za0004, "ID")
+											return
+										}
+										z.Drops.All[za0004].ID = DropID(zb0009)
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Drops", "All", za0004)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Drops")
+							return
+						}
+					}
+				}
+			}
+		case "Shard":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Shard = nil
+			} else {
+				if z.Shard == nil {
+					z.Shard = new(Shard)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shard")
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shard")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "I":
+						z.Shard.I, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard", "I")
+							return
+						}
+					case "N":
+						z.Shard.N, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard", "N")
+							return
+						}
+					case "Working":
+						z.Shard.Working, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard", "Working")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shard")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7026,7 +8006,21 @@ func (z *FinishRestore) Msgsize() (s int) {
 	for za0003 := range z.Schedules {
 		s += z.Schedules[za0003].Msgsize()
 	}
-	s += 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 9 + msgp.TimeSize
+	s += 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 9 + msgp.TimeSize + 6
+	if z.Drops == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 4 + msgp.ArrayHeaderSize
+		for za0004 := range z.Drops.All {
+			s += 1 + 6 + msgp.StringPrefixSize + len(z.Drops.All[za0004].Table) + 7 + msgp.StringPrefixSize + len(z.Drops.All[za0004].Column) + 3 + msgp.Uint64Size
+		}
+	}
+	s += 6
+	if z.Shard == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize
+	}
 	return
 }
 
@@ -7484,8 +8478,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -7498,6 +8492,10 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.NewCluster == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Overtaken == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7548,6 +8546,11 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "NewCluster"
 			o = append(o, 0xaa, 0x4e, 0x65, 0x77, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.NewCluster)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Overtaken"
+			o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x74, 0x61, 0x6b, 0x65, 0x6e)
+			o = msgp.AppendBool(o, z.Overtaken)
 		}
 	}
 	return
@@ -7640,6 +8643,12 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NewCluster")
 				return
 			}
+		case "Overtaken":
+			z.Overtaken, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overtaken")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7658,7 +8667,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0001 := range z.Missed {
 		s += z.Missed[za0001].Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize
+	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -13004,6 +14013,76 @@ func (z *Sent) Msgsize() (s int) {
 	for za0001 := range z.Via {
 		s += z.Via[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Shard) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "I"
+	o = append(o, 0x83, 0xa1, 0x49)
+	o = msgp.AppendInt(o, z.I)
+	// string "N"
+	o = append(o, 0xa1, 0x4e)
+	o = msgp.AppendInt(o, z.N)
+	// string "Working"
+	o = append(o, 0xa7, 0x57, 0x6f, 0x72, 0x6b, 0x69, 0x6e, 0x67)
+	o = msgp.AppendInt(o, z.Working)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "I":
+			z.I, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "I")
+				return
+			}
+		case "N":
+			z.N, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "N")
+				return
+			}
+		case "Working":
+			z.Working, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Working")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Shard) Msgsize() (s int) {
+	s = 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize
 	return
 }
 

@@ -21,16 +21,24 @@ type AlterTable struct {
 type ColumnHistory struct {
 	At      base.Time
 	Ceiling base.Timestamp // see [Evolution]
-	Dropped base.Timestamp // the ceiling at its last drop, if any
+	Dropped base.Timestamp // the ceiling at its last drop, or at the restore that told of it
+	// Timeline has the last drop, and the earlier ones that a pin needs.
+	Timeline []DropSince `msg:",omitempty" since:"5"`
 }
 
+const columnSpace = historySpace + "column "
+
 func columnKey(table, column string) string {
-	return fmt.Sprintf("%scolumn %q %q", historySpace, table, column)
+	return fmt.Sprintf("%s%q %q", columnSpace, table, column)
 }
 
 func (m *Machine) columnHistory(table, column string) (h ColumnHistory) {
 	m.load(columnKey(table, column), &h)
 	return h
+}
+
+func (m *Machine) setColumnHistory(table, column string, h ColumnHistory) {
+	m.store.Set(columnKey(table, column), statemachine.Encode(nil, &h))
 }
 
 func namesIn(c schema.Change) []string {
@@ -58,11 +66,12 @@ func (m *Machine) alterTable(c *AlterTable, o *Origin) Result {
 	}
 	m.dropFromGrants(c.Name, c.Change.Drop)
 	for _, name := range namesIn(c.Change) {
-		h := ColumnHistory{m.Now, m.Catalog.Ceiling, m.columnHistory(c.Name, name).Dropped}
+		h := m.columnHistory(c.Name, name)
+		h.At, h.Ceiling = m.Now, m.Catalog.Ceiling
 		if slices.Contains(c.Change.Drop, name) {
-			h.Dropped = h.Ceiling
+			m.noteDrop(&h, DropID(h.Ceiling))
 		}
-		m.store.Set(columnKey(c.Name, name), statemachine.Encode(nil, &h))
+		m.setColumnHistory(c.Name, name, h)
 	}
 	for i := range m.Catalog.Loads {
 		if l := &m.Catalog.Loads[i]; l.Table.Definition.Name == c.Name && reflect.DeepEqual(m.published(l).Definition, t.Definition) {

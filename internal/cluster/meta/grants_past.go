@@ -15,6 +15,8 @@ type DroppedColumn struct {
 	From, Until base.Timestamp
 }
 
+func (c DroppedColumn) isShownAt(ts base.Timestamp) bool { return c.From <= ts && ts < c.Until }
+
 // dropFromGrants goes before the drop of some columns.
 func (m *Machine) dropFromGrants(table string, names []string) {
 	dropped := func(name string) bool { return slices.Contains(names, name) }
@@ -34,21 +36,55 @@ func (m *Machine) dropFromGrants(table string, names []string) {
 	}
 }
 
-// keepingDropped returns a key's new grants. One that is the same as before keeps its dropped columns.
-func (k *Key) keepingDropped(grants []Grant) []Grant {
+// keepingDropped returns a key's new grants. Each keeps those of its dropped columns that it names, and gains none.
+func (m *Machine) keepingDropped(k *Key, grants []Grant) []Grant {
 	grants = slices.Clone(grants)
-	for i := range grants {
-		if was := k.grantOn(grants[i].Table); was != nil && sameEncoding(&was.Slice, &grants[i].Slice) {
+	for i, g := range grants {
+		var was Grant
+		if set(&was, k.grantOn(g.Table)); m.Format >= 5 {
+			grants[i].Dropped = nil
+			for _, c := range was.Dropped {
+				if len(g.Slice.Columns) > 0 && slices.ContainsFunc(g.Dropped, func(named DroppedColumn) bool { return named.Name == c.Name }) {
+					grants[i].Dropped = append(grants[i].Dropped, c)
+				}
+			}
+		} else if was.Table != "" && sameEncoding(&was.Slice, &g.Slice) {
 			grants[i].Dropped = was.Dropped
 		}
 	}
 	return grants
 }
 
-// lacksDroppedOf reports whether a key no longer has the dropped columns of a grant that it had.
-func (k *Key) lacksDroppedOf(was Grant) bool {
-	g := k.grantOn(was.Table)
-	return g != nil && len(g.Slice.Columns) > 0 && len(g.Dropped) < len(was.Dropped)
+// DroppedNames returns the names of a grant's dropped columns, in order and without repeats.
+func (g *Grant) DroppedNames() (names []string) {
+	for _, c := range g.Dropped {
+		names = append(names, c.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// InForce returns a key without the dropped columns that no instant has any more.
+func (c *Catalog) InForce(k Key) Key {
+	k.Grants = slices.Clone(k.Grants)
+	for i, g := range k.Grants {
+		k.Grants[i].Dropped = slices.DeleteFunc(slices.Clone(g.Dropped), func(d DroppedColumn) bool {
+			return !slices.ContainsFunc(c.Pins, func(p Pin) bool { return d.isShownAt(p.TS) })
+		})
+	}
+	return k
+}
+
+// lacksDroppedOf reports whether a key no longer has all the columns of a table that it had at earlier instants.
+func (m *Machine) lacksDroppedOf(k, was *Key, table string) bool {
+	switch g := k.grantOn(table); {
+	case g == nil || len(g.Slice.Columns) == 0:
+		return false
+	case len(was.Granted(table).Columns) == 0:
+		return m.Format >= 5
+	default:
+		return len(g.Dropped) < len(was.grantOn(table).Dropped)
+	}
 }
 
 // grantedAt is [Key.Granted] for a table as it is at an instant.
@@ -63,7 +99,7 @@ func (m *Machine) grantedAt(k *Key, table string, ts base.Timestamp) (schema.Sli
 	}
 	columns := slices.DeleteFunc(slices.Clone(g.Slice.Columns), later)
 	for _, c := range g.Dropped {
-		if c.From <= ts && ts < c.Until {
+		if c.isShownAt(ts) {
 			columns = append(columns, c.Name)
 		}
 	}

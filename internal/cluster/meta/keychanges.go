@@ -27,11 +27,11 @@ func set[T any](field, to *T) {
 	}
 }
 
-// applied returns a key as the change would leave it.
-func (c *KeyChange) applied(k Key) Key {
+// applied returns a key as a change would leave it.
+func (m *Machine) applied(c *KeyChange, k Key) Key {
 	set(&k.Tables, c.Tables)
 	if c.Grants != nil {
-		k.Grants = k.keepingDropped(*c.Grants)
+		k.Grants = m.keepingDropped(&k, *c.Grants)
 	}
 	set(&k.MaxExports, c.MaxExports)
 	set(&k.MaxLease, c.MaxLease)
@@ -73,7 +73,7 @@ func (m *Machine) changeKey(c *KeyChange, o *Origin) Result {
 	if refusal != nil {
 		return *refusal
 	}
-	was, next := *k, c.applied(*k)
+	was, next := *k, m.applied(c, *k)
 	if slices.Equal(statemachine.Encode(nil, &was), statemachine.Encode(nil, &next)) {
 		return Result{Key: &was}
 	}
@@ -106,12 +106,12 @@ func (m *Machine) allows(k *Key, e *Export) bool {
 func (m *Machine) allowsAllOf(k, was *Key) bool {
 	lost := func(name string) bool {
 		t := m.table(name)
-		return !k.MayUse(name) || t != nil && !m.covers(k, t, present, Recipe{Granted: was.Granted(name)})
+		return !k.MayUse(name) || m.lacksDroppedOf(k, was, name) || t != nil && !m.covers(k, t, present, Recipe{Granted: was.Granted(name)})
 	}
 	if was.Role != Partner && len(was.Tables) == 0 {
 		return len(k.Tables) == 0
 	}
-	return !slices.ContainsFunc(was.Tables, lost) && !slices.ContainsFunc(was.Grants, func(g Grant) bool { return lost(g.Table) || k.lacksDroppedOf(g) })
+	return !slices.ContainsFunc(was.Tables, lost) && !slices.ContainsFunc(was.Grants, func(g Grant) bool { return lost(g.Table) })
 }
 
 // covers reports whether a key's grant has all of a recipe's rows and columns, and shows the columns that the partner's own conditions test.
@@ -132,5 +132,5 @@ func (m *Machine) covers(k *Key, t *Table, ts base.Timestamp, r Recipe) bool {
 // enlarges reports whether a change would make its key take more room.
 func (m *Machine) enlarges(c *KeyChange) bool {
 	k := m.keyNamed(c.Name)
-	return k != nil && new(c.applied(*k)).Msgsize() > k.Msgsize()
+	return k != nil && new(m.applied(c, *k)).Msgsize() > k.Msgsize()
 }

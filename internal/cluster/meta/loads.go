@@ -35,6 +35,8 @@ type HiddenTable struct {
 	// Restore is set if the load is part of one, and NewCluster if no table had ever had a name when that began.
 	Restore    RestoreID `msg:",omitempty"`
 	NewCluster bool      `msg:",omitempty"`
+	// Overtaken says that it has lost NewCluster to another restore, and that its client has yet to be told.
+	Overtaken bool `msg:",omitempty" since:"5"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.

@@ -27,6 +27,9 @@ type BeginRestore struct {
 	Snapshot      string
 	SnapshotTS    base.Timestamp
 	ReviveColumns bool
+	// Drops is nil if the backup does not list them.
+	Drops *Drops `msg:",omitempty" since:"5"`
+	Shard *Shard `msg:",omitempty" since:"5"`
 }
 
 // FinishRestore finishes some different loads, or none. If the cluster was new when they began, it takes the rest too.
@@ -36,49 +39,69 @@ type FinishRestore struct {
 	Schedules  []Schedule
 	SigningKey []byte
 	WallTime   time.Time // now, by the wall clocks; the meta leader sets it
+	// These are as in [BeginRestore]. Every cluster takes the drops.
+	Drops *Drops `msg:",omitempty" since:"5"`
+	Shard *Shard `msg:",omitempty" since:"5"`
 }
 
-// isNew reports whether no table has ever had a name.
-func (m *Machine) isNew() bool { return int(m.Catalog.LastTable) == len(m.Catalog.Loads)+m.FailedLoads }
-
 func (m *Machine) beginRestore(c *BeginRestore) Result {
-	result := Result{Created: true, NewCluster: m.isNew()}
+	result, drops := Result{Created: true}, c.Drops.byName()
 	for _, def := range c.Tables {
-		l, refusal := m.loadToRestore(c, def)
+		l, refusal := m.loadToRestore(c, drops, def)
 		if refusal != nil {
 			return *refusal
 		}
-		result.Loads, result.NewCluster = append(result.Loads, l), result.NewCluster || l.NewCluster
+		result.Loads = append(result.Loads, l)
 	}
+	result.NewCluster = m.isNew() || m.beganInNewCluster(c, result.Loads)
 	wanted := index(result.Loads, func(l *HiddenTable) string { return l.ID.Table() })
 	m.endLoads(func(l HiddenTable) bool {
 		rival := wanted[l.ID.Table()]
 		return l.Restore != "" && rival != nil && rival.ID != l.ID
 	})
 	for _, l := range result.Loads {
-		l.NewCluster, l.Lease, l.Deadline = result.NewCluster, c.Lease, m.Now.Add(c.Lease)
+		l.NewCluster, l.Overtaken, l.Lease, l.Deadline = result.NewCluster, false, c.Lease, m.Now.Add(c.Lease)
 		if begun := m.Catalog.Load(l.ID); begun != nil {
 			*begun = l
 		} else {
 			m.addLoad(l, c.TS)
 		}
 	}
+	if c.Shard != nil && len(result.Loads) > 0 {
+		m.setDepartures(result.Loads, m.othersDeparted(result.Loads, *c.Shard))
+	}
 	return result
 }
 
-// loadToRestore returns the restore's load of a table if that can still finish, or else a load to add.
-func (m *Machine) loadToRestore(c *BeginRestore, def schema.Definition) (HiddenTable, *Result) {
+// loadToRestore returns the restore's load of a table if that ends in the same rows as a new one would, or else a load to add.
+// Either way, the request is judged as if it were the first.
+func (m *Machine) loadToRestore(c *BeginRestore, drops map[columnName]DropID, def schema.Definition) (HiddenTable, *Result) {
+	fresh := HiddenTable{ID: NewLoadID(def.Name, c.Random), Table: Table{Definition: def}, Replace: c.Replace, Restore: c.ID}
+	refusal := m.obstacleTo(&fresh)
+	if t := m.table(def.Name); t != nil && c.Replace {
+		fresh.Table.Definition = t.Definition
+		refusal = cmp.Or(misfit(def, t.Definition), m.revival(c, drops, def, t.Definition))
+	}
 	for _, l := range m.Catalog.Loads {
-		if l.Replace = c.Replace; l.Restore == c.ID && l.Table.Definition.Name == def.Name && m.obstacleTo(&l) == nil {
+		if l.Replace = c.Replace; l.Restore != c.ID || l.Table.Definition.Name != def.Name || m.obstacleTo(&l) != nil {
+			continue
+		}
+		if m.Format < 5 || refusal == nil && !l.emptiesColumnOf(def) {
 			return l, nil
 		}
 	}
-	l := HiddenTable{ID: NewLoadID(def.Name, c.Random), Table: Table{Definition: def}, Replace: c.Replace, Restore: c.ID}
-	if t := m.table(def.Name); t != nil && c.Replace {
-		l.Table.Definition = t.Definition
-		return l, cmp.Or(misfit(def, t.Definition), m.revival(c, def, t.Definition))
+	if m.Format >= 5 && refusal == nil && (m.Catalog.Load(fresh.ID) != nil || m.hasFinished(fresh.ID)) { // a load's id is never used again
+		refusal = &Result{Err: tooLate("a duplicate of this request has begun the restore already")}
 	}
-	return l, m.obstacleTo(&l)
+	return fresh, refusal
+}
+
+// emptiesColumnOf reports whether one of a backup's columns has been added since the load began, and so would be null in every row.
+func (l *HiddenTable) emptiesColumnOf(backup schema.Definition) bool {
+	had := index(backup.Columns, func(c *schema.Column) string { return c.Name })
+	return slices.ContainsFunc(l.Missed, func(change schema.Change) bool {
+		return slices.ContainsFunc(change.Add, func(c schema.Column) bool { return had[c.Name] != nil })
+	})
 }
 
 // misfit returns why a table cannot take a backup's rows, even without the columns that it has lost since, or nil.
@@ -96,24 +119,6 @@ func misfit(backup, table schema.Definition) *Result {
 	return nil
 }
 
-// revival refuses, unless the restore asks for that, to put a dropped column's values into a later column of its name.
-func (m *Machine) revival(c *BeginRestore, backup, table schema.Definition) *Result {
-	if c.ReviveColumns {
-		return nil
-	}
-	var instant base.Timestamp // another cluster's says nothing of which came first
-	if (m.liveSnapshot(c.Snapshot) != nil || m.endOfSnapshot(c.Snapshot) != "") && c.SnapshotTS <= m.Catalog.Ceiling {
-		instant = c.SnapshotTS
-	}
-	had := index(backup.Columns, func(c *schema.Column) string { return c.Name })
-	for _, now := range table.Columns {
-		if had[now.Name] != nil && m.columnHistory(table.Name, now.Name).Dropped > instant {
-			return new(failure(base.ConditionFailed, "column %q of table %q was dropped and added again, so the backup may have the dropped one's values", now.Name, table.Name))
-		}
-	}
-	return nil
-}
-
 // goesWith returns a test for a load, and for the others of its restore.
 func (m *Machine) goesWith(id LoadID) func(HiddenTable) bool {
 	var load HiddenTable
@@ -122,68 +127,46 @@ func (m *Machine) goesWith(id LoadID) func(HiddenTable) bool {
 }
 
 func (m *Machine) finishRestore(c *FinishRestore) Result {
-	var tables []Table
-	isNew, began := m.isNew(), m.Now
-	for _, id := range c.Loads {
-		if m.hasFinished(id) {
-			continue
-		}
-		if refusal := m.obstacleToFinish(id); refusal != nil {
-			return *refusal
-		}
-		l := m.Catalog.Load(id)
-		tables, isNew, began = append(tables, m.published(l)), isNew || l.NewCluster, min(began, l.Table.Created)
+	loads, refusal := m.loadsToFinish(c)
+	if refusal != nil {
+		return *refusal
 	}
-	if len(tables) == 0 && !isNew {
+	if len(loads) == 0 && !m.isNew() {
 		return Result{}
 	}
-	if isNew {
-		if refusal := m.takeSettings(c, tables, began); refusal != nil {
-			return *refusal
-		}
+	var tables []Table
+	for i := range loads {
+		tables = append(tables, m.published(&loads[i]))
+	}
+	drops := m.dropsToTake(c.Drops, tables) // by the cluster's own grants
+	if refusal := m.settle(c, loads, tables); refusal != nil {
+		return *refusal
 	}
 	for _, id := range c.Loads {
 		m.finishLoad(id)
+	}
+	if m.takeDrops(drops); m.Format >= 5 && len(loads) > 0 {
+		m.setDepartures(loads, nil)
+		m.overtakeRestores()
 	}
 	m.expireSecrets()
 	return Result{Created: true}
 }
 
-// takeSettings adds all of a backup's keys and schedules whose names are free, or none. They are checked against the tables that are about to come.
-func (m *Machine) takeSettings(c *FinishRestore, coming []Table, began base.Time) (refusal *Result) {
-	before := m.Catalog // whose lists are only appended to
-	m.Catalog.Tables = slices.Concat(coming, before.Tables)
-	var added []Subject
-	for _, k := range c.Keys {
-		name := subject("key", k.Name)
-		if m.keyNamed(k.Name) != nil || m.history(name).Deleted > began {
+// loadsToFinish returns those of a restore's loads that have not finished, unless one of them cannot.
+func (m *Machine) loadsToFinish(c *FinishRestore) (loads []HiddenTable, refusal *Result) {
+	for _, id := range c.Loads {
+		if m.hasFinished(id) {
 			continue
 		}
-		for i, old := range k.OldSecrets {
-			k.OldSecrets[i].Deadline = m.Now.Add(max(old.ExpiresAt.Sub(c.WallTime), 0))
+		obstacle := m.obstacleToFinish(id)
+		if obstacle != nil && (c.Shard == nil || obstacle.Err.Code != base.ConditionFailed) { // another shard can only fill a gap
+			return nil, obstacle
 		}
-		refusal, added = cmp.Or(refusal, m.vetGrants(&k)), append(added, name)
-		m.addKey(k)
+		loads, refusal = append(loads, *m.Catalog.Load(id)), cmp.Or(refusal, obstacle)
 	}
-	for _, s := range c.Schedules {
-		if s.Created = c.WallTime; m.Catalog.Schedule(s.Name) != nil {
-			continue
-		}
-		if result := m.createSchedule(s); result.Err != nil {
-			refusal = cmp.Or(refusal, &result)
-		}
-		added = append(added, subject("schedule", s.Name))
+	if refusal != nil {
+		return nil, new(m.depart(loads, *c.Shard, *refusal))
 	}
-	if m.Catalog.Tables = before.Tables; refusal != nil {
-		m.Catalog = before
-		return refusal
-	}
-	for _, name := range added {
-		m.noteChange(&Origin{}, name, false)
-	}
-	if len(c.SigningKey) > 0 {
-		m.Catalog.SigningKey = c.SigningKey // even if it has one, since anyone who asks for the public key makes it draw one
-	}
-	m.changed()
-	return nil
+	return loads, nil
 }

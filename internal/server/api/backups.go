@@ -25,13 +25,30 @@ func (s *server) beginBackup(c *call) error {
 	if snapshot.Name = req.Snapshot; refusal != nil && len(c.view.Tables) > 0 { // only a cluster without tables needs no snapshot
 		return base.Errorf(base.Unavailable, "the tables changed as the backup began: try again")
 	}
+	drops, err := s.dropsAt(c, snapshot.TS)
+	if err != nil {
+		return err
+	}
 	backup, err := describeBackup(c.view, snapshot)
 	if err != nil {
 		return err
 	}
-	backup.Settings.SigningKey = signingKey.Seed()
+	backup.Settings.SigningKey, backup.Settings.Drops = signingKey.Seed(), drops
 	s.audit(c, "keys read for a backup", "snapshot", req.Snapshot)
 	return s.replyLong(c, len(backup.Tables)+len(backup.Settings.Keys), func() any { return backup })
+}
+
+// dropsAt returns nil if the cluster's version does not list drops.
+func (s *server) dropsAt(c *call, instant base.Timestamp) ([]client.Drop, error) {
+	if c.view.ClusterVersion < 5 {
+		return nil, nil
+	}
+	drops, err := s.Cluster.DropsAt(c.ctx(), instant)
+	described := []client.Drop{}
+	for _, d := range drops.All {
+		described = append(described, client.Drop{Table: d.Table, Column: d.Column, ID: uint64(d.ID)})
+	}
+	return described, err
 }
 
 func describeBackup(v *meta.View, s meta.Snapshot) (client.Backup, error) {
@@ -67,6 +84,9 @@ func describeBackup(v *meta.View, s meta.Snapshot) (client.Backup, error) {
 
 func describeHashed(k meta.Key) client.HashedKey {
 	d := client.HashedKey{Key: describeKey(k, ""), Hash: k.Hash[:]}
+	for i := range d.Grants {
+		d.Grants[i].DroppedColumns = nil // no earlier instant comes back
+	}
 	for _, old := range k.OldSecrets {
 		d.OldSecrets = append(d.OldSecrets, client.OldSecret{Hash: old.Hash[:], ExpiresAt: old.ExpiresAt.UTC()})
 	}

@@ -23,6 +23,10 @@ func (f *fakeCluster) FinishRestore(_ context.Context, _ *meta.Origin, r meta.Fi
 	return true, nil
 }
 
+func (f *fakeCluster) DropsAt(context.Context, base.Timestamp) (meta.Drops, error) {
+	return meta.Drops{All: []meta.Drop{{Table: "ledger", Column: "memo", ID: 7}}}, nil
+}
+
 func TestARestoreTakesTheKeysThatABackupGives(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)

@@ -41,10 +41,22 @@ func (s *server) changeKey(c *call) error {
 	if err != nil {
 		return err
 	}
-	change.Name = name
+	if change.Name = name; c.view.ClusterVersion >= 5 {
+		nameDropped(change, req.Grants)
+	}
 	end := s.beginChange(c, "key changed", "name", name, "to", jsonText(req))
 	key, err := s.Cluster.ChangeKey(c.ctx(), c.alteration(name, req), change)
-	return c.replyKey(describeKey(key, ""), end(true, err))
+	return c.replyKey(describeKey(c.view.InForce(key), ""), end(true, err))
+}
+
+// nameDropped has a change keep the dropped columns that its request names.
+func nameDropped(change meta.KeyChange, given []client.Grant) {
+	for i := range given {
+		g := &(*change.Grants)[i]
+		for _, name := range distinct(given[i].DroppedColumns) {
+			g.Dropped = append(g.Dropped, meta.DroppedColumn{Name: name})
+		}
+	}
 }
 
 // jsonText returns a value that came as JSON, for the audit log.
@@ -102,7 +114,7 @@ func (s *server) rotateKey(c *call) (err error) {
 	rotation.Hash = next.Hash
 	end := s.beginChange(c, "key rotated", "name", rotation.Name, "overlap_s", req.OverlapSeconds)
 	key, err := s.Cluster.RotateKey(c.ctx(), origin, rotation)
-	return c.replyKey(describeKey(key, secret), end(true, err))
+	return c.replyKey(describeKey(c.view.InForce(key), secret), end(true, err))
 }
 
 // replyKey answers a change to a key. One that is pending has the key too, or its new secret would be lost.

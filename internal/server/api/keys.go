@@ -99,7 +99,7 @@ func (s *server) listKeys(c *call) error {
 	}
 	var list []client.Key
 	for _, key := range c.view.Keys {
-		described := describeKey(key, "")
+		described := describeKey(c.view.InForce(key), "")
 		described.ETag = string(key.ETag())
 		list = append(list, described)
 	}
@@ -122,7 +122,7 @@ func describeKey(key meta.Key, secret string) client.Key {
 }
 
 func describeGrant(g meta.Grant) client.Grant {
-	described := client.Grant{Table: g.Table, Where: g.Slice.Where}
+	described := client.Grant{Table: g.Table, Where: g.Slice.Where, DroppedColumns: g.DroppedNames()}
 	if len(g.Slice.Columns) > 0 {
 		described.Columns = g.Slice.Columns
 	}

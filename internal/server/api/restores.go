@@ -19,11 +19,16 @@ import (
 // defaultRestoreLease is how long a restore that was killed can be resumed.
 const defaultRestoreLease = time.Hour
 
+// longestDroppedName is more than the bytes of any table's or column's name.
+const longestDroppedName = 1 << 10
+
 // Restores begins and finishes several loads at once.
 type Restores interface {
 	// BeginRestore returns a load for each table, and whether the cluster was new when the first of them began.
 	BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) (loads []meta.HiddenTable, newCluster bool, _ error)
 	FinishRestore(ctx context.Context, o *meta.Origin, r meta.FinishRestore) (swapped bool, _ error)
+	// DropsAt returns the drops that a backup of a pinned instant must list.
+	DropsAt(ctx context.Context, instant base.Timestamp) (meta.Drops, error)
 }
 
 func (s *server) beginRestore(c *call) error {
@@ -41,6 +46,9 @@ func (s *server) beginRestore(c *call) error {
 	restore := meta.BeginRestore{
 		ID: meta.RestoreID(req.ID), Random: strings.ToLower(rand.Text()), Replace: req.Replace, Lease: lease,
 		Snapshot: req.Snapshot, SnapshotTS: req.SnapshotTS, ReviveColumns: req.ReviveColumns,
+	}
+	if restore.Drops, restore.Shard, err = c.dropsAndShard(req.Drops, req.Shard); err != nil {
+		return err
 	}
 	var names []string
 	for i, def := range req.Tables {
@@ -66,7 +74,7 @@ func (s *server) beginRestore(c *call) error {
 	return s.replyLong(c, len(loads), func() any { return answer })
 }
 
-func (s *server) finishRestore(c *call) error {
+func (s *server) finishRestore(c *call) (err error) {
 	var req client.RestoreEnd
 	if err := s.decodeUpTo(c, maxTxnBytes, &req); err != nil {
 		return err
@@ -74,6 +82,9 @@ func (s *server) finishRestore(c *call) error {
 	restore := meta.FinishRestore{SigningKey: req.Settings.SigningKey}
 	if n := len(restore.SigningKey); n != 0 && n != ed25519.SeedSize {
 		return base.Errorf(base.BadRequest, `"signing_key" must have %d bytes, not %d`, ed25519.SeedSize, n)
+	}
+	if restore.Drops, restore.Shard, err = c.dropsAndShard(req.Settings.Drops, req.Shard); err != nil {
+		return err
 	}
 	var tables, keys []string
 	for _, id := range req.Loads {
@@ -98,6 +109,28 @@ func (s *server) finishRestore(c *call) error {
 	}
 	end := s.beginChange(c, "restore finished", "tables", tables, "keys_offered", keys)
 	return c.replyDone(end(s.Cluster.FinishRestore(c.ctx(), c.origin(req), restore)))
+}
+
+// dropsAndShard takes what both of a restore's requests may have. A cluster of version 4 has no use for either.
+func (c *call) dropsAndShard(given []client.Drop, asking *client.RestoreShard) (drops *meta.Drops, shard *meta.Shard, _ error) {
+	if c.view.ClusterVersion < 5 {
+		return nil, nil, nil
+	}
+	if asking != nil {
+		if shard = (&meta.Shard{I: asking.Name.I, N: asking.Name.N, Working: asking.Working}); shard.Working < 1 || shard.Working > shard.N {
+			return nil, nil, base.Errorf(base.BadRequest, `"shard" needs a "name" I/N, and "working" from 1 to N`)
+		}
+	}
+	if given != nil {
+		drops = new(meta.Drops)
+	}
+	for i, d := range given {
+		if d.Table == "" || d.Column == "" || max(len(d.Table), len(d.Column)) > longestDroppedName || d.ID == 0 {
+			return nil, nil, input.At("drops", i, base.Errorf(base.BadRequest, `a drop needs the names of a "table" and a "column", and an "id"`))
+		}
+		drops.All = append(drops.All, meta.Drop{Table: d.Table, Column: d.Column, ID: meta.DropID(d.ID)})
+	}
+	return drops, shard, nil
 }
 
 func hashedKeyOf(given client.HashedKey) (meta.Key, error) {

@@ -2,6 +2,9 @@ package api
 
 import (
 	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -14,6 +17,14 @@ func sliceOf(columns []string, where []schema.Condition) (schema.Slice, error) {
 		return schema.Slice{}, base.Errorf(base.BadRequest, `"columns" is empty: leave it out to mean all columns`)
 	}
 	slice := schema.Slice{Columns: columns, Where: where}
+	if slice.CheckSize() != nil { // a JSON library, or a backup, may have spelt the same values with more spaces or escapes
+		slice.Where = slices.Clone(where)
+		for i, c := range where {
+			if shortest := jsontext.Value(c.Value).Clone(); shortest.Format() == nil {
+				slice.Where[i].Value = []byte(shortest)
+			}
+		}
+	}
 	return slice, slice.CheckSize()
 }
 

@@ -7,9 +7,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// maxDepth is that of a json value in a row of an operation in a transaction's list. The decoder recurses, and its own limit
+// maxDepth is that of a json value in a condition's list, in a grant that is restored. The decoder recurses, and its own limit
 // of 10,000 levels lets a body of 10 KB take megabytes of stack.
-const maxDepth = schema.MaxJSONDepth + 4
+const maxDepth = schema.MaxJSONDepth + 9
 
 // CheckDepth refuses JSON that is nested too deeply to be any request. It leaves all other faults to the decoder.
 func CheckDepth(body []byte) error {

@@ -30,6 +30,7 @@ type Manifest struct {
 	SnapshotTime time.Time                `json:"snapshot_time,omitzero"`
 	KeysSHA256   string                   `json:"keys_sha256"` // as the file of keys gives it
 	Schedules    []client.ScheduleRequest `json:"schedules,omitempty"`
+	Drops        []client.Drop            `json:"drops,omitzero"`
 	Tables       []Table                  `json:"tables,omitempty"`
 
 	sha256 string

@@ -25,6 +25,8 @@ type Restored struct {
 	Summary
 	// NewCluster says that the cluster takes the backup's keys and schedules.
 	NewCluster bool `json:"new_cluster"`
+	// Lease is how long the cluster keeps this shard's parts while no other is running. It is zero if the shard has none.
+	Lease time.Duration `json:"-"`
 }
 
 var errUnsettled = errors.New("either every table has been restored or none has, but the cluster did not say which")
@@ -53,7 +55,14 @@ func Restore(ctx context.Context, job Job, choice Choice) (Restored, error) {
 	case err != nil:
 		err = fmt.Errorf("no table was restored: %w", err)
 	}
-	return Restored{r.backup.summary(finished), r.restore.NewCluster}, err
+	return Restored{r.backup.summary(finished), r.restore.NewCluster, r.lease()}, err
+}
+
+func (r *restoring) lease() time.Duration {
+	if len(r.restore.Loads) == 0 {
+		return 0
+	}
+	return time.Duration(r.restore.Loads[0].Load.LeaseSeconds) * time.Second
 }
 
 func (r *restoring) run(ctx context.Context) (finished bool, err error) {
@@ -70,7 +79,7 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 	// A load that has ended may have been finished by another shard, which the next call tells.
 	unsent := r.send(ctx, spans)
 	if unsent != nil && client.CodeOf(unsent) != client.NotFound {
-		r.Notify(fmt.Sprintf("the cluster keeps what it has been sent for %v: run the restore again to go on", time.Duration(r.restore.Loads[0].Load.LeaseSeconds)*time.Second))
+		r.Notify(fmt.Sprintf("the cluster keeps what it has been sent for %v: run the restore again to go on", r.lease()))
 		return false, unsent
 	}
 	if err := ctx.Err(); err != nil {
@@ -110,10 +119,31 @@ func (r *restoring) open() (err error) {
 	return nil
 }
 
+// share returns nil unless the restore is shared.
+func (r *restoring) share() *client.RestoreShard {
+	if r.Shard.N <= 1 || len(r.backup.Tables) == 0 {
+		return nil
+	}
+	working := map[int]bool{}
+	for _, t := range r.backup.Tables {
+		for _, p := range t.partsToSend() {
+			working[p.Number%r.Shard.N] = true
+		}
+	}
+	return &client.RestoreShard{Name: r.Shard, Working: len(working)}
+}
+
 func (r *restoring) begin(ctx context.Context) (err error) {
 	req := client.RestoreRequest{
 		ID: r.backup.sha256, Replace: r.Replace, LeaseSeconds: r.LeaseSeconds,
 		Snapshot: r.backup.Snapshot, SnapshotTS: r.backup.SnapshotTS, ReviveColumns: r.ReviveColumns,
+	}
+	status, err := r.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if status.ClusterVersion >= 5 { // a node of an earlier release refuses what it does not know
+		req.Drops, req.Shard, r.settings.Drops = r.backup.Drops, r.share(), r.backup.Drops
 	}
 	for _, t := range r.backup.Tables {
 		req.Tables = append(req.Tables, t.Definition)

@@ -23,13 +23,19 @@ type span struct {
 	from, to json.RawMessage
 }
 
+// partsToSend returns those that have rows, or one for a table that has none.
+func (t Table) partsToSend() []Part {
+	parts := slices.DeleteFunc(slices.Clone(t.Parts), func(p Part) bool { return p.Rows == 0 })
+	if len(parts) == 0 {
+		return t.Parts[:1]
+	}
+	return parts
+}
+
 // spans returns the shard's parts, once each of their files has been seen to have its size.
 func (r *restoring) spans() (spans []span, _ error) {
 	for table, t := range r.backup.Tables {
-		parts := slices.DeleteFunc(slices.Clone(t.Parts), func(p Part) bool { return p.Rows == 0 })
-		if len(parts) == 0 {
-			parts = t.Parts[:1]
-		}
+		parts := t.partsToSend()
 		for i, p := range parts {
 			if !r.Shard.Has(p.Number) {
 				continue

@@ -173,7 +173,7 @@ func (t *taking) begin(ctx context.Context) (err error) {
 }
 
 func (t *taking) manifestOf(tables []Table) Manifest {
-	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules, Tables: tables}
+	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules, Drops: t.plan.Settings.Drops, Tables: tables}
 }
 
 // seal writes the manifest, if every part is there.

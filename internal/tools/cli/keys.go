@@ -147,6 +147,9 @@ func describeGrant(g client.Grant) string {
 	for _, c := range g.Where {
 		parts = append(parts, where.Describe(c))
 	}
+	if len(g.DroppedColumns) > 0 {
+		parts = append(parts, "dropped, but in earlier snapshots: "+strings.Join(g.DroppedColumns, ","))
+	}
 	if len(parts) == 0 {
 		return g.Table
 	}

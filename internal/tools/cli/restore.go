@@ -48,6 +48,9 @@ Each needs backup.json, keys.json and its own parts.`,
 		if err != nil {
 			return err
 		}
+		if !restored.Finished && restored.Lease > 0 {
+			return printDone(cmd, flags.clientFlags, restored, "shard %s is done, and the last shard finishes the restore: start the next within %v", flags.shard, restored.Lease)
+		}
 		return flags.report(cmd, "restored", restored.Summary, restored)
 	}
 	return cmd

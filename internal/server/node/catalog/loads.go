@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
@@ -39,4 +40,13 @@ func (c *Client) BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginR
 func (c *Client) FinishRestore(ctx context.Context, o *meta.Origin, r meta.FinishRestore) (bool, error) {
 	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, FinishRestore: &r}})
 	return result.Created, err
+}
+
+// DropsAt implements [api.Cluster].
+func (c *Client) DropsAt(ctx context.Context, instant base.Timestamp) (meta.Drops, error) {
+	resp, err := c.Ask(ctx, &control.Request{DropsAt: &instant})
+	if err != nil {
+		return meta.Drops{}, err
+	}
+	return *resp.Drops, nil
 }

@@ -1,0 +1,106 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// A backup's settings are its keys, schedules and signing key. They come only with the first restore of tables to finish,
+// and only if the cluster was new when that very restore began.
+
+// settingsSubject has the history of a cluster's taking settings. Its time of creation is when the first restore that brought any began.
+const settingsSubject Subject = "settings"
+
+// isNew reports whether no table has ever had a name.
+func (m *Machine) isNew() bool { return int(m.Catalog.LastTable) == len(m.Catalog.Loads)+m.FailedLoads }
+
+// beganInNewCluster reports whether a request goes on with a restore that did. One that has other tables, or replaces them when that did not, is another restore.
+func (m *Machine) beganInNewCluster(c *BeginRestore, loads []HiddenTable) bool {
+	if m.Format < 5 {
+		return slices.ContainsFunc(loads, isOfNewCluster)
+	}
+	wanted := index(loads, func(l *HiddenTable) string { return l.ID.Table() })
+	begun := slices.DeleteFunc(slices.Clone(m.Catalog.Loads), func(l HiddenTable) bool { return l.Restore != c.ID || !l.NewCluster })
+	return len(begun) > 0 && len(begun) == len(wanted) &&
+		!slices.ContainsFunc(begun, func(l HiddenTable) bool { return wanted[l.ID.Table()] == nil || l.Replace != c.Replace })
+}
+
+func isOfNewCluster(l HiddenTable) bool { return l.NewCluster }
+
+// overtakeRestores follows the end of a restore. No other may bring settings after it.
+func (m *Machine) overtakeRestores() {
+	for i := range m.Catalog.Loads {
+		if l := &m.Catalog.Loads[i]; l.NewCluster {
+			l.NewCluster, l.Overtaken = false, true
+		}
+	}
+}
+
+// settle takes a restore's settings if it may. It refuses a restore that was told that it may, and would now end without some of them.
+func (m *Machine) settle(c *FinishRestore, loads []HiddenTable, coming []Table) *Result {
+	began := m.Now
+	if h := m.history(settingsSubject); h.Exists { // a backup without tables leaves the cluster new
+		began = h.Created
+	}
+	for _, l := range loads {
+		began = min(began, l.Table.Created)
+	}
+	switch {
+	case m.isNew() || slices.ContainsFunc(loads, isOfNewCluster):
+		return m.takeSettings(c, coming, began)
+	case slices.ContainsFunc(loads, func(l HiddenTable) bool { return l.Overtaken }) && m.lacksSettingsOf(c):
+		return new(failure(base.InUse, "another restore has finished since this one began, so the cluster takes no more keys or schedules: run it again to restore only its tables"))
+	}
+	return nil
+}
+
+func (m *Machine) lacksSettingsOf(c *FinishRestore) bool {
+	return len(c.SigningKey) > 0 && !slices.Equal(c.SigningKey, m.Catalog.SigningKey) ||
+		slices.ContainsFunc(c.Keys, func(k Key) bool { return m.keyNamed(k.Name) == nil }) ||
+		slices.ContainsFunc(c.Schedules, func(s Schedule) bool { return m.Catalog.Schedule(s.Name) == nil })
+}
+
+// takeSettings adds all of a backup's keys and schedules whose names are free and were not deleted since a time, or none. They are checked against the tables that are about to come.
+func (m *Machine) takeSettings(c *FinishRestore, coming []Table, began base.Time) (refusal *Result) {
+	before := m.Catalog // whose lists are only appended to
+	m.Catalog.Tables = slices.Concat(coming, before.Tables)
+	var added []Subject
+	for _, k := range c.Keys {
+		name := subject("key", k.Name)
+		if m.keyNamed(k.Name) != nil || m.history(name).Deleted > began {
+			continue
+		}
+		for i, old := range k.OldSecrets {
+			k.OldSecrets[i].Deadline = m.Now.Add(max(old.ExpiresAt.Sub(c.WallTime), 0))
+		}
+		refusal, added = cmp.Or(refusal, m.vetGrants(&k)), append(added, name)
+		m.addKey(k)
+	}
+	for _, s := range c.Schedules {
+		name := subject("schedule", s.Name)
+		if s.Created = c.WallTime; m.Catalog.Schedule(s.Name) != nil || m.Format >= 5 && m.history(name).Deleted > began {
+			continue
+		}
+		if result := m.createSchedule(s); result.Err != nil {
+			refusal = cmp.Or(refusal, &result)
+		}
+		added = append(added, name)
+	}
+	if m.Catalog.Tables = before.Tables; refusal != nil {
+		m.Catalog = before
+		return refusal
+	}
+	for _, name := range added {
+		m.noteChange(&Origin{}, name, false)
+	}
+	if m.Format >= 5 {
+		m.setHistory(settingsSubject, History{Created: began, Exists: true})
+	}
+	if len(c.SigningKey) > 0 {
+		m.Catalog.SigningKey = c.SigningKey // even if it has one, since anyone who asks for the public key makes it draw one
+	}
+	m.changed()
+	return nil
+}

@@ -1,0 +1,82 @@
+package meta
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func atFormat(format base.Version, c Command) Command {
+	c.Format = format
+	return c
+}
+
+func withoutKeys(end Command) Command {
+	return Command{FinishRestore: &FinishRestore{Loads: end.FinishRestore.Loads}}
+}
+
+func (r *rig) wantSettings(what string, taken bool) {
+	r.t.Helper()
+	must.Equal(r.t, what+": the key and the signing key", []bool{r.keyNamed("acme") != nil, string(r.Catalog.SigningKey) == "restored"}, []bool{taken, taken})
+}
+
+func TestAFailedRestoreLetsNoLaterOneBringKeys(t *testing.T) {
+	for name, c := range map[string]struct {
+		between *Command // another restore, or else a table is created
+		last    Command
+	}{
+		"another backup":   {new(restoring("tuesday", "2", false, "a")), restoring("monday", "3", false, "b")},
+		"other tables":     {new(restoring("tuesday", "2", false, "c")), restoring("monday", "3", false, "a", "b")},
+		"table by table":   {new(restoring("monday", "2", false, "a")), restoring("monday", "3", false, "b")},
+		"fewer tables":     {nil, restoring("monday", "3", false, "b")},
+		"more tables":      {nil, restoring("monday", "3", false, "a", "b", "c")},
+		"with replacement": {nil, restoring("monday", "3", true, "a", "b")},
+	} {
+		for _, format := range []base.Version{4, CurrentFormat} { // an older log replays as it did
+			r := newCluster(t)
+			r.expect("", atFormat(format, restoring("monday", "1", false, "a", "b")))
+			if c.between != nil {
+				r.expect("", withoutKeys(r.filled(atFormat(format, *c.between))))
+			} else {
+				r.createTableNamed("x")
+			}
+			r.restart()
+			r.expect("", r.filled(atFormat(format, c.last)))
+			r.wantSettings(name, format == 4)
+			must.Equal(t, name+": the table is there", r.table("b") != nil, true)
+		}
+	}
+}
+
+func TestARestoreThatIsOvertakenSaysThatItsKeysCannotCome(t *testing.T) {
+	r := newCluster(t)
+	slow := r.filled(restoring("monday", "1", false, "a"))
+	r.expect("", withoutKeys(r.filled(restoring("tuesday", "2", false, "b"))))
+	r.expect(base.InUse, slow)
+	must.Equal(t, "what it is told next", r.expect("", restoring("monday", "3", false, "a")).NewCluster, false)
+	r.expect("", slow)
+	r.wantSettings("at the end", false)
+}
+
+func TestRestoresOfOneBackupsTablesMayRunTogether(t *testing.T) {
+	r := newCluster(t)
+	a, b := r.filled(restoring("r", "1", false, "a")), r.filled(restoring("r", "2", false, "b"))
+	r.expect("", a)
+	r.expect("", b)
+	r.wantSettings("at the end", true)
+}
+
+func TestABackupWithoutTablesBringsNoDeletedKeyBack(t *testing.T) {
+	r := newCluster(t)
+	r.expect("", r.filled(restoring("r", "1", false)))
+	r.wantSettings("at first", true)
+	r.pass(time.Second)
+	r.expect("", r.from("d", Command{DeleteKey: "acme"}))
+	r.pass(time.Second)
+	for _, tables := range [][]string{nil, {"a"}} {
+		r.expect("", r.filled(restoring("r", "2", false, tables...)))
+		must.Equal(t, "the deleted key", r.keyNamed("acme"), nil)
+	}
+}
