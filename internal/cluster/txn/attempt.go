@@ -50,7 +50,7 @@ func (a *attempt) since(began base.Time) time.Duration { return max(a.cluster.No
 
 // prepare locks every key, or returns why it could not.
 func (a *attempt) prepare(ctx context.Context) error {
-	batches := byRange(a.cluster, a.writes)
+	batches := byRange(a.cluster, a.toPrepare())
 	if a.troubled != "" {
 		i := slices.IndexFunc(batches, func(b []ranges.Write) bool { return boundsOf(b).Last >= a.troubled })
 		a.troubled = ""

@@ -1,9 +1,6 @@
 package txn
 
 import (
-	"context"
-	"errors"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -35,16 +32,4 @@ func (tables altered) revision(key base.Key) base.Revision {
 // tell returns the command that brings a key's range to that revision.
 func (tables altered) tell(key base.Key) ranges.Command {
 	return ranges.Command{Key: key, Alter: tables[key.Table()].History()}
-}
-
-// refuseUnlessSettled returns the outcome of an earlier duplicate. If there is none, it records the refusal, and so no duplicate will commit.
-func (t *transaction) refuseUnlessSettled(ctx context.Context, refusal *base.Error) (base.Timestamp, error) {
-	a := &attempt{transaction: t, id: t.begin(), failure: refusal}
-	defer t.end(a.id)
-	if t.obstacle = t.mayRecord(ctx); t.obstacle == nil {
-		if ts, err := a.fail(ctx); !errors.Is(err, errRetry) {
-			return ts, err
-		}
-	}
-	return 0, t.giveUp()
 }

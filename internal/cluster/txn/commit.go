@@ -31,6 +31,7 @@ type transaction struct {
 	expires  base.Time
 	check    func(base.TableID) error
 	makeRoom func(int64) error
+	refused  *Refusal
 	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
 	receipts []base.Key
 
@@ -58,24 +59,30 @@ var (
 
 // Commit runs a transaction until it has an outcome or ctx ends.
 func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, error) {
-	writes, failure := fold(req.Ops)
-	if failure != nil {
-		return 0, failure
+	var writes []ranges.Write
+	if req.Refusal == nil {
+		var failure *base.Error
+		if writes, failure = fold(req.Ops); failure != nil {
+			req.Refusal = &Refusal{Err: failure, Final: true}
+		}
+	}
+	if req.Refusal != nil {
+		if req.Repeat == "" {
+			return 0, req.Refusal.Err
+		}
+		writes = touching(req.Ops)
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes),
+		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes), refused: req.Refusal,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts, t.altered = receiptKeys(writes, t.anchor), alteredIn(req.Ops)
 	if ts, err := t.recallFromReplaced(ctx, req.FormerKeys); !errors.Is(err, errNoOutcome) {
 		return ts, err
 	}
-	if req.Refusal != nil {
-		return t.refuseUnlessSettled(ctx, req.Refusal)
-	}
 	defer t.leaveLine()
-	for len(byRange(c.cluster, writes)) == 1 {
+	for t.refused == nil && len(byRange(c.cluster, writes)) == 1 {
 		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
 		}
@@ -132,8 +139,8 @@ func (t *transaction) giveUp() error {
 	return base.Errorf(base.Unavailable, "the transaction was not committed: %v", t.obstacle)
 }
 
-// refusal returns the answer for a transaction that fails its [Request.Check], or else nil.
-func (t *transaction) refusal() error {
+// recheck returns the answer for a transaction that fails its [Request.Check], or else nil.
+func (t *transaction) recheck() error {
 	for i := 0; t.check != nil && i < len(t.writes); i++ {
 		table := t.writes[i].Key.Table()
 		if i > 0 && table == t.writes[i-1].Key.Table() {
@@ -177,7 +184,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	if t.expired() {
 		return t.retry(errExpired)
 	}
-	if err := t.refusal(); err != nil {
+	if err := t.recheck(); err != nil {
 		return 0, err
 	}
 	reply := t.cluster.Send(ctx, fullPatience, ranges.Command{
@@ -214,13 +221,16 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		return t.retry(errExpired)
 	}
 	err := a.prepare(ctx)
+	if err == nil && t.refused != nil && t.refused.Final {
+		a.failure = t.refused.Err
+	}
 	switch {
 	case a.failure != nil:
 		a.abort()
 		if err := t.mayRecord(ctx); err != nil {
 			return t.retry(err)
 		}
-		if err := t.refusal(); err != nil { // the rows that it failed on may have been replaced
+		if err := t.recheck(); err != nil { // the rows that it failed on may have been replaced
 			return 0, err
 		}
 		return a.fail(ctx)
@@ -230,10 +240,13 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	case err != nil:
 		a.withdraw(ctx)
 		return t.retry(err)
+	case t.refused != nil:
+		a.withdraw(ctx)
+		return 0, t.refused.Err
 	}
 	t.leaveLine()
 	checked := t.cluster.Catalog()
-	if err := t.refusal(); err != nil {
+	if err := t.recheck(); err != nil {
 		a.abort()
 		return 0, err
 	}

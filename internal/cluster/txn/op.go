@@ -38,8 +38,9 @@ type Request struct {
 	// Repeat is a digest of the API key, the idempotency key and the body.
 	// It is empty if the client gave no idempotency key.
 	Repeat string
-	// Refusal, if not nil, is the answer unless an earlier duplicate has an outcome. The operations then give only their keys.
-	Refusal *base.Error
+	// Refusal, if not nil, says that it cannot commit. The operations then give only their keys, and some
+	// may be missing. If the first that was sent is, the rest are in key order.
+	Refusal *Refusal
 	// Expires, unless it is zero, is the time after which no attempt may begin, since an earlier duplicate's outcome may be forgotten.
 	Expires base.Time
 	// Waited is how long ago it first came. The older of two transactions that conflict goes first.

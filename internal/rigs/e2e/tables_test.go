@@ -151,7 +151,8 @@ func TestARepeatOutlivesTheTableThatDecidedIt(t *testing.T) {
 
 	for range 2 {
 		api.delete("/v1/tables/first").is(204)
-		send(put("first", 2), add("kept", 1)).fails(404, "table_not_found")
+		send(put("first", 2), add("kept", 1)).is(200).has("ts", wouldApply)
+		send(put("first", 4), add("kept", 1)).fails(404, "table_not_found")
 		noError(t, c.CreateTable(t.Context(), counters("first")))
 		awaitRanges(t, c, 2)
 

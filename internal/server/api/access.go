@@ -165,17 +165,14 @@ func mayNotUse(key *meta.Key, table string) error {
 	return base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", key.Name, table)
 }
 
-// mostTries bounds how many changes, deletions or swaps of tables one request outlasts.
-const mostTries = 4
+// mostTries bounds how many changes, deletions or swaps of its own tables one request outlasts.
+const mostTries = 32
 
 // onCurrentTables runs work. If the error is one that a table which was altered, replaced, or deleted and created
 // again, would cause, it runs work again on a fresh view. Such a failure has written nothing.
 func (s *server) onCurrentTables(c *call, work func() error) error {
 	c.retries = true
 	for try := 1; ; try++ {
-		if try == mostTries {
-			c.named = map[string]bool{}
-		}
 		seen := c.view
 		err := work()
 		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest && !errors.Is(err, base.ErrColumnsChanged) {
@@ -184,15 +181,27 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 		if err := s.refresh(c); err != nil {
 			return err // the refusal may be that of a table which has gone
 		}
-		for name := range c.named {
-			if !sameTable(seen.Table(name), c.view.Table(name)) { // the refusal may no longer be true
-				return base.Errorf(base.Unavailable, "the request's tables keep changing: send it again")
-			}
-		}
-		if c.view.Edition == seen.Edition || try == mostTries {
+		switch {
+		case !c.tablesChangedSince(seen):
 			return err
+		case try == mostTries:
+			return base.Errorf(base.Unavailable, "the request's tables keep changing: send it again")
+		}
+		c.named = map[string]bool{}
+	}
+}
+
+// tablesChangedSince reports whether a try on an earlier view may have found other tables than the call's view has.
+func (c *call) tablesChangedSince(seen *meta.View) bool {
+	if c.named == nil {
+		return c.view.Edition != seen.Edition
+	}
+	for name := range c.named {
+		if !sameTable(seen.Table(name), c.view.Table(name)) {
+			return true
 		}
 	}
+	return false
 }
 
 func sameTable(a, b *meta.OpenTable) bool { return a == b || a != nil && b != nil && a.ETag == b.ETag }

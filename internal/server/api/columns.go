@@ -54,8 +54,3 @@ func (s *server) alterTable(c *call) error {
 	}
 	return s.replyTable(c)
 }
-
-// mayHaveLostColumns reports whether a request that a table refuses now may have been a good one earlier.
-func mayHaveLostColumns(t *meta.OpenTable) bool {
-	return t.Schema.LastDrop(t.Schema.Revision()) > 0 || len(t.Predecessors) > 0
-}

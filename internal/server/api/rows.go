@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -73,37 +72,39 @@ func (s *server) commit(c *call) error {
 			return err
 		}
 		defer room.leave()
-		open := func(name string) (*meta.OpenTable, error) { return s.tableToWrite(c, name) }
-		err := s.onCurrentTables(c, func() error {
-			ops, err := input.ParseOps(body, open)
-			if err != nil {
-				return err
-			}
-			return s.commitOps(c, &room, body, ops, nil)
-		})
-		if base.CodeOf(err) != base.BadRequest || c.change.idempotencyKey == "" {
-			return err
-		}
-		// An earlier duplicate may have committed before a column was dropped.
-		keys, unreadable := input.ParseOpKeys(body, open)
-		if unreadable != nil || !slices.ContainsFunc(keys, func(op txn.Op) bool { return mayHaveLostColumns(c.view.TableByID(op.Key.Table())) }) {
-			return err
-		}
-		return s.commitOps(c, &room, body, keys, base.AsError(err))
+		return s.onCurrentTables(c, func() error { return s.commitBody(c, &room, body) })
 	})
 }
 
+// commitBody tries a transaction on the call's view. One with an id is refused only after its tables have been asked for an earlier duplicate's outcome.
+func (s *server) commitBody(c *call, room *txnRoom, body []byte) error {
+	open := func(name string) (*meta.OpenTable, error) { return s.tableToWrite(c, name) }
+	ops, err := input.ParseOps(body, open)
+	switch {
+	case err == nil:
+		return s.commitOps(c, room, body, ops, nil)
+	case c.change.idempotencyKey == "":
+		return err
+	}
+	keys, outdated := input.ParseOpKeys(body, c.view, open)
+	if len(keys) == 0 {
+		return err
+	}
+	return s.commitOps(c, room, body, keys, &txn.Refusal{Err: base.AsError(err), Final: outdated})
+}
+
 // commitOps runs a transaction, and answers if it commits. refusal is as in [txn.Request].
-func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, refusal *base.Error) error {
+func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, refusal *txn.Refusal) error {
 	if err := room.stepAsideIfStranded(ops); err != nil {
 		return err
 	}
 	key := c.key
 	ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
 		Ops: ops, Refusal: refusal, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
-		Wanted:   func() bool { return !s.revoked(key) },
-		Check:    func(table base.TableID) error { return s.stillHas(c, table) },
-		MakeRoom: func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },
+		Wanted:     func() bool { return !s.revoked(key) },
+		Check:      func(table base.TableID) error { return s.stillHas(c, table) },
+		MakeRoom:   func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },
+		FormerKeys: func(key base.Key) []base.Key { return s.formerKeys(c, key) },
 	})
 	if _, settled := errors.AsType[*txn.SettledError](err); settled {
 		c.w.Header().Set(base.SettledHeader, "true")
@@ -114,6 +115,16 @@ func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, re
 	s.referIfSlow(c, ops[0].Key)
 	c.replyWithTimestamp(append(body[:0], `{"ts":`...), ts)
 	return nil
+}
+
+// formerKeys is a [txn.Request.FormerKeys]. It needs the view in which the key's table was found, since that table has no predecessors once it is replaced itself.
+func (s *server) formerKeys(c *call, key base.Key) (former []base.Key) {
+	for _, p := range c.view.TableByID(key.Table()).Predecessors {
+		if s.Cluster.Now() < p.Until {
+			former = append(former, base.RowKey(p.ID, key.PrimaryKey()))
+		}
+	}
+	return former
 }
 
 // referIfSlow has a slow node name a key's leader, so that a client which only writes turns to that one too.

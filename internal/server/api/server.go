@@ -92,7 +92,7 @@ type call struct {
 	change change // only if the method is not GET
 	// retries says that [server.onCurrentTables] refreshes the view. Nothing else may, or [server.stillHas] would miss what had changed in the tables found so far.
 	retries bool
-	named   map[string]bool // the tables that its last try has asked for; nil until then
+	named   map[string]bool // the tables that its latest try has asked for; nil in the first, which is nearly always the only one
 }
 
 func (c *call) ctx() context.Context { return c.r.Context() }

@@ -59,17 +59,42 @@ var opScanners = sync.Pool{New: func() any { return new(opScanner) }}
 // ParseOps reads {"ops": [...]}, and calls open to find each table.
 // The operations share no memory with body.
 func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
-	return parseOps(body, open, false)
+	ops := make([]txn.Op, 0, 4)
+	tables := opTables{open: open}
+	err := eachOp(body, func(raw rawOp) error {
+		table, err := tables.of(&raw)
+		if err != nil {
+			return err
+		}
+		op, err := raw.parse(table)
+		ops = append(ops, op)
+		return err
+	})
+	if err == nil && len(ops) == 0 {
+		err = base.Errorf(base.BadRequest, `a transaction needs at least one operation in "ops"`)
+	}
+	return ops, err
 }
 
-// ParseOpKeys is [ParseOps] for operations that may suit only earlier columns of their tables. It gives each as the deletion of its row.
-func ParseOpKeys(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
-	return parseOps(body, open, true)
+// opTables finds the tables of operations. It keeps the last, since most follow one of the same table.
+type opTables struct {
+	open func(string) (*meta.OpenTable, error)
+	name []byte
+	last *meta.OpenTable
 }
 
-func parseOps(body []byte, open func(table string) (*meta.OpenTable, error), onlyKeys bool) ([]txn.Op, error) {
+func (t *opTables) of(raw *rawOp) (*meta.OpenTable, error) {
+	name, err := raw.text(tableField)
+	if err == nil && (t.last == nil || !bytes.Equal(name, t.name)) {
+		t.name = name
+		t.last, err = t.open(string(name))
+	}
+	return t.last, err
+}
+
+func eachOp(body []byte, yield func(rawOp) error) error {
 	if err := CheckDepth(body); err != nil {
-		return nil, err
+		return err
 	}
 	scanner := opScanners.Get().(*opScanner)
 	defer func() {
@@ -78,34 +103,13 @@ func parseOps(body []byte, open func(table string) (*meta.OpenTable, error), onl
 	}()
 	scanner.reset(body)
 
-	ops := make([]txn.Op, 0, 4)
-	var table *meta.OpenTable
-	var tableName []byte
-	err := scanner.scan(func(raw rawOp) (err error) {
-		if len(ops) == MaxOps {
+	count := 0
+	return scanner.scan(func(raw rawOp) error {
+		if count++; count > MaxOps {
 			return base.Errorf(base.TooLarge, "a transaction has at most %d operations", MaxOps)
 		}
-		name, err := raw.text(tableField)
-		if err == nil && (table == nil || !bytes.Equal(name, tableName)) {
-			tableName = name
-			table, err = open(string(name))
-		}
-		if err != nil {
-			return err
-		}
-		var op txn.Op
-		if onlyKeys {
-			op, err = raw.parseKey(table)
-		} else {
-			op, err = raw.parse(table)
-		}
-		ops = append(ops, op)
-		return err
+		return yield(raw)
 	})
-	if err == nil && len(ops) == 0 {
-		err = base.Errorf(base.BadRequest, `a transaction needs at least one operation in "ops"`)
-	}
-	return ops, err
 }
 
 func (p *opScanner) reset(body []byte) {
@@ -233,28 +237,6 @@ func (raw *rawOp) text(field int) ([]byte, error) {
 		return nil, base.Errorf(base.BadRequest, "%q must be given, as a string", opFieldNames[field])
 	}
 	return unquote(raw[field])
-}
-
-func (raw *rawOp) parseKey(t *meta.OpenTable) (txn.Op, error) {
-	if len(t.Predecessors) == 0 { // whose columns may have been any
-		if err := raw.checkEverSuited(*t); err != nil {
-			return txn.Op{}, err
-		}
-	}
-	primaryKey, err := t.Schema.RoutingKey(slices.Concat(raw[rowField], raw[keyField]))
-	return txn.Op{Kind: txn.Delete, Table: t.Schema, Key: base.RowKey(t.ID, primaryKey)}, err
-}
-
-// checkEverSuited tries the table as it is, and as it was before each drop. Only a drop makes a good operation bad.
-func (raw *rawOp) checkEverSuited(t meta.OpenTable) error {
-	for {
-		_, err := raw.parse(&t)
-		drop := t.Schema.LastDrop(t.Schema.Revision())
-		if err == nil || drop == 0 {
-			return err
-		}
-		t.Schema = t.Schema.At(drop - 1)
-	}
 }
 
 func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {

@@ -10,19 +10,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// formerKeys returns a row's keys in the tables that its own has replaced so lately that a repeat's outcome may be there.
-func (s *Service) formerKeys(key base.Key) (former []base.Key) {
-	view := s.cfg.Directory.Last()
-	t := view.TableByID(key.Table())
-	if t == nil {
-		return nil
+// withoutLost leaves out of a [txn.Request.FormerKeys] those whose ranges are lost.
+func (s *Service) withoutLost(formerKeys func(base.Key) []base.Key) func(base.Key) []base.Key {
+	return func(key base.Key) []base.Key {
+		return slices.DeleteFunc(formerKeys(key), func(former base.Key) bool { return s.isRangeLost(s.cfg.Directory.Last(), former) })
 	}
-	for _, p := range t.Predecessors {
-		if old := base.RowKey(p.ID, key.PrimaryKey()); s.cfg.Clock.Now() < p.Until && !s.isRangeLost(view, old) {
-			former = append(former, old)
-		}
-	}
-	return former
 }
 
 // isRangeLost reports whether most voters of a key's range are on nodes that have been replaced, or are removed and down.

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func (c caller) createTable(name, primaryKey string, columns ...string) {
+	c.t.Helper()
+	columns = append(columns, fmt.Sprintf(`{"name":%q,"type":"int64"}`, primaryKey))
+	c.post("/v1/tables", fmt.Sprintf(`{"name":%q,"primary_key":[%q],"columns":[%s]}`, name, primaryKey, strings.Join(columns, ","))).is(201)
+}
+
+func (c caller) patch(target, body string) answer {
+	c.t.Helper()
+	return c.do(http.MethodPatch, target, body)
+}
+
+// retried sends a request with an id. Each call of again sends it with a fresh date, and fails the test unless that gets the first answer.
+func (c caller) retried(method, target, body string, headers ...string) (first answer, again func()) {
+	c.t.Helper()
+	send := func() answer {
+		now := c.get("/healthz").header.Get("Tidemark-Time")
+		return c.do(method, target, body, append(headers, "Idempotency-Key", "retried", "Tidemark-Sent", now)...)
+	}
+	first = send()
+	return first, func() {
+		c.t.Helper()
+		if retry := send(); retry.status != first.status || retry.body != first.body {
+			c.t.Errorf("%s got %d %s, and its retry %d %s", first.asked, first.status, first.body, retry.status, retry.body)
+		}
+	}
+}
+
+const countColumn = `{"name":"n","type":"int64"}`
+
+func TestATransactionsRetryGetsItsFirstOutcomeWhateverItsTablesAreNow(t *testing.T) {
+	t.Parallel()
+	api := newCaller(t, startCluster(t, 1))
+	const large = `"60000000000000000000"`
+	credits := []string{ // the first is not the lowest, so it matters which of them has the receipt
+		`{"op":"add","table":"ledger","key":{"id":8},"column":"n","delta":5}`,
+		`{"op":"add","table":"ledger","key":{"id":7},"column":"n","delta":5}`,
+	}
+	order := `{"op":"put","table":"orders","row":{"id":1,"amount":` + large + `}},{"op":"add","table":"orders","key":{"id":1},"column":"amount","delta":` + large + `}`
+	api.createTable("ledger", "id", countColumn)
+	api.createTable("orders", "id", `{"name":"amount","type":"decimal","scale":0}`)
+	api.txn(`{"op":"put","table":"ledger","row":{"id":7,"n":0}}`, `{"op":"put","table":"ledger","row":{"id":8,"n":0}}`).is(200)
+	writer := api.withKey(api.post("/v1/keys", `{"name":"writer","role":"writer"}`).is(201).text("key"))
+
+	var retries []func()
+	send := func(ops ...string) answer {
+		first, again := writer.retried(http.MethodPost, "/v1/txn", txnBody(ops...))
+		retries = append(retries, again)
+		return first
+	}
+	retype := func(to string) {
+		api.patch("/v1/tables/orders", `{"drop_columns":["amount"],"add_columns":[{"name":"amount",`+to+`}]}`).is(200)
+	}
+	send(credits[0], credits[1], order).is(200)
+	send(order, credits[0], credits[1]).is(200)
+	send(order, credits[1], `{"op":"delete","table":"ledger","key":{"id":9},"if_version":"1"}`).fails(409, "condition_failed")
+	for _, change := range []func(){
+		func() {
+			retype(`"type":"decimal","scale":18`)
+			send(credits[1], order).fails(409, "overflow")
+		},
+		func() { retype(`"type":"decimal","scale":0`) },
+		func() { retype(`"type":"bool"`) },
+		func() { api.delete("/v1/tables/orders").is(204) },
+		func() { api.createTable("orders", "id", countColumn) },
+		func() { api.delete("/v1/tables/orders").is(204); api.createTable("orders", "number") },
+		func() { api.patch("/v1/keys/writer", `{"tables":["ledger"]}`).is(200) },
+	} {
+		change()
+		for _, again := range retries {
+			again()
+		}
+		api.get("/v1/tables/ledger/row?id=7").has("row.n", "10")
+	}
+}
+
+func TestATransactionIsRefusedForGoodOnlyIfItCameTooLateForItsColumns(t *testing.T) {
+	t.Parallel()
+	api := newCaller(t, startCluster(t, 1))
+	send := func(column string) answer {
+		return api.post("/v1/txn", txnBody(`{"op":"put","table":"t","row":{"id":1,"`+column+`":1}}`, `{"op":"put","table":"log","row":{"id":1}}`), "Idempotency-Key", "k")
+	}
+	api.createTable("t", "id", `{"name":"old","type":"int64"}`)
+	send("old").fails(404, "table_not_found")
+	api.createTable("log", "id")
+	api.patch("/v1/tables/t", `{"drop_columns":["old"]}`).is(200)
+	api.replaceRows("t", `{"id":2}`)
+	send("old").fails(400, "bad_request")
+	send("n").fails(400, "bad_request")
+
+	api.patch("/v1/tables/t", `{"add_columns":[`+countColumn+`,{"name":"old","type":"int64"}]}`).is(200)
+	send("old").fails(400, "bad_request")
+	api.get("/v1/tables/log/row?id=1").fails(404, "row_not_found")
+	send("n").is(200)
+	api.get("/v1/tables/t/row?id=1").has("row.n", "1")
+}
+
+func (c caller) replaceRows(table, row string) {
+	c.t.Helper()
+	load := "/v1/loads/" + c.post("/v1/loads", `{"table":"`+table+`","replace":true}`).is(201).text("id")
+	part := load + "/parts/" + c.post(load+"/parts", "{}").text("id")
+	c.post(part+"/rows?batch=0", row+"\n")
+	await(c.t, "the part to be stored", func() bool { return c.post(part+"/finish", "").text("stored") == "true" })
+	c.post(load+"/finish", "").is(204)
+}

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func replaceLedger(c *meta.Catalog) {
+	old := c.Tables[0]
+	old.Until = fakeNow.Add(base.OutcomeLifetime)
+	c.Closing = append(c.Closing, old)
+	c.Tables[0].ID += firstRemoteTable
+}
+
+func TestARefusedRetryThatMeetsASwapAsksEveryTableThatMayHaveItsOutcome(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.data.Change(replaceLedger)
+	var asked []int
+	n.cluster.set(func() {
+		n.cluster.hold = func(context.Context) {
+			req, isCommit := n.cluster.takeLast().(txn.Request)
+			if !isCommit {
+				return
+			}
+			if asked == nil {
+				n.data.Change(replaceLedger)
+			}
+			asked = append(asked, len(req.FormerKeys(req.Ops[0].Key)))
+			failure := req.Check(req.Ops[0].Key.Table())
+			n.cluster.set(func() { n.cluster.failure = failure })
+		}
+	})
+	body := opsOf(`{"op":"add","table":"ledger","key":{"id":1},"column":"dropped","delta":1}`)
+	n.do("POST", "/v1/txn", body, dated("k")...).want(200)
+	must.Equal(t, "the replaced tables that each try asked", asked, []int{1, 2})
+}
+
+func TestARequestOutlastsItsTablesCreationHoweverOftenOthersChanged(t *testing.T) {
+	t.Parallel()
+	for others := range 8 {
+		n := startNode(t, smallTable)
+		var tables []meta.Table
+		n.data.Change(func(c *meta.Catalog) { tables, c.Tables = c.Tables, nil })
+		refreshes := 0
+		n.cluster.set(func() {
+			n.cluster.hold = func(context.Context) {
+				n.data.Change(func(c *meta.Catalog) {
+					if refreshes++; refreshes > others {
+						c.Tables = tables
+					}
+				})
+			}
+		})
+		if answer := n.do("POST", "/v1/txn", opsOf(deleteOp)); refreshes > others {
+			answer.want(200)
+		} else {
+			answer.wantError(404, base.TableNotFound, "ledger")
+		}
+	}
+}
