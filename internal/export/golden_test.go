@@ -40,7 +40,7 @@ func TestEncodersMakeTheBytesThatTheirNumbersStandFor(t *testing.T) {
 	must.Do(json.Unmarshal([]byte(goldenColumns), &def.Columns))
 	table, counts := must.Get(schema.Compile(def)), metrics.New(nil, nil)
 	var scale memory.Scale
-	renderer := render.New(nil, nil, pace.New(new(exporttest.Governor), counts), counts, scale)
+	renderer := render.New(nil, nil, pace.New(new(exporttest.Governor), counts), counts, scale, nil)
 	got := map[string][]byte{}
 	for _, count := range []int{0, 20, 60_000} {
 		rows, random := make([]schema.Row, count), rand.New(rand.NewPCG(1, 2))

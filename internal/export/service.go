@@ -142,7 +142,7 @@ func New(cfg Config) (*Service, error) {
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
 	s.pacer = pace.New(cfg.Governor, s.metrics)
-	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics, cfg.Memory)
+	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics, cfg.Memory, cfg.Logger)
 	s.supplier, err = supply.New(supply.Config{
 		Source: cfg.Source, Renderer: s.renderer, Pacer: s.pacer, Metrics: s.metrics,
 		Peers: cfg.Peers, Mux: cfg.Mux, CacheDir: cfg.CacheDir, CacheBytes: cfg.CacheBytes, Memory: cfg.Memory, Logger: cfg.Logger,

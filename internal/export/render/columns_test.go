@@ -3,6 +3,7 @@ package render
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 
@@ -31,6 +32,12 @@ func (c copies) Scan(_ base.Span, _ func(int) error, yield func(base.Timestamp, 
 
 func (copies) Span() base.Span { return base.TableSpan(1) }
 
+func newRenderer(t *testing.T) *Renderer {
+	counts := metrics.New(nil, nil)
+	pacer := pace.New(governor.Start(t.Context(), governor.Config{Dedicated: true}), counts)
+	return &Renderer{codec: must.Get(piece.NewCodec()), pacer: pacer, metrics: counts, log: slog.New(slog.DiscardHandler)}
+}
+
 func TestAPieceIsNeverLongerAsColumnsThanAsText(t *testing.T) {
 	for _, tc := range []struct {
 		columns, rows int
@@ -51,13 +58,10 @@ func TestAPieceIsNeverLongerAsColumnsThanAsText(t *testing.T) {
 			replica.rows = append(replica.rows, must.Get(b.AppendRow(nil)))
 			want = table.AppendLine(want, base.CSV, replica.rows[len(replica.rows)-1])
 		}
-		codec := must.Get(piece.NewCodec())
+		n := newRenderer(t)
 		render := func(asColumns bool) piece.Frames {
-			r := job{
-				codec: codec, table: table, out: new(piece.Buffer),
-				pacer: pace.New(governor.Start(t.Context(), governor.Config{Dedicated: true}), metrics.New(nil, nil)),
-				req:   piece.Request{Format: base.CSV, Span: replica.Span(), Columns: asColumns, Want: piece.Tally{Rows: int64(tc.rows), Size: base.Size{Bytes: int64(len(want))}}},
-			}
+			all := piece.Tally{Rows: int64(tc.rows), Size: base.Size{Bytes: int64(len(want))}}
+			r := n.newJob(table, piece.Request{Format: base.CSV, Span: replica.Span(), Columns: asColumns, Want: all}, new(piece.Buffer))
 			must.Get(r.run(t.Context(), replica))
 			must.Do(r.out.Frames.Check(int64(len(want))))
 			return r.out.Frames
@@ -66,7 +70,7 @@ func TestAPieceIsNeverLongerAsColumnsThanAsText(t *testing.T) {
 		if first, _, _ := packed.Cut(); len(packed) > len(text) || (first[0] == columns.Mark) != tc.asColumns {
 			t.Errorf("%+v: %d bytes that begin with %q, where text takes %d", tc, len(packed), first[0], len(text))
 		}
-		got := must.Get(codec.AppendText(nil, packed, int64(len(want)), columns.NewDecoder(table, base.CSV)))
+		got := must.Get(n.codec.AppendText(nil, packed, int64(len(want)), columns.NewDecoder(table, base.CSV)))
 		must.Equal(t, "right bytes", bytes.Equal(got, want), true)
 	}
 }

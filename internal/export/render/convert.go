@@ -33,7 +33,7 @@ func (n *Renderer) Convert(ctx context.Context, req piece.Request, frames piece.
 	}
 	defer keys.close()
 	return n.inSlot(ctx, func() (piece.Result, error) {
-		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
+		r := n.newJob(table, req, b)
 		err := r.convert(ctx, block, keys)
 		return r.finish(piece.Result{}, req.Span.End), err
 	})
@@ -59,5 +59,5 @@ func (r *job) convert(ctx context.Context, block []byte, keys *indexCursor) erro
 		rest = rest[n:]
 	}
 	r.hasher.Add(text)
-	return r.endColumns(ctx, len(text), text, func(dst []byte, _ func(int)) []byte { return append(dst, block...) })
+	return r.endColumns(ctx, len(text), text, nil, func(dst []byte, _ func(int)) []byte { return append(dst, block...) })
 }

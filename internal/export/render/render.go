@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -36,11 +38,13 @@ type Renderer struct {
 	pacer   *pace.Pacer
 	metrics *metrics.Set
 	cores   *wait.Line
+	log     *slog.Logger
+	spoil   func(appendBlock) appendBlock // is set only by tests
 }
 
 // New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
-func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale) *Renderer {
-	return &Renderer{source, codec, pacer, metrics, wait.NewLine(Slots(scale))}
+func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale, log *slog.Logger) *Renderer {
+	return &Renderer{source: source, codec: codec, pacer: pacer, metrics: metrics, cores: wait.NewLine(Slots(scale)), log: log}
 }
 
 // mostSlots bounds the pieces that a node with many cores works on at once. Each takes up to 35 MB as columns.
@@ -91,7 +95,7 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 		}
 	}
 	return n.inSlot(ctx, func() (res piece.Result, err error) {
-		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
+		r := n.newJob(table, req, b)
 		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
 			res, err = withColumns(table, req, rows, func(rows Rows) (piece.Result, error) { return r.run(ctx, rows) })
 			return err
@@ -120,8 +124,7 @@ func (n *Renderer) inSlot(ctx context.Context, render func() (piece.Result, erro
 
 // job turns rows into frames and their index, for one request.
 type job struct {
-	codec *piece.Codec
-	pacer *pace.Pacer
+	*Renderer
 	table *schema.Table
 	req   piece.Request
 	out   *piece.Buffer
@@ -135,6 +138,10 @@ type job struct {
 	text       []byte      // the text of the rows that have not been compressed yet
 	compressed int64       // bytes
 	hasher     digest.TextHasher
+}
+
+func (n *Renderer) newJob(table *schema.Table, req piece.Request, out *piece.Buffer) *job {
+	return &job{Renderer: n, table: table, req: req, out: out}
 }
 
 func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) {
@@ -157,16 +164,29 @@ func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) 
 	if rewind(); r.req.Stored {
 		return r.copyRows(ctx)
 	}
-	r.done, r.text, r.compressed, r.hasher = piece.Tally{}, r.text[:0], 0, digest.TextHasher{}
 	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
-	err = r.render(ctx, rows.Span(), BlockBytes)
+	err = r.renderAfresh(ctx)
 	return r.finish(piece.Result{}, rows.Span().End), err
+}
+
+// renderAfresh adds all of the rows, and forgets any that the job has counted.
+func (r *job) renderAfresh(ctx context.Context) error {
+	forget := func() { r.done, r.text, r.compressed, r.hasher = piece.Tally{}, r.text[:0], 0, digest.TextHasher{} }
+	asText := func() error {
+		forget()
+		return r.render(ctx, r.rows.Span(), BlockBytes)
+	}
+	if !r.req.Columns {
+		return asText()
+	}
+	forget()
+	return r.packOr(func(encoder *columns.Encoder) error { return r.renderColumns(ctx, r.rows.Span(), encoder) }, asText)
 }
 
 // Patch answers a request on a node that has no rows but the changes that a replica has listed.
 // It reports false, and leaves b as it was, if the piece has to be rendered afresh.
 func (n *Renderer) Patch(ctx context.Context, req piece.Request, changes []piece.Change, b *piece.Buffer) (_ piece.Result, ok bool, err error) {
-	r, rewind := job{codec: n.codec, pacer: n.pacer, req: req, out: b}, b.Mark()
+	r, rewind := n.newJob(nil, req, b), b.Mark()
 	defer r.borrowText()()
 	res, err := r.edit(ctx, func(context.Context, *indexCursor) ([]piece.Change, error) { return changes, nil })
 	if errors.Is(err, errAfresh) {
@@ -198,11 +218,8 @@ func (r *job) finish(res piece.Result, end base.Key) piece.Result {
 	return res
 }
 
-// render adds the rows of a span. A block ends with the row that takes it to cutAt bytes.
+// render adds the rows of a span as text. A block ends with the row that takes it to cutAt bytes.
 func (r *job) render(ctx context.Context, span base.Span, cutAt int) error {
-	if r.req.Columns {
-		return r.renderColumns(ctx, span)
-	}
 	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
 		if r.addRow(row); len(r.text) < cutAt {
 			return nil

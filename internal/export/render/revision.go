@@ -17,7 +17,7 @@ type revised struct {
 	table   *schema.Table
 	scratch []byte
 
-	// counted, unless it is nil, has the earlier columns by which the piece's totals were counted. Scans then add to tally by those.
+	// counted, unless it is nil, has the earlier columns by which the piece's totals were counted. The last scan then leaves its tally by those.
 	counted *schema.Table
 	format  base.Format
 	line    []byte
@@ -40,6 +40,7 @@ func withColumns(table *schema.Table, req piece.Request, stored Rows, run func(R
 }
 
 func (r *revised) Scan(part base.Span, passed func(int) error, yield func(base.Timestamp, schema.Row) error) error {
+	r.tally = piece.Tally{}
 	return r.Rows.Scan(part, passed, func(written base.Timestamp, stored schema.Row) error {
 		if r.counted != nil {
 			row, _ := r.counted.FromStored(&r.scratch, stored) // the totals have later rows too

@@ -57,7 +57,7 @@ func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.R
 	}
 	err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
 		res, err = withColumns(table, req, rows, func(rows Rows) (piece.Result, error) {
-			r := job{pacer: n.pacer, req: req, rows: rows}
+			r := job{Renderer: n, req: req, rows: rows}
 			return piece.Result{End: rows.Span().End}, r.scan(ctx, rows.Span(), 0, take)
 		})
 		return err
@@ -81,8 +81,7 @@ func (n *Renderer) RenderStored(ctx context.Context, req piece.Request, end base
 func (n *Renderer) RenderRows(ctx context.Context, table *schema.Table, req piece.Request, end base.Key, rows []byte, b *piece.Buffer) (piece.Result, error) {
 	req.Offer, req.Stored = piece.Offer{}, false
 	return n.inSlot(ctx, func() (piece.Result, error) {
-		r := job{codec: n.codec, pacer: n.pacer, table: table, req: req, out: b}
-		return r.run(ctx, storedRows{span: base.Span{Start: req.From, End: end}, data: rows})
+		return n.newJob(table, req, b).run(ctx, storedRows{span: base.Span{Start: req.From, End: end}, data: rows})
 	})
 }
 

@@ -46,6 +46,9 @@ func wantSameText(t *testing.T, s sample, e *Encoder) {
 		if got, err := d.AppendText([]byte("before"), block, len(want)); err != nil || string(got) != "before"+string(want) {
 			t.Errorf("%s as %v: got %.300q and the error %v; want %.300q", s.name, f, got, err, want)
 		}
+		var batches []byte
+		must.Do(d.EachBatch(block, len(want), func(lines []byte) { batches = append(batches, lines...) }))
+		must.Equal(t, s.name+": its batches make the text", bytes.Equal(batches, want), true)
 		must.Equal(t, s.name+": the printer's text", string(s.printed(e, f, nil)), string(want))
 		sums := digest.Summer{Format: f}
 		text := append(must.Get(d.WithWatcher(sums.AddRows).AppendText([]byte("before\n"), block, len(want))), "after\n"...)
@@ -94,6 +97,16 @@ func TestWordsWhoseEscapesMakeThemLong(t *testing.T) {
 		words = append(words, fmt.Sprintf("%s%x\t ", strings.Repeat(`"`, i%9), i*7919))
 	}
 	wantSameText(t, madeUpSample("escapes", 1, 400_000, phrases(30, words...).orNull(0.3)), new(Encoder))
+}
+
+func TestShortFirstWordsAndLongCommonOnes(t *testing.T) {
+	t.Parallel()
+	addresses := madeUp{schema.String, func(_ *rand.Rand, i int) any { return fmt.Sprintf("%-2000s", fmt.Sprint(i, " Main St")) }}
+	scan := madeUp{schema.JSON, func(_ *rand.Rand, i int) any {
+		return map[string]any{"n": i, "scan": strings.Repeat("A", map[int]int{7: 150_000}[i])}
+	}}
+	wantSameText(t, madeUpSample("padded addresses", 1, 120_000, addresses), new(Encoder))
+	wantSameText(t, madeUpSample("a blank scan", 1, 150_000, scan), new(Encoder))
 }
 
 // The shortest cells take the most memory for each byte of text.

@@ -72,23 +72,35 @@ func read(block []byte, textBytes int, work func(*reader)) (err error) {
 
 // AppendText appends the lines of a block, which should take textBytes.
 func (d *Decoder) AppendText(dst, block []byte, textBytes int) ([]byte, error) {
-	err := read(block, textBytes, func(r *reader) { dst = d.appendLines(dst, r, textBytes) })
+	err := read(block, textBytes, func(r *reader) { dst = d.appendLines(dst, r, textBytes, true) })
 	return dst, err
 }
 
-func (d *Decoder) appendLines(dst []byte, r *reader, textBytes int) (text []byte) {
+// EachBatch shows use the lines of a block, a few at a time. They last until it returns.
+func (d *Decoder) EachBatch(block []byte, textBytes int, use func(lines []byte)) error {
+	d = d.WithWatcher(func(text []byte, _ int, _ []int) { use(text) })
+	return read(block, textBytes, func(r *reader) { r.batchText = d.appendLines(r.batchText[:0], r, textBytes, false) })
+}
+
+// appendLines drops each batch once the watcher has seen it, unless keep is set.
+func (d *Decoder) appendLines(dst []byte, r *reader, textBytes int, keep bool) (text []byte) {
 	require(r.skip(Mark))
 	rows := r.count(textBytes / d.leastBytes)
 	sources := d.sources(func(i int) source { return r.column(&d.columns[i], rows) })
 	require(len(r.rest) == 0)
 
 	end := len(dst) + textBytes
-	text = slices.Grow(dst, textBytes)
+	if text = dst; keep {
+		text = slices.Grow(dst, textBytes)
+	}
 	for batch := BatchRows(rows, textBytes); rows > 0; rows -= batch {
 		start := len(text)
 		var ends []int
 		if text, ends = r.lines.append(text, end, sources, d.lineEnd, min(batch, rows)); d.watcher != nil {
 			d.watcher(text, start, ends)
+		}
+		if !keep {
+			text, end = text[:start], end-(len(text)-start)
 		}
 	}
 	require(len(text) == end)

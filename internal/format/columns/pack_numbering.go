@@ -38,6 +38,7 @@ func (k key) hash() uint64 {
 // numbering numbers distinct keys in the order of their first use. Go's map takes five times as long.
 type numbering struct {
 	distinct []key
+	unsorted []key    // spare memory for [packer.renumber]
 	indexes  []int64  // into distinct, of each key that was added
 	slots    []uint32 // an index into distinct plus one, or zero; found by hash, and at most a quarter full
 	batch    [keyBatch]key
@@ -160,9 +161,14 @@ func (p *packer) sortNumbered(distinct texts) texts {
 	return sorted
 }
 
-// renumber replaces each index with its place.
+// renumber moves each key to its place, and changes the indexes to suit. No key can be added or looked up after that.
 func (p *packer) renumber(places []int64) {
-	for step := range p.steps(p.numbering.indexes, 8) {
+	n := &p.numbering
+	n.distinct, n.unsorted, n.slots = resized(n.unsorted, len(places)), n.distinct, n.slots[:0]
+	for i, k := range n.unsorted {
+		n.distinct[places[i]] = k
+	}
+	for step := range p.steps(n.indexes, 8) {
 		for i, index := range step {
 			step[i] = places[index]
 		}

@@ -37,6 +37,7 @@ type reader struct {
 	runsTaken    int
 	labelArena   arena[label]
 	labelText    []byte
+	batchText    []byte
 	batches      []*cells
 	batchesTaken int
 	lines        lineMaker
