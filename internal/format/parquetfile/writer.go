@@ -61,7 +61,8 @@ func NewWriter(out io.Writer, export Export, size int64) (_ *Writer, err error) 
 	if w.table, err = schema.Compile(export.Table); err != nil {
 		return nil, fmt.Errorf("this release cannot write the table as Parquet: %w", err)
 	}
-	if w.footer, err = emptyFooter(w.table.Definition(), export.Labels); err != nil {
+	def := w.table.Definition()
+	if w.footer, err = emptyFooter(def, withPandasLabel(export.Labels, def.Columns)); err != nil {
 		return nil, err
 	}
 	w.groupBytes = int(max(min(groupBytes, export.Bytes/leastGroups), export.Bytes/mostGroups, 1))

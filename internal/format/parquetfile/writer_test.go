@@ -158,3 +158,15 @@ func checkStatistics(t *testing.T, file *parquet.File) {
 		}
 	}
 }
+
+// pandas reads a column of integers as floats once it has a null, unless this label says otherwise.
+func TestAFileTellsPandasOfItsNullableIntegers(t *testing.T) {
+	table := schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "n", Type: schema.Int64, Nullable: true}}}
+	const text = `{"id":1,"n":1700000000000000001}` + "\n" + `{"id":2,"n":null}` + "\n"
+	file := parquetOf(table, text)
+	label, _ := must.Get(parquet.OpenFile(bytes.NewReader(file), int64(len(file)))).Lookup("pandas")
+	for _, column := range []string{`"name":"id","numpy_type":"int64"`, `"name":"n","numpy_type":"Int64"`} {
+		must.Equal(t, "the label has "+column, strings.Contains(label, column), true)
+	}
+	must.Equal(t, "the text", must.Get(unpacked(t, file)), text)
+}
