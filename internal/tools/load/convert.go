@@ -310,6 +310,7 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 		case kind == schema.Float64:
 			c.scratch = n.appendFloat(c.scratch[:0])
 		default:
+			n.forDisplay = n.forDisplay && f.form != jsonLiteral
 			if c.scratch, err = n.appendExact(c.scratch[:0]); err != nil {
 				return nil, err
 			}

@@ -20,7 +20,7 @@ var (
 	errOtherMark = errors.New("does not have the decimal mark of the other numbers")
 	errWhichMark = errors.New("could have a decimal mark or a thousands separator: pass --decimal-mark '.' or --decimal-mark ','")
 	errLateMark  = errors.New("has another decimal mark than the start of the file was read with: pass --decimal-mark '.' or --decimal-mark ','")
-	errRounded   = errors.New("may have lost digits in a spreadsheet: write it in full")
+	errRounded   = errors.New("may have lost digits, as a long number does in a spreadsheet: write it in full")
 
 	// groupSpaces replaces all the thousands separators that cannot be decimal marks with a single one.
 	groupSpaces = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "'", " ", "’", " ")
@@ -32,6 +32,7 @@ type numeral struct {
 	whole, fraction string
 	exponent        int
 	scientific      bool
+	forDisplay      bool // see [writtenForDisplay]
 }
 
 // readNumeral reads text in which mark is the decimal mark. The other of '.' and ',' may group thousands.
@@ -42,6 +43,7 @@ func readNumeral(text string, mark byte) (n numeral, ok bool) {
 		if err != nil || exponent < -maxExponent || exponent > maxExponent {
 			return n, false
 		}
+		n.forDisplay = writtenForDisplay(text, exponent)
 		text, n.exponent, n.scientific = text[:i], exponent, true
 	}
 	n.whole, n.fraction, _ = strings.Cut(text, string(rune(mark)))
@@ -55,6 +57,12 @@ func readNumeral(text string, mark byte) (n numeral, ok bool) {
 		}
 	}
 	return n, allDigits(n.fraction) && len(n.whole)+len(n.fraction) > 0
+}
+
+// writtenForDisplay reports whether a number has an exponent in the way of programs that round to fit a width. A spreadsheet writes 1.23E+08 in a narrow column,
+// and C's %g writes 1.23457e+06. Programs that keep every digit write no plus sign, as in 1.25E7, or use an exponent only to be shorter, as in 1e+05.
+func writtenForDisplay(text string, exponent int) bool {
+	return exponent >= len("1E+05") && (strings.Contains(text, "E+") || strings.Contains(text, "e+") && len(text) > exponent)
 }
 
 func cutSign(text string) (rest string, negative bool) {
@@ -160,7 +168,7 @@ func (n numeral) appendExact(dst []byte) ([]byte, error) {
 	if n.exponent != 0 {
 		digits, point := n.whole+n.fraction, len(n.whole)+n.exponent
 		switch {
-		case point > len(digits) && point >= spreadsheetDigits:
+		case point > len(digits) && (point >= spreadsheetDigits || n.forDisplay):
 			return dst, errRounded
 		case point > len(digits):
 			digits += strings.Repeat("0", point-len(digits))

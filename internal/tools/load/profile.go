@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"errors"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -85,12 +84,6 @@ func (ns *numbers) add(written string, mark byte, fromJSON bool) {
 	}
 	digits, magnitude := n.significant()
 	ns.notations.add(class{n.negative && digits != "", magnitude, len(digits)}, shape)
-}
-
-// isCode reports whether text, which reads as n, may well be something else: 007, +4930123, 12E4, (1), 20- or "1.".
-func isCode(text string, n numeral) bool {
-	return len(n.whole) > 1 && n.whole[0] == '0' || text[0] == '+' || !isDigit(text[len(text)-1]) ||
-		n.scientific && !strings.ContainsAny(text[1:], ".,+-")
 }
 
 func isDigit(b byte) bool { return b-'0' <= 9 }
@@ -219,9 +212,6 @@ func (p *profile) isBool() bool {
 	return !p.bools.ruledOut && len(strings.TrimSpace(isTrue))+len(strings.TrimSpace(isFalse)) > 1
 }
 
-// versionOrCode matches what loads as a date but is as likely something else: 2027.1.10, 1234-5-6 or 20270131.
-var versionOrCode = regexp.MustCompile(`^(\d{4}\.|\d{4}-\d-|\d{4}-\d\d-\d$|\d{8}$)`)
-
 // addTime counts an ambiguous date as a date, so that the load asks the user which reading is meant.
 func (p *profile) addTime(text string, h conventions, verbatim bool) {
 	if p.times.ruledOut {
@@ -234,8 +224,7 @@ func (p *profile) addTime(text string, h conventions, verbatim bool) {
 	}
 	t, err := h.instant(text)
 	inDoubt := !verbatim && (errors.Is(err, errWhichOrder) || errors.Is(err, errOtherOrder) || errors.Is(err, errClockChange))
-	padded := len(date) == len(time.DateOnly) && date[4] == '-'
-	if err != nil && !inDoubt || err == nil && !schema.WritableTime(t) || !padded && versionOrCode.MatchString(date) || mayBeTimeSlot(clock, zone) {
+	if err != nil && !inDoubt || err == nil && !schema.WritableTime(t) || dateMayBeCode(date, clock, h.order, verbatim) || mayBeTimeSlot(clock, zone) {
 		p.times.ruledOut = true
 		return
 	}
