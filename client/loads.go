@@ -25,6 +25,8 @@ type Load struct {
 	Replace      bool    `json:"replace"`
 	LeaseSeconds float64 `json:"lease_s"`
 	Nodes        int     `json:"nodes"` // that can build its parts
+	// Restore is the id of the [Restore] that the load is part of, if any.
+	Restore string `json:"restore,omitempty"`
 }
 
 func loadPath(id string) string { return "/v1/loads/" + url.PathEscape(id) }

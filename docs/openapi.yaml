@@ -501,7 +501,7 @@ paths:
     post:
       operationId: beginRestore
       summary: Begin or resume a load of each of some tables (admin)
-      description: Send each load its parts. Renewing or abandoning one of them does the same to all. The body may have 16 MiB.
+      description: Send each load its parts. Renewing or abandoning one of them does the same to all. The body may have 48 MiB.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
@@ -549,7 +549,7 @@ paths:
       summary: Finish all of some loads in one step, or none (admin)
       description: >-
         The answers are as for one load. A new cluster takes the settings in the same step, but keeps its own keys and schedules where the names are the same.
-        Any other cluster takes only the drops. If the restore was told `new_cluster`, and another has finished since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 16 MiB.
+        Any other cluster takes only the drops. If the restore was told `new_cluster`, and another has finished since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 48 MiB.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true
@@ -1597,6 +1597,7 @@ components:
       properties:
         id: {type: string}
         nodes: {type: integer, description: How many nodes can build its parts. Send about four parts at once for each.}
+        restore: {type: string, description: The id of the restore that it is part of.}
         table: {type: string}
         replace: {type: boolean}
         lease_s: {type: number}

@@ -56,6 +56,7 @@ func (m *Machine) RoomFor(c *Command, pending int) *Result {
 	switch all := &m.Catalog; {
 	case c.CreateTable != nil && m.table(c.CreateTable.Definition.Name) != nil:
 	case c.CreateKey != nil && find(all.Keys, func(k Key) bool { return k.Name == c.CreateKey.Name }) != nil:
+	case c.BeginRestore != nil && m.hasBegun(c.BeginRestore):
 	case c.ChangeKey != nil && !m.enlarges(c.ChangeKey):
 	case c.CreateSchedule != nil && all.Schedule(c.CreateSchedule.Name) != nil:
 	case sizeOf(all.Tables)+sizeOf(all.Closing)+sizeOf(all.Loads)+sizeOf(all.Keys)+sizeOf(all.Schedules)+pending > maxDefinedBytes:

@@ -81,6 +81,13 @@ func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID, ts base.Timest
 		return nil, nil, err
 	}
 	identity := selection.AppendIdentity([]byte(base.TableSpan(table).Start))
+	if m.Format >= 5 && len(r.Granted.Where) > 0 {
+		// A shared measurement shows, since its export is active at once. So whether two are shared must not depend on what a hidden condition selects.
+		for _, slice := range []schema.Slice{r.Granted, r.Asked} {
+			alone, _ := selection.Source().Select(slice) // each has been checked
+			identity = alone.AppendIdentity(append(identity, " of "...))
+		}
+	}
 	if earlier, _ := m.earlierSnapshot(spec); earlier != nil {
 		if !selection.IsSameIn(m.earlierSelection(spec, table, earlier.TS)) {
 			return nil, nil, base.Errorf(base.BadRequest, "the columns of table %q have changed since snapshot %q: take a whole copy, or name only columns that both snapshots have", spec.Table, earlier.Name)

@@ -82,3 +82,24 @@ func TestASliceOfEverythingIsAWholeExport(t *testing.T) {
 	_, refusal := r.Vet(sliceClaim("b", "", schema.Slice{Columns: []string{"id", "nope"}}))
 	must.Equal(t, "refusal", refusal.Err.Message, `unknown column "nope" in table "t"`)
 }
+
+func TestNoSharedMeasurementShowsAGrantsCondition(t *testing.T) {
+	for _, format := range []base.Version{4, CurrentFormat} { // an older log replays as it did
+		r, hidden := newRig(t), whereID("<", "100")
+		r.expect("", Command{Format: format})
+		r.pin(snapshot("s"))
+		for _, name := range []string{"acme", "twin"} {
+			r.expect("", Command{CreateKey: &Key{Name: name, Role: Partner, Grants: []Grant{{Table: "t", Slice: hidden}}}})
+		}
+		r.createKeyFor("rival", Partner, "t")
+		ask := func(id ExportID, key string, slice schema.Slice) *Export {
+			claim := sliceClaim(id, "s", slice)
+			claim.Export.Owner = r.keyNamed(key).ID
+			return r.expect("", Command{Claim: &claim}).Export
+		}
+		r.expect("", measurement(*ask("a", "acme", schema.Slice{})))
+		must.Equal(t, "a guess that the grant implies is active", ask("b", "acme", whereID("<", "200")).Sized(), format == 4)
+		must.Equal(t, "another partner's guess is active", ask("c", "rival", hidden).Sized(), format == 4)
+		must.Equal(t, "the same request under the same grant is active", ask("d", "twin", schema.Slice{}).Sized(), true)
+	}
+}

@@ -73,6 +73,17 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 	return result
 }
 
+// hasBegun reports whether a restore has a load of each of its tables.
+func (m *Machine) hasBegun(c *BeginRestore) bool {
+	begun := map[string]bool{}
+	for _, l := range m.Catalog.Loads {
+		if l.Restore == c.ID {
+			begun[l.ID.Table()] = true
+		}
+	}
+	return !slices.ContainsFunc(c.Tables, func(def schema.Definition) bool { return !begun[def.Name] })
+}
+
 // loadToRestore returns the restore's load of a table if that ends in the same rows as a new one would, or else a load to add.
 // Either way, the request is judged as if it were the first.
 func (m *Machine) loadToRestore(c *BeginRestore, drops map[columnName]DropID, def schema.Definition) (HiddenTable, *Result) {

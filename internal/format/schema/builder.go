@@ -98,24 +98,22 @@ func (b *Builder) AppendRow(dst []byte) (Row, error) {
 	return dst, nil
 }
 
-// addedBytes returns how much longer row's JSON is than if every number that can be added to were zero, and it ended with its last value.
-// The limit leaves those bytes out, so that a row stays within it whatever numbers or columns are added, and can always be read and put again.
+// addedBytes returns how much longer row's JSON is than if every number that can be added to were zero, and it had no nulls.
+// The limit leaves those bytes out, so that a row stays within it whatever numbers or columns are added and in any order of its columns, and can always be read and put again.
 func (t *Table) addedBytes(row Row) (n int) {
 	var scratch [maxScalarBytes]byte
-	nulls := 0
 	for i := range t.columns {
 		c := &t.columns[i]
 		value, ok := c.present(row)
-		if nulls += len(c.prefix) + len("null"); ok {
-			nulls = 0
-		}
-		if ok && !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
+		if !ok {
+			n += len(c.prefix) + len("null")
+		} else if !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
 			text, _ := c.appendText(scratch[:0], value)
 			n += len(text) - len(appendDecimal(scratch[:0], Number{}, c.scale))
 		}
 		row = c.skip(row)
 	}
-	return n + nulls
+	return n
 }
 
 // checkKey checks that the key is whole and within its limit.

@@ -33,3 +33,14 @@ func TestNoAdditionTakesARowOverItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestARowsLimitIsTheSameInEveryOrderOfItsColumns(t *testing.T) {
+	id, doc, none := Column{Name: "id", Type: Int64}, Column{Name: "doc", Type: String}, Column{Name: "none", Type: Bool, Nullable: true}
+	for _, columns := range [][]Column{{id, doc, none}, {id, none, doc}, {none, doc, id}} {
+		table := must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: columns}))
+		for over := range 2 {
+			_, err := table.ParseRow(nil, fmt.Appendf(nil, `{"id":1,"doc":"%s"}`, strings.Repeat("x", MaxRowBytes+over-len(`{"id":1,"doc":""}`))))
+			must.Equal(t, fmt.Sprint("refused with the columns ", columns), err != nil, over > 0)
+		}
+	}
+}

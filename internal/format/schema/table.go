@@ -22,7 +22,7 @@ import (
 
 // Limits on tables and rows.
 const (
-	MaxRowBytes = 1 << 20 // as NDJSON, without the LF or the nulls that end it, and with each int64 and decimal outside the key as zero
+	MaxRowBytes = 1 << 20 // as NDJSON, without the LF or its nulls, and with each int64 and decimal outside the key as zero
 	MaxKeyBytes = 2 << 10 // a string counts its bytes, a UUID 16, and any other type 8
 	MaxColumns  = 1600
 

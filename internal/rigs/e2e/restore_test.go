@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -73,4 +76,80 @@ func TestGrantsAtTheirLimitsAreRestored(t *testing.T) {
 	tidemark(t, second, "restore", dir)
 	must.Equal(t, "the values", string(must.Get(newClient(t, second, client.Config{}).Keys(t.Context()))[1].Grants[0].Where[0].Value), values)
 	must.Equal(t, "the partner's rows", tidemark(t, second, "pull", "t", "-o", "-", "--key", key.text("key")), privateMemo)
+}
+
+func TestAClusterWithAsManyGrantsAsItMayHaveIsRestored(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	ctx, first, dir := t.Context(), startWithMemo(t, schema.String), t.TempDir()
+	admin, keys := newClient(t, first, client.Config{}), 1
+	var grants []client.Grant
+	for i := range 25 {
+		table := must.Get(admin.Table(ctx, "t"))
+		table.Name = fmt.Sprint("t", i)
+		must.Do(admin.CreateTable(ctx, table))
+		grants = append(grants, client.Grant{Table: table.Name, Where: []client.Condition{{Column: "memo", Op: "=", Value: fmt.Appendf(nil, `"%032000d"`, i)}}})
+	}
+	for ; ; keys++ {
+		if _, err := admin.CreateKey(ctx, client.Key{Name: fmt.Sprint(keys), Role: "partner", Grants: grants}); err != nil {
+			must.Equal(t, err.Error(), strings.Contains(err.Error(), "limit of 32 MiB"), true)
+			break
+		}
+	}
+	tidemark(t, first, "backup", dir)
+	tidemark(t, first, "restore", dir, "--tables", "t", "--replace")
+	first.Kill()
+	second := startCluster(t, 3)
+	tidemark(t, second, "restore", dir)
+	must.Equal(t, "the keys", len(must.Get(newClient(t, second, client.Config{}).Keys(ctx))), keys)
+}
+
+func TestAnUnfinishedRestoreCanBeListedAndEnded(t *testing.T) {
+	t.Parallel()
+	cluster, dir := startWithMemo(t, schema.String), t.TempDir()
+	createAwkward(newCaller(t, cluster), "awkward")
+	tidemark(t, cluster, "backup", dir)
+	tidemark(t, cluster, "restore", dir, "--replace", "--shard", "1/2")
+	list := func() []gjson.Result {
+		return gjson.Get(tidemark(t, cluster, "loads", "--json"), `loads.#(restore)#.id`).Array()
+	}
+	must.Equal(t, "the loads", len(list()), 2)
+	tidemark(t, cluster, "loads", "delete", list()[0].Str)
+	must.Equal(t, "the loads at the end", len(list()), 0)
+}
+
+func TestARestoreThatFailsOnAShortDiskLeavesNothing(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	c, dir := churnOnSmallDisk(t, 100, 300), t.TempDir()
+	tidemark(t, c.cluster, "backup", dir)
+	c.leaveFree(smallReserve * 7 / 8)
+	await(t, "pressure on the disk", func() bool { return c.status().Nodes[0].DiskPressure > 0 })
+	if out, err := command(t, c.cluster, "restore", dir, "--replace", "--retry-for", "3s").CombinedOutput(); err == nil || !strings.Contains(string(out), "too full") {
+		t.Fatalf("the restore gave %v: %s", err, out)
+	}
+	must.Equal(t, "the loads", len(must.Get(newClient(t, c.cluster, client.Config{}).Loads(t.Context()))), 0)
+}
+
+// The release of cluster version 4 wrote this backup, of a cluster that was made for it.
+func TestAReleasesBackupStillVerifiesAndRestores(t *testing.T) {
+	t.Parallel()
+	const golden = "testdata/backups/format-4"
+	const rows = `{"tenant":"<a&b>","id":-1,"at":"2026-01-05T02:00:00.000000Z","amount":"1.234","doc":{"a":[1,"&"]},"memo":"two\nlines é"}
+{"tenant":"c","id":2,"at":null,"amount":null,"doc":null,"memo":null}
+`
+	cluster, again := startCluster(t, 1), t.TempDir()
+	tidemark(t, cluster, "verify", golden)
+	for _, replace := range []string{"--replace=false", "--replace"} {
+		tidemark(t, cluster, "restore", golden, replace)
+		must.Equal(t, "the rows", tidemark(t, cluster, "pull", "ledger", "-o", "-"), rows)
+		must.Equal(t, "the empty table", tidemark(t, cluster, "pull", "empty", "-o", "-"), "")
+	}
+	tidemark(t, cluster, "backup", again)
+	for file, path := range map[string]string{"/keys.json": `content.[keys.#(name!="admin")#,signing_key].@ugly`, "/backup.json": `content.[schedules,tables.#.definition].@ugly`} {
+		settings := func(dir string) []gjson.Result { return gjson.GetBytes(must.Get(os.ReadFile(dir+file)), path).Array() }
+		for i := range 2 {
+			must.Equal(t, "what came back of "+file, settings(again)[i].Raw, settings(golden)[i].Raw)
+		}
+	}
 }

@@ -87,7 +87,7 @@ func (b *backedUp) want(empty, notes string) {
 }
 
 func (b *backedUp) wantNothingHeld() {
-	ofBackup := func(snapshot string) bool { return strings.HasPrefix(snapshot, "cluster-backup-") }
+	ofBackup := func(snapshot string) bool { return strings.HasPrefix(snapshot, "cluster-backup") }
 	if slices.ContainsFunc(must.Get(b.Client.Snapshots(b.ctx)), func(s client.Snapshot) bool { return ofBackup(s.Name) }) ||
 		slices.ContainsFunc(must.Get(b.Client.Exports(b.ctx)), func(e client.Export) bool { return ofBackup(e.Snapshot) && e.Reason == "" }) {
 		b.c.Fatalf("the backup's instant is still held")
@@ -323,5 +323,31 @@ func TestTablesCanBeDeletedOnceALongBackupHasEnded(t *testing.T) {
 		time.Sleep(2 * time.Minute) // in which the clients begin to delete tables
 		b.must(b.take("n", client.Shard{I: 2, N: 2}))
 		end()
+	})
+}
+
+func TestANamedBackupBeginsAgainOnceItsLeaseHasRunOut(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b, first, second := c.toBackUp(t), client.Shard{I: 1, N: 2}, client.Shard{I: 2, N: 2}
+		defer b.Client.Close()
+		b.LeaseSeconds = new(20.0)
+		for range 2 {
+			b.must(b.take("n", first))
+			time.Sleep(30 * time.Second)
+		}
+		stale := b.parts()[0]
+		b.writeLater()
+		for range 2 {
+			c.mustFail("the last shard", b.take("n", second), "run shards 1/2 again")
+		}
+		if b.must(b.take("n", first)); slices.Contains(b.parts(), stale) {
+			c.Fatalf("a backup that began again has kept %s", stale)
+		}
+		b.wantNothingHeld()
+		b.must(b.restore(ownTables, client.Shard{}))
+		b.want(laterRow, b.rows+laterRow)
+		b.Dir += "2"
+		c.mustFail("the name of a finished backup", b.take("n", first), "finished or deleted")
 	})
 }

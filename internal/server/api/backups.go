@@ -88,7 +88,7 @@ func describeHashed(k meta.Key) client.HashedKey {
 		d.Grants[i].DroppedColumns = nil // no earlier instant comes back
 	}
 	for _, old := range k.OldSecrets {
-		d.OldSecrets = append(d.OldSecrets, client.OldSecret{Hash: old.Hash[:], ExpiresAt: old.ExpiresAt.UTC()})
+		d.OldSecrets = append(d.OldSecrets, client.OldSecret{Hash: old.Hash[:], ExpiresAt: describeExpiry(old.ExpiresAt)})
 	}
 	return d
 }

@@ -92,3 +92,15 @@ func TestABackupHasGrantsOnlyBesideTheColumnsThatTheyMean(t *testing.T) {
 		t.Errorf("a grant beside an earlier definition gave %v", err)
 	}
 }
+
+func TestAKeyThatExpiresAfterTheYear9999IsListedAndBackedUp(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for _, body := range [][]byte{
+		n.do("POST", "/v1/keys", `{"name":"far","role":"reader","expires_at":"9999-12-31T23:59:59-05:00"}`).want(201).body,
+		n.do("GET", "/v1/keys", "").want(200).body,
+		n.do("POST", "/v1/backups", `{"snapshot":"b"}`).want(200).body,
+	} {
+		must.Equal(t, "the expiry is in "+string(body), strings.Contains(string(body), `"expires_at":"9999-12-31T23:59:59Z"`), true)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -111,7 +112,7 @@ func (s *server) deleteKey(c *call) error {
 }
 
 func describeKey(key meta.Key, secret string) client.Key {
-	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret, ExpiresAt: key.ExpiresAt.UTC(), Expired: key.Expired}
+	described := client.Key{Name: key.Name, Role: string(key.Role), Tables: key.Tables, MaxExports: key.MaxExports, Key: secret, ExpiresAt: describeExpiry(key.ExpiresAt), Expired: key.Expired}
 	for _, g := range key.Grants {
 		described.Grants = append(described.Grants, describeGrant(g))
 	}
@@ -119,6 +120,17 @@ func describeKey(key meta.Key, secret string) client.Key {
 		described.MaxLeaseSeconds = new(longest.Seconds())
 	}
 	return described
+}
+
+// describeExpiry returns the nearest time that JSON can hold in UTC. A request may have given one just beyond those, in another zone.
+func describeExpiry(at time.Time) time.Time {
+	switch at = at.UTC(); {
+	case at.Year() > 9999:
+		return time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+	case at.Year() < 0:
+		return time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC)
+	}
+	return at
 }
 
 func describeGrant(g meta.Grant) client.Grant {

@@ -82,7 +82,7 @@ func (s *server) listLoads(c *call) error {
 }
 
 func describeLoad(v *meta.View, l meta.HiddenTable) client.Load {
-	return client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(v.Nodes)}
+	return client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(v.Nodes), Restore: string(l.Restore)}
 }
 
 func (c *call) loadID() meta.LoadID { return meta.LoadID(c.r.PathValue("id")) }

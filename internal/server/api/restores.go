@@ -19,6 +19,9 @@ import (
 // defaultRestoreLease is how long a restore that was killed can be resumed.
 const defaultRestoreLease = time.Hour
 
+// maxRestoreBytes has room for the JSON of all the tables, or all the keys, that a cluster may have.
+const maxRestoreBytes = 48 << 20
+
 // longestDroppedName is more than the bytes of any table's or column's name.
 const longestDroppedName = 1 << 10
 
@@ -33,7 +36,7 @@ type Restores interface {
 
 func (s *server) beginRestore(c *call) error {
 	var req client.RestoreRequest
-	if err := s.decodeUpTo(c, maxTxnBytes, &req); err != nil {
+	if err := s.decodeUpTo(c, maxRestoreBytes, &req); err != nil {
 		return err
 	}
 	if err := input.CheckName("restore", req.ID); err != nil {
@@ -76,7 +79,7 @@ func (s *server) beginRestore(c *call) error {
 
 func (s *server) finishRestore(c *call) (err error) {
 	var req client.RestoreEnd
-	if err := s.decodeUpTo(c, maxTxnBytes, &req); err != nil {
+	if err := s.decodeUpTo(c, maxRestoreBytes, &req); err != nil {
 		return err
 	}
 	restore := meta.FinishRestore{SigningKey: req.Settings.SigningKey}

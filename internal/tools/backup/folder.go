@@ -20,6 +20,7 @@ import (
 
 const (
 	manifestName = "backup.json"
+	partSuffix   = ".ndjson.zst"
 	private      = 0o700
 )
 
@@ -36,12 +37,17 @@ func (f folder) tables() string   { return string(f) + "tables/" }
 func (f folder) work() string { return string(f) + "backup.unfinished/" }
 func (f folder) plan() string { return f.work() + "plan.json" }
 
+// departure is there once a shard has left the finish to others, until it runs again.
+func (f folder) departure(s client.Shard) string {
+	return fmt.Sprintf("%sshard-%d-of-%d.done", f.work(), s.I%max(s.N, 1), s.N)
+}
+
 func partName(instant client.Timestamp, number int) string {
 	return fmt.Sprintf("part-%07d-%s", number, instant)
 }
 
 func (f folder) part(instant client.Timestamp, table string, number int) string {
-	return f.tables() + table + "/" + partName(instant, number) + ".ndjson.zst"
+	return f.tables() + table + "/" + partName(instant, number) + partSuffix
 }
 
 func (f folder) receipt(instant client.Timestamp, number int) string {

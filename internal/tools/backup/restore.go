@@ -29,7 +29,10 @@ type Restored struct {
 	Lease time.Duration `json:"-"`
 }
 
-var errUnsettled = errors.New("either every table has been restored or none has, but the cluster did not say which")
+// leaveGrace bounds the wait of a run that has failed, since the cluster may be out of reach.
+const leaveGrace = 3 * time.Second
+
+var errUnsettled = errors.New("either every table has been restored or none has, but the cluster did not say which: run the restore again once it answers")
 
 // restoring is one run of a restore. All of its state is in the cluster.
 type restoring struct {
@@ -79,7 +82,7 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 	// A load that has ended may have been finished by another shard, which the next call tells.
 	unsent := r.send(ctx, spans)
 	if unsent != nil && client.CodeOf(unsent) != client.NotFound {
-		r.Notify(fmt.Sprintf("the cluster keeps what it has been sent for %v: run the restore again to go on", r.lease()))
+		r.leave(ctx)
 		return false, unsent
 	}
 	if err := ctx.Err(); err != nil {
@@ -94,6 +97,23 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 		return false, unsent
 	}
 	return err == nil, err
+}
+
+// leave follows a failure to send. The cluster keeps the parts for the next run, unless they are in the way of its tables' exports.
+func (r *restoring) leave(ctx context.Context) {
+	patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveGrace)
+	defer cancel()
+	id := r.restore.Loads[0].Load.ID
+	if !r.restore.NewCluster && r.refusesExports(patient) && r.Client.AbandonLoad(patient, id) == nil {
+		r.Notify("the cluster is short of disk, so it has thrown away what it was sent")
+		return
+	}
+	r.Notify(fmt.Sprintf("the cluster keeps what it has been sent for %v: run the restore again to go on, or 'tidemark loads delete %s' to end it", r.lease(), id))
+}
+
+func (r *restoring) refusesExports(ctx context.Context) bool {
+	status, err := r.Client.Status(ctx)
+	return err == nil && slices.ContainsFunc(status.Nodes, func(n client.Node) bool { return n.Role == "storage" && n.DiskPressure > 0 })
 }
 
 // open reads what has been chosen of the backup, but for its parts.
@@ -159,6 +179,7 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 		return fmt.Errorf("the cluster has begun %d loads for %d tables", len(r.restore.Loads), len(req.Tables))
 	case !r.restore.NewCluster:
 		r.Notify("the cluster has had tables, so its keys, grants and schedules stay as they are")
+		r.settings = client.Settings{Drops: r.settings.Drops} // the rest would count against its limits
 		return nil
 	case r.partial:
 		r.Notify("grants and schedules come back without the tables that are left out, and a later restore will not add them")

@@ -2,13 +2,10 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -17,19 +14,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
-const (
-	snapshotPrefix = "cluster-backup-"
-	// beginTries is how many instants a backup takes, if columns keep changing just after each.
-	beginTries = 10
-	// lockGrace is how long a run that was killed may take to let go of its lock.
-	lockGrace = 2 * time.Second
-)
+// lockGrace is how long a run that was killed may take to let go of its lock.
+const lockGrace = 2 * time.Second
 
 // taking is one run of a backup. All of its state is in the folder.
 type taking struct {
 	Job
 	folder
-	given string // the snapshot's name, if the user has chosen it
+	given string // the backup's name, if the user has chosen it
 	// plan has only the snapshot's name until the cluster has answered.
 	plan  client.Backup
 	meter meter
@@ -37,10 +29,7 @@ type taking struct {
 
 // Take takes a backup, or goes on with the one that the folder has begun. Machines that give the same name, unless that is empty, get the same instant.
 func Take(ctx context.Context, job Job, name string) (Summary, error) {
-	t := &taking{Job: job, folder: folderAt(job.Dir), meter: meter{report: job.Progress}}
-	if name != "" {
-		t.given = snapshotPrefix + name
-	}
+	t := &taking{Job: job, folder: folderAt(job.Dir), given: name, meter: meter{report: job.Progress}}
 	late := exists(t.manifest())
 	m, err := t.run(ctx)
 	if err != nil { // the backup may have been finished by another shard, or by a run that was then killed
@@ -63,7 +52,7 @@ func (t *taking) isOwn(finished Manifest, late bool) bool {
 	hasPart := slices.ContainsFunc(finished.Tables, func(table Table) bool {
 		return slices.ContainsFunc(table.Parts, func(p Part) bool { return t.Shard.Has(p.Number) })
 	})
-	return (t.given == "" || t.given == finished.Snapshot) && (t.Shard.N > 1 && (!late || !hasPart) || exists(t.folder.plan()))
+	return (t.given == "" || t.given == nameOf(finished.Snapshot)) && (t.Shard.N > 1 && (!late || !hasPart) || exists(t.folder.plan()))
 }
 
 // run returns no manifest while other shards are still at work.
@@ -84,8 +73,14 @@ func (t *taking) run(ctx context.Context) (*Manifest, error) {
 	if err := t.checkFolder(); err != nil {
 		return nil, err
 	}
-	if err := t.settlePlan(ctx); err != nil || !t.hasShare() {
+	if err := os.RemoveAll(t.departure(t.Shard)); err != nil {
 		return nil, err
+	}
+	if err := t.settlePlan(ctx); err != nil {
+		return nil, err
+	}
+	if !t.hasShare() {
+		return nil, t.noteDeparture()
 	}
 	if err := t.fetchParts(ctx); err != nil {
 		if client.CodeOf(err) != client.SnapshotExpired {
@@ -93,10 +88,10 @@ func (t *taking) run(ctx context.Context) (*Manifest, error) {
 		}
 		return nil, err
 	}
-	return t.seal()
+	return t.seal(ctx)
 }
 
-// hasShare reports whether the shard has anything to do. No other writes the plan, which therefore stays as it is once all parts are there.
+// hasShare reports whether the shard has anything to do. No other writes the plan.
 func (t *taking) hasShare() bool {
 	return t.Shard.Has(0) || slices.ContainsFunc(layOut(t.plan), func(l layout) bool { return l.numbers(t.Shard) != nil })
 }
@@ -113,89 +108,34 @@ func (t *taking) checkFolder() error {
 	return nil
 }
 
-// settlePlan finds the backup that the folder has begun, or else begins one.
-func (t *taking) settlePlan(ctx context.Context) error {
-	if _, err := readJSON(t.folder.plan(), &t.plan); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if t.plan.SnapshotTS == 0 {
-		return t.begin(ctx)
-	}
-	if t.given != "" && t.given != t.plan.Snapshot {
-		return fmt.Errorf("%s has an unfinished backup named %q: go on with that, or choose another folder", t.folder, strings.TrimPrefix(t.plan.Snapshot, snapshotPrefix))
-	}
-	live, err := t.Client.Snapshots(ctx)
-	if err != nil || slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) {
-		return err
-	}
-	if !slices.ContainsFunc(layOut(t.plan), func(l layout) bool { _, err := t.collect(l); return err != nil }) {
-		return nil // every part is there
-	}
-	if t.given != "" {
-		return &client.Error{Code: client.SnapshotExpired, Message: fmt.Sprintf("the cluster no longer holds the instant of the unfinished backup in %s: begin again, with another name and folder", t.folder)}
-	}
-	t.Notify("beginning again, because the cluster no longer holds the instant of the unfinished backup")
-	if err := os.RemoveAll(t.tables()); err != nil {
-		return err
-	}
-	t.plan = client.Backup{}
-	return t.begin(ctx)
-}
-
-func (t *taking) begin(ctx context.Context) (err error) {
-	req := client.BackupRequest{Snapshot: t.plan.Snapshot, LeaseSeconds: t.LeaseSeconds}
-	if t.given != "" {
-		req.Snapshot = t.given
-	}
-	for range beginTries {
-		if req.Snapshot == "" { // the name is saved first, or a kill could leave a snapshot that no run knows of
-			req.Snapshot = snapshotPrefix + strings.ToLower(rand.Text()[:12])
-			if _, err := t.writeJSON(t.folder.plan(), client.Backup{Snapshot: req.Snapshot}); err != nil {
-				return err
-			}
-		}
-		if t.plan, err = t.Client.BeginBackup(ctx, req); err == nil {
-			if t.hasShare() {
-				_, err = t.writeJSON(t.folder.plan(), t.plan)
-			}
-			return err
-		}
-		switch code := client.CodeOf(err); {
-		case t.given != "" && code == client.SnapshotExpired:
-			return fmt.Errorf("that name has been used, so choose another: %w", err)
-		case t.given != "" || code != client.SnapshotExpired && code != client.ConditionFailed:
-			return err
-		}
-		_ = t.Client.DeleteSnapshot(ctx, req.Snapshot) // otherwise its lease runs out
-		req.Snapshot = ""
-	}
-	return err
-}
-
 func (t *taking) manifestOf(tables []Table) Manifest {
 	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules, Drops: t.plan.Settings.Drops, Tables: tables}
 }
 
 // seal writes the manifest, if every part is there.
-func (t *taking) seal() (_ *Manifest, err error) {
+func (t *taking) seal(ctx context.Context) (*Manifest, error) {
+	saved, unlock, err := t.lockPlan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if saved.SnapshotTS != t.plan.SnapshotTS {
+		return nil, errBegunAgain
+	}
+	t.plan = saved // where locks keep nobody out, two shards must write the same files, although they may have been told of different keys
 	var tables []Table
 	for _, table := range layOut(t.plan) {
 		parts, err := t.collect(table)
 		if errors.Is(err, errNoReceipt) && t.Shard.N > 1 {
-			return nil, nil
+			return nil, t.depart()
 		} else if err != nil {
 			return nil, err
 		}
 		tables = append(tables, Table{table.Definition, parts})
 	}
-	// Two shards may get here together. They must write the same files, although they may have been told of different keys.
-	t.plan = client.Backup{}
-	if _, err := readJSON(t.folder.plan(), &t.plan); err != nil {
-		return nil, err
-	}
 	m := t.manifestOf(tables)
 	if exists(t.tables()) {
-		err = durable.SyncFolder(t.tables())
+		err = errors.Join(t.removePartsBesides(m.SnapshotTS), durable.SyncFolder(t.tables())) // a shard's own folder may have brought some
 	}
 	if err = errors.Join(err, durable.SyncFolder(string(t.folder)+"../")); err == nil {
 		m.KeysSHA256, err = t.writeJSON(t.keys(), client.Settings{Keys: t.plan.Settings.Keys, SigningKey: t.plan.Settings.SigningKey})

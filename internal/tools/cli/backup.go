@@ -81,7 +81,7 @@ the last of them finishes it. Otherwise copy their folders into one, and run bac
 		Args: exactArgs("DIR"),
 	}
 	flags := addBackupFlags(cmd, "hold the instant for at most this long (default 8h)")
-	name := cmd.Flags().String("name", "", "a `name` that the cluster has not had for a backup; all who give it get the same instant")
+	name := cmd.Flags().String("name", "", "a `name` that no finished backup of the cluster has had; all who give it get the same instant")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if flags.shard.N > 1 && *name == "" {
 			return usageErrorf("--shard needs --name, or each machine would get an instant of its own")
