@@ -23,3 +23,14 @@ We first recorded no 400 at all, which is the simpler rule. Reading the fault su
 So a refusal is recorded if every operation suited its table at some revision, or a table that it has replaced. An `overflow` or a `condition_failed` that follows from the operations alone is always recorded.
 
 A refused transaction with an id now costs two Raft rounds in each of its tables, and gets 503 while the range of one of its receipts is down. A body that could never be a transaction is still refused at once.
+
+## Admins' changes
+
+A node already marked a command as doubted when it sent it to a second meta leader, and a refusal was then recorded too. A request with an `Idempotency-Key` is doubted from the start, since its client may send it again.
+`Machine.MustRecord` is the one test of whether an answer needs a record. The state machine uses it for what it finds, and the leader logs any answer of its own that passes it.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Is every request's outcome recorded? | Only if it has an id. | A change with only `If-Match` takes its id from the tag, so one `in_use` would stand until the object changed. |
+| Is every answer an outcome? | Not 401, `conflict`, 429 or 503, which did not judge the request. | The doubted path used to record a `conflict`, which tells the client to send the request again with a new date. That retry could never succeed. |
+| Can a cluster at version 4 have the fix? | No. | Setting the mark needs no new format, but version 4 would then record each `conflict`. |

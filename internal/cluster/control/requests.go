@@ -79,6 +79,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp, err = l.revoke(ctx, req.Command)
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
+	case req.Claim != nil && req.Claim.Snapshot != nil:
+		resp.Result, err = l.claimSnapshot(ctx, *req.Claim)
 	case req.Claim != nil:
 		resp.Result, err = l.claim(ctx, *req.Claim)
 	case req.Exports != nil:
@@ -106,6 +108,9 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 // command applies a user's change, and tells the nodes.
 func (l *Leader) command(ctx context.Context, c *meta.Command) (meta.Result, error) {
 	result, err := l.apply(ctx, c)
+	if err == nil {
+		result, err = l.recorded(ctx, c.Origin, result)
+	}
 	if err != nil || result.Err != nil || c.Confirm != nil || c.Parts != nil && !c.Parts.Completes() || c.Verdict != nil || c.AddPart != nil || c.Ranges != nil {
 		return result, err
 	}

@@ -53,7 +53,7 @@ func (l *Leader) finishUpgrade(ctx context.Context, c meta.Command) (meta.Result
 	}
 	var refusal meta.Result
 	if c.RaiseVersion, refusal.Err = versionToFinish(current, l.releases(ctx)); refusal.Err != nil {
-		return refusal, nil //nolint:nilerr // a refusal is an answer
+		return l.recorded(ctx, c.Origin, refusal)
 	}
 	return l.command(ctx, &c)
 }

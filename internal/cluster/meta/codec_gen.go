@@ -244,6 +244,75 @@ func (z *AlterTable) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Altered) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Definition"
+	o = append(o, 0x82, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Definition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Definition")
+		return
+	}
+	// string "ETag"
+	o = append(o, 0xa4, 0x45, 0x54, 0x61, 0x67)
+	o = msgp.AppendString(o, string(z.ETag))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Altered) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Definition":
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		case "ETag":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ETag")
+					return
+				}
+				z.ETag = ETag(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Altered) Msgsize() (s int) {
+	s = 1 + 11 + z.Definition.Msgsize() + 5 + msgp.StringPrefixSize + len(string(z.ETag))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Answering) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -2097,8 +2166,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(65)
-	var zb0001Mask [2]uint64 /* 65 bits */
+	zb0001Len := uint32(66)
+	var zb0001Mask [2]uint64 /* 66 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2307,6 +2376,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ForgetExpulsions == nil {
 		zb0001Len--
 		zb0001Mask[1] |= 0x1
+	}
+	if z.Outcome == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x2
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3022,6 +3095,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.ForgetExpulsions[za0009].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "ForgetExpulsions", za0009)
+					return
+				}
+			}
+		}
+		if (zb0001Mask[1] & 0x2) == 0 { // if not omitted
+			// string "Outcome"
+			o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65)
+			if z.Outcome == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Outcome.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Outcome")
 					return
 				}
 			}
@@ -4192,6 +4278,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Outcome":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Outcome = nil
+			} else {
+				if z.Outcome == nil {
+					z.Outcome = new(Outcome)
+				}
+				bts, err = z.Outcome.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outcome")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4410,6 +4513,12 @@ func (z *Command) Msgsize() (s int) {
 	s += 17 + msgp.ArrayHeaderSize
 	for za0009 := range z.ForgetExpulsions {
 		s += z.ForgetExpulsions[za0009].Msgsize()
+	}
+	s += 8
+	if z.Outcome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outcome.Msgsize()
 	}
 	return
 }
@@ -11346,6 +11455,137 @@ func (z *Outage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Err == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Snapshot == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Err"
+			o = append(o, 0xa3, 0x45, 0x72, 0x72)
+			if z.Err == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Err.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Err")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			if z.Snapshot == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Snapshot.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Snapshot")
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Err":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Err = nil
+			} else {
+				if z.Err == nil {
+					z.Err = new(base.Error)
+				}
+				bts, err = z.Err.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Err")
+					return
+				}
+			}
+		case "Snapshot":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Snapshot = nil
+			} else {
+				if z.Snapshot == nil {
+					z.Snapshot = new(Snapshot)
+				}
+				bts, err = z.Snapshot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Snapshot")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outcome) Msgsize() (s int) {
+	s = 1 + 4
+	if z.Err == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Err.Msgsize()
+	}
+	s += 9
+	if z.Snapshot == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Snapshot.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -12735,8 +12975,8 @@ func (z RestoreID) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -12805,6 +13045,10 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Answering == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Altered == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -12999,6 +13243,25 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Answering")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Altered"
+			o = append(o, 0xa7, 0x41, 0x6c, 0x74, 0x65, 0x72, 0x65, 0x64)
+			if z.Altered == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Definition"
+				o = append(o, 0x82, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+				o, err = z.Altered.Definition.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Altered", "Definition")
+					return
+				}
+				// string "ETag"
+				o = append(o, 0xa4, 0x45, 0x54, 0x61, 0x67)
+				o = msgp.AppendString(o, string(z.Altered.ETag))
 			}
 		}
 	}
@@ -13296,6 +13559,56 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Altered":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Altered = nil
+			} else {
+				if z.Altered == nil {
+					z.Altered = new(Altered)
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Altered")
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Altered")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Definition":
+						bts, err = z.Altered.Definition.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Altered", "Definition")
+							return
+						}
+					case "ETag":
+						{
+							var zb0009 string
+							zb0009, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Altered", "ETag")
+								return
+							}
+							z.Altered.ETag = ETag(zb0009)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Altered")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13367,6 +13680,12 @@ func (z *Result) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Answering.Msgsize()
+	}
+	s += 8
+	if z.Altered == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 11 + z.Altered.Definition.Msgsize() + 5 + msgp.StringPrefixSize + len(string(z.Altered.ETag))
 	}
 	return
 }

@@ -102,6 +102,9 @@ type Command struct {
 
 	Expel            []Expel          `msg:",omitempty"`
 	ForgetExpulsions []base.Expulsion `msg:",omitempty"`
+
+	// Outcome is recorded for the request in Origin, unless that has one.
+	Outcome *Outcome `msg:",omitempty" since:"5"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.
@@ -190,6 +193,14 @@ type Result struct {
 	Early bool `msg:",omitempty"`
 	// Answering is only in the recorded results of disk format 3.
 	Answering *Answering `msg:",omitempty"`
+	// Altered answers an [AlterTable].
+	Altered *Altered `msg:",omitempty" since:"5"`
+}
+
+// Altered is a table as a change of its columns left it.
+type Altered struct {
+	Definition schema.Definition
+	ETag       ETag
 }
 
 func failure(code base.Code, format string, args ...any) Result {

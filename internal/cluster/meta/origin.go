@@ -10,7 +10,7 @@ import (
 
 // An admin's change names what it acts on, and a name can be used again. So a duplicate that is
 // repeated or late could delete a successor, or bring back what was deleted. Three rules stop it:
-//   - A change that was made is recorded under its request's id for good, and a repeat gets the first result.
+//   - A request's outcome is recorded under its id for good, even if it changed nothing, and a repeat gets that.
 //   - A duplicate does not undo a change to its name that was made after the duplicate was sent.
 //   - A deletion that gives an [ETag] deletes only what has that tag.
 
@@ -21,7 +21,7 @@ type Origin struct {
 	Sent base.Time // when this duplicate left its client, as far as that is known
 	// IfMatch, unless it is nil, has the tags of which a deletion's object must have one.
 	IfMatch []ETag `msg:",omitempty"`
-	// Doubted says that another duplicate may still be on its way. A refusal is then recorded too, so that it stands.
+	// Doubted says that another duplicate may yet come. An outcome that changes nothing is then recorded too, so that it stands.
 	Doubted bool `msg:",omitempty"`
 
 	GuessedOrigin `msg:",flatten"`
@@ -70,7 +70,13 @@ type History struct {
 	GuessedHistory `msg:",flatten"`
 }
 
-// Done is the record of a change.
+// Outcome is an answer that the leader has found without a command. It has changed nothing.
+type Outcome struct {
+	Err      *base.Error `msg:",omitempty"`
+	Snapshot *Snapshot   `msg:",omitempty"` // that had the name already
+}
+
+// Done is the record of a request's outcome.
 type Done struct {
 	Result Result
 	Hash   []byte `msg:",omitempty"` // of the key that it created
@@ -125,7 +131,7 @@ func (m *Machine) screen(o *Origin, key *Key) *Result {
 
 // Screen returns the answer to a command that is a repeat, or may not be made any more. Otherwise it returns nil.
 func (m *Machine) Screen(c *Command) *Result {
-	if m.hasDeleted(c) {
+	if m.hasDeleted(c) && !m.hasOutcome(c.Origin) {
 		return &Result{}
 	}
 	answer := m.screen(c.Origin, c.CreateKey)
@@ -164,17 +170,36 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	}
 	before := m.Catalog.Version
 	result := m.dispatch(term, c)
+	if c.Outcome != nil {
+		result = Result{Err: c.Outcome.Err, Snapshot: c.Outcome.Snapshot}
+	}
+	if c.AlterTable != nil && result.Err == nil && m.Format >= 5 {
+		t := m.table(c.AlterTable.Name)
+		result.Altered = &Altered{t.Definition, t.ETag()}
+	}
 	if m.Catalog.Version != before {
 		if m.noteChange(c.Origin, s, deletes); deletes && c.Origin.IfMatch != nil {
 			m.store.Set(deletionKey(c.Origin.Key, s, doomed), statemachine.Encode(nil, &Done{}))
 		}
 		m.replayAnswer(c, &result)
 	}
-	if m.Catalog.Version != before || c.Origin.Doubted {
+	if m.Catalog.Version != before || m.MustRecord(c.Origin, result) || m.Format < 5 && c.Origin.Doubted {
 		m.noteDone(c.Origin, result, c.CreateKey)
 	}
 	return result
 }
+
+// MustRecord reports whether a result that has changed nothing may be given only once it is on record. o may be nil.
+func (m *Machine) MustRecord(o *Origin, r Result) bool {
+	return m.Format >= 5 && o != nil && o.Doubted && r.isOutcome() && !m.hasOutcome(o)
+}
+
+// isOutcome is false for an answer that did not judge the request, and leaves it to be sent again.
+func (r *Result) isOutcome() bool {
+	return r.Err == nil || !slices.Contains([]base.Code{base.Conflict, base.Busy, base.Unavailable, base.OutcomeUnknown, base.Unauthorized}, r.Err.Code)
+}
+
+func (m *Machine) hasOutcome(o *Origin) bool { return m.store.Get(doneSpace+string(o.ID)) != nil }
 
 func (m *Machine) noteChange(o *Origin, s Subject, deleted bool) {
 	if s == "" {

@@ -227,3 +227,14 @@ func TestARefusalDoesNotStickToATag(t *testing.T) {
 	r.expect("", second)
 	must.Equal(t, "tables", len(r.Catalog.Tables), 0)
 }
+
+func TestARefusalOfTheDateIsNoOutcome(t *testing.T) {
+	r := newRig(t)
+	change := Command{Format: 5, ChangeKey: &KeyChange{Name: "k", MaxExports: new(3)}}
+	held := r.from("change", change)
+	r.pass(time.Second)
+	r.expect("", r.from("create", Command{CreateKey: &Key{Name: "k", Role: Partner, Tables: []string{"t"}}}))
+	held.Origin.Doubted = true
+	r.expect(base.Conflict, held)
+	must.Equal(t, "the limit", r.expect("", r.from("change", change)).Key.MaxExports, 3)
+}

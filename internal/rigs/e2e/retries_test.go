@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func (c caller) createTable(name, primaryKey string, columns ...string) {
@@ -110,4 +112,67 @@ func (c caller) replaceRows(table, row string) {
 	c.post(part+"/rows?batch=0", row+"\n")
 	await(c.t, "the part to be stored", func() bool { return c.post(part+"/finish", "").text("stored") == "true" })
 	c.post(load+"/finish", "").is(204)
+}
+
+func TestAnAdminsRetryGetsItsFirstAnswerEvenIfThatChangedNothing(t *testing.T) {
+	t.Parallel()
+	api := newCaller(t, startCluster(t, 1))
+	const (
+		spare    = `{"name":"spare","primary_key":["id"],"columns":[{"name":"id","type":"int64"}]}`
+		drop     = `{"drop_columns":["n"]}`
+		schedule = `{"name":"yearly","tables":["t"],"cron":"0 0 29 2 *"}`
+		snapshot = `{"name":"s","tables":["t"]}`
+	)
+	api.createTable("t", "id", countColumn)
+	api.post("/v1/tables", spare).is(201)
+	api.patch("/v1/tables/t", drop).is(200)
+	api.post("/v1/keys", `{"name":"acme","role":"partner","tables":["t"],"max_exports":5}`).is(201)
+	api.post("/v1/schedules", schedule).is(201)
+	api.post("/v1/snapshots", snapshot).is(201)
+
+	var retries []func()
+	send := func(method, target, body string, headers ...string) answer {
+		first, again := api.retried(method, target, body, headers...)
+		retries = append(retries, again)
+		return first
+	}
+	send(http.MethodPost, "/v1/tables", spare).is(200)
+	send(http.MethodPatch, "/v1/tables/t", drop).is(200)
+	send(http.MethodPatch, "/v1/tables/spare", `{"add_columns":[`+countColumn+`]}`).is(200)
+	send(http.MethodPatch, "/v1/keys/acme", `{"max_exports":5}`).is(200)
+	send(http.MethodPost, "/v1/schedules", schedule).is(200)
+	send(http.MethodPost, "/v1/snapshots", snapshot).is(200)
+	send(http.MethodPost, "/v1/snapshots", `{"name":"early","tables":["later"]}`).fails(404, "table_not_found")
+	send(http.MethodDelete, "/v1/tables/later", "").fails(404, "table_not_found")
+	send(http.MethodDelete, "/v1/tables/t", "").fails(409, "in_use")
+	send(http.MethodDelete, "/v1/tables/spare", "", "If-Match", "other").fails(412, "precondition_failed")
+
+	for _, path := range []string{"/v1/tables/spare", "/v1/schedules/yearly", "/v1/snapshots/s"} {
+		api.delete(path).is(204)
+	}
+	api.createTable("later", "id")
+	api.patch("/v1/tables/t", `{"add_columns":[`+countColumn+`]}`).is(200)
+	api.patch("/v1/keys/acme", `{"max_exports":1}`).is(200)
+	catalog := func() (lists string) {
+		for _, kind := range []string{"tables", "keys", "schedules", "snapshots", "loads"} {
+			lists += api.get("/v1/" + kind).is(200).body
+		}
+		return lists
+	}
+	before := catalog()
+	for _, again := range retries {
+		again()
+	}
+	must.Equal(t, "the catalog", catalog(), before)
+}
+
+func TestARefusalOfAChangeThatHasOnlyATagIsNotRemembered(t *testing.T) {
+	t.Parallel()
+	api := newCaller(t, startCluster(t, 1))
+	api.createTable("t", "id", countColumn)
+	api.post("/v1/keys", `{"name":"acme","role":"partner","grants":[{"table":"t","where":[{"column":"n","op":"=","value":1}]}]}`).is(201)
+	tag := api.get("/v1/tables/t").text("etag")
+	api.do(http.MethodPatch, "/v1/tables/t", `{"drop_columns":["n"]}`, "If-Match", tag).fails(409, "in_use")
+	api.delete("/v1/keys/acme").is(204)
+	api.do(http.MethodPatch, "/v1/tables/t", `{"drop_columns":["n"]}`, "If-Match", tag).is(200)
 }

@@ -135,7 +135,12 @@ func (c *call) origin(settings ...any) *meta.Origin {
 	if id == "" {
 		id = rand.Text() // for this node's own retries
 	}
-	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent}
+	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent, Doubted: c.mayBeRetried()}
+}
+
+// mayBeRetried is [meta.Origin.Doubted] as the request arrives. Before version 5 that also made a refusal of the date stand, which a retry must be able to mend.
+func (c *call) mayBeRetried() bool {
+	return c.change.idempotencyKey != "" && c.view.ClusterVersion >= 5
 }
 
 // deleteNamed makes and answers a deletion. Its audit line has the message what, and the name in the given field.

@@ -93,7 +93,7 @@ type Administration interface {
 	Init(ctx context.Context, admin meta.Key) error
 	CreateTable(ctx context.Context, o *meta.Origin, def schema.Definition) (created bool, err error)
 	// AlterTable fails with a [base.PendingError] while some node could still serve the old columns.
-	AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) error
+	AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) (*meta.Altered, error) // nil if the change was made before version 5
 	DeleteTable(ctx context.Context, o *meta.Origin, name string) error
 	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
 	SplitTable(ctx context.Context, keys []base.Key) error

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -45,9 +46,12 @@ func (s *server) alterTable(c *call) error {
 	}
 	name := c.r.PathValue("table")
 	end := s.beginChange(c, "table altered", "table", name, "columns", jsonText(change))
-	err = end(true, s.Cluster.AlterTable(c.ctx(), c.alteration(name, change), meta.AlterTable{Name: name, Change: change}))
-	if err != nil {
+	altered, err := s.Cluster.AlterTable(c.ctx(), c.alteration(name, change), meta.AlterTable{Name: name, Change: change})
+	if err = end(true, err); err != nil {
 		return c.replyDone(err)
+	}
+	if altered != nil {
+		return s.replyTagged(c, client.TaggedTable{Table: altered.Definition, ETag: string(altered.ETag)})
 	}
 	if err := s.refresh(c); err != nil {
 		return base.Errorf(base.OutcomeUnknown, "the table was altered, but cannot be described: %v", err)

@@ -203,8 +203,8 @@ func (f *fakeCluster) CreateTable(_ context.Context, o *meta.Origin, def schema.
 	return created, nil
 }
 
-func (f *fakeCluster) AlterTable(context.Context, *meta.Origin, meta.AlterTable) error {
-	return f.failed()
+func (f *fakeCluster) AlterTable(context.Context, *meta.Origin, meta.AlterTable) (*meta.Altered, error) {
+	return nil, f.failed()
 }
 
 func (f *fakeCluster) DeleteTable(_ context.Context, _ *meta.Origin, name string) error {

@@ -23,7 +23,7 @@ func (c *call) alteration(settings ...any) *meta.Origin {
 		identified.change.idempotencyKey += fmt.Sprint(tags)
 	}
 	o := identified.origin(settings...)
-	o.IfMatch = tags
+	o.IfMatch, o.Doubted = tags, c.mayBeRetried() // a refusal must not stick to a tag
 	return o
 }
 

@@ -56,9 +56,12 @@ func (s *server) replyTable(c *call) error {
 	if err != nil {
 		return err
 	}
-	table := c.describe(t.ID, t.Schema.Definition(), t.ETag)
+	return s.replyTagged(c, c.describe(t.ID, t.Schema.Definition(), t.ETag))
+}
+
+func (s *server) replyTagged(c *call, table client.TaggedTable) error {
 	c.w.Header().Set("ETag", `"`+table.ETag+`"`)
-	return s.replyLong(c, t.Schema.Width(), func() any { return table })
+	return s.replyLong(c, len(table.Columns), func() any { return table })
 }
 
 // describe returns a table as the caller sees it. The table's own tag would tell a partner when hidden columns change.

@@ -21,8 +21,9 @@ func (c *Client) CreateTable(ctx context.Context, o *meta.Origin, def schema.Def
 }
 
 // AlterTable implements [api.Cluster].
-func (c *Client) AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) error {
-	return c.command(ctx, meta.Command{Origin: o, AlterTable: &change})
+func (c *Client) AlterTable(ctx context.Context, o *meta.Origin, change meta.AlterTable) (*meta.Altered, error) {
+	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, AlterTable: &change}})
+	return result.Altered, err
 }
 
 // DeleteTable implements [api.Cluster].
