@@ -8,6 +8,6 @@
 
 **Fix.** That excuse holds only for exports made under the present leader. An older one is excused until `--dead-after`, and for good once it has been seen at the node.
 
-**Test.** `control.TestADeadExportNodeDoesNotKeepAnEarlierLeadersExportForGood`.
+**Test.** `control.TestADeadExportNodeDoesNotKeepAnUnusedExportForGood`.
 
 **Cost.** A partner that has yet to use its export node, which is cut off across a change of meta leader, has `--dead-after` and `idle_s` together before its export ends.

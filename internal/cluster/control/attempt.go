@@ -113,7 +113,9 @@ func (a *attempt) arm() error {
 		return err
 	}
 	tell := func(tables []base.TableID) error {
-		return a.broadcast(func(ctx context.Context, c txn.Cluster) error { return txn.Arm(ctx, c, a.ts, tables) }, errGaveWay)
+		return a.broadcast(func(ctx context.Context, c txn.Cluster) error {
+			return txn.Arm(ctx, c, a.Book.Transport.Version(), a.ts, tables)
+		}, errGaveWay)
 	}
 	if len(a.slow) > 0 {
 		a.leaveTurn()

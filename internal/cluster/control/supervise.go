@@ -123,9 +123,7 @@ func (l *Leader) mayBeAsking(r *exportReport, e meta.Export, n meta.Node) bool {
 	case silence > l.lastTime.Sub(e.Created)+downAfter:
 		return false // it was down already when the export's URL was given out
 	default:
-		// Of an older export, this leader does not know whether the node was down already.
-		unused := r.via == nil && e.Created >= l.firstTime
-		return unused && n.Role == meta.ExportNode || silence <= l.deadAfter(n)
+		return silence <= l.deadAfter(n)
 	}
 }
 

@@ -96,7 +96,7 @@ func TestAnExportIsNotIdleWhileItsNodeCannotServe(t *testing.T) {
 		ends           bool
 	}{
 		"its node is cut off":              {[]Heartbeat{one, two, threeInUse}, []Heartbeat{one, two}, false},
-		"before its first request":         {[]Heartbeat{one, two, three}, []Heartbeat{one, two}, false},
+		"before its first request":         {[]Heartbeat{one, two, three}, []Heartbeat{one, two}, true},
 		"its node is heard, but gives 503": {[]Heartbeat{one, two, threeInUse}, []Heartbeat{one, two, {Node: 3, Refuses: true}}, false},
 		"another node is dead":             {[]Heartbeat{one, two, threeInUse}, []Heartbeat{one, three}, true},
 	} {
@@ -123,7 +123,7 @@ func TestANewLeaderKnowsWhichNodeAnExportMayBeAsking(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			old, next := newIdleRig(), newIdleRig()
-			next.firstTime, next.export.Via = 1, c.createdAt
+			next.export.Via = c.createdAt
 			old.endsWithin(2*time.Second, c.before...)
 			next.carryOn(old.countsToLog([]meta.Export{*old.export}, nil))
 			must.Equal(t, name+": it ends while node 2 is cut off", next.endsWithin(time.Hour, one, three), c.ends)
@@ -132,10 +132,9 @@ func TestANewLeaderKnowsWhichNodeAnExportMayBeAsking(t *testing.T) {
 	}
 }
 
-func TestADeadExportNodeDoesNotKeepAnEarlierLeadersExportForGood(t *testing.T) {
+func TestADeadExportNodeDoesNotKeepAnUnusedExportForGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newIdleRig()
-		r.firstTime = 1
 		must.Equal(t, "it ends before the node is dead", r.endsWithin(r.DeadAfter, one, two), false)
 		must.Equal(t, "it ends soon after", r.endsWithin(10*time.Second, one, two), true)
 	})

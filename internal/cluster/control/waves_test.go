@@ -80,6 +80,6 @@ func TestABroadcastToNodesThatAreShortOfCPUEnds(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		must.Equal(t, "the error", txn.Arm(ctx, inWaves{new(busyNodes), 3}, 1, tables), nil)
+		must.Equal(t, "the error", txn.Arm(ctx, inWaves{new(busyNodes), 3}, base.LatestVersion, 1, tables), nil)
 	})
 }

@@ -439,7 +439,7 @@ func TestOperationsOnOneRowApplyInOrder(t *testing.T) {
 func TestAPinFailsIfARangeIsDown(t *testing.T) {
 	c := newCluster(t)
 	tables := []base.TableID{1}
-	must.Do(Arm(t.Context(), c, 100, tables))
+	must.Do(Arm(t.Context(), c, base.LatestVersion, 100, tables))
 	c.network = func(command ranges.Command) Reply {
 		if command.Key == key(away) {
 			return Reply{Err: ErrNotApplied}

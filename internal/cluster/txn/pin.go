@@ -11,8 +11,8 @@ import (
 )
 
 // Arm tells every range of some tables of an instant that the oracle has not reached yet.
-func Arm(ctx context.Context, cluster Cluster, ts base.Timestamp, tables []base.TableID) error {
-	return Broadcast(ctx, cluster, tableSpans(tables), ranges.Command{Arm: ts, Cuts: true, OneShelf: true}, nil)
+func Arm(ctx context.Context, cluster Cluster, version base.Version, ts base.Timestamp, tables []base.TableID) error {
+	return Broadcast(ctx, cluster, tableSpans(tables), ranges.Command{Arm: ts, Cuts: true, OneShelf: true, CountsDropped: version >= 5}, nil)
 }
 
 // Seal completes an instant that the oracle has passed, and returns each table's sections.

@@ -125,7 +125,7 @@ func (l *metaLeader) pin() error {
 		return err
 	}
 	ts := begun.TS
-	if err := txn.Arm(context.Background(), l.node, ts, tables); err != nil {
+	if err := txn.Arm(context.Background(), l.node, base.LatestVersion, ts, tables); err != nil {
 		return err
 	}
 	if l.stormy && l.chance(0.3) {

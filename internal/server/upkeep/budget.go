@@ -2,7 +2,6 @@ package upkeep
 
 import (
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 const (
@@ -94,20 +92,6 @@ func (b *diskBudget) giveCache(bytes int64) {
 	leave(bytes)
 }
 
-// holdings looks at the history of each replica as it is now.
-func (k *Keeper) holdings(view *meta.View) *holdings {
-	var h holdings
-	for r := range k.replicas {
-		r.Inspect(func(m statemachine.Machine) {
-			if rng, ok := m.(*ranges.Range); ok {
-				buckets, pins := rng.History()
-				h.add(buckets, slices.DeleteFunc(pins, func(ts base.Timestamp) bool { return view.Released(ts, rng.Descriptor().Span) }))
-			}
-		})
-	}
-	return &h
-}
-
 // guardBudget returns the pins that must end for this node's history to fit its budget. An export node drops an observer instead.
 func (k *Keeper) guardBudget(view *meta.View) []base.Timestamp {
 	switch budget := k.diskBudget.budget(); {
@@ -122,7 +106,7 @@ func (k *Keeper) guardBudget(view *meta.View) []base.Timestamp {
 	return nil
 }
 
-// excess returns how much live history must go for the files to fit a budget. It takes all history to compress alike.
+// excess returns how much live history must go for the files to fit a budget. The two are measured differently, so it goes by their ratio.
 func (h *holdings) excess(budget meta.Budget) int64 {
 	if budget.Excess() <= 0 {
 		return 0

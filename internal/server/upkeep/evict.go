@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// holdings is a node's history, divided by which live pins need it. All of its sizes are of NDJSON.
+// holdings is a node's history, divided by which live pins need it. All of its sizes are estimates of disk: see [weigh].
 type holdings struct {
 	shares  map[shareKey]*share
 	live    int64 // in the shares

@@ -360,8 +360,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -511,6 +511,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Convert)
+	o = msgp.AppendBool(o, z.CountsDropped)
 	return
 }
 
@@ -912,6 +913,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CountsDropped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountsDropped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -981,7 +990,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0003 := range z.Alter {
 		s += z.Alter[za0003].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -3712,8 +3721,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Changes == nil {
 		zb0001Len--
@@ -3734,6 +3743,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Layered == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.CountsDropped == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3926,6 +3939,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Layered"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Layered)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "CountsDropped"
+			o = append(o, 0xad, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.CountsDropped)
 		}
 	}
 	return
@@ -4241,6 +4259,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Layered")
 				return
 			}
+		case "CountsDropped":
+			z.CountsDropped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CountsDropped")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4287,7 +4311,7 @@ func (z *State) Msgsize() (s int) {
 	for za0009 := range z.Buckets {
 		s += z.Buckets[za0009].Msgsize()
 	}
-	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 9 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 14 + msgp.BoolSize
 	return
 }
 

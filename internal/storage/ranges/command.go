@@ -48,6 +48,9 @@ type Command struct {
 	Alter   []schema.Change
 	Convert int64
 
+	// CountsDropped goes with Arm: see [State].
+	CountsDropped bool `msg:",omitempty" since:"5"`
+
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }

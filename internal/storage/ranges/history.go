@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -70,6 +71,9 @@ func (b Bucket) prefix() string {
 	return string(appendTimestamp(appendTimestamp(key, b.Newest), b.Oldest))
 }
 
+// Within returns the part of the store that has the bucket's versions of some keys.
+func (b Bucket) Within(span base.Span) statemachine.Interval { return within(b.prefix(), span) }
+
 func (b Bucket) seenAt(ts base.Timestamp) bool { return b.Oldest <= ts && ts <= b.Newest }
 
 // compareBuckets gives the order of the buckets in a range's state, and on a shelf.
@@ -95,11 +99,25 @@ func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) 
 		bucket.Shelf = r.state.shelfFor(bucket)
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
+	bytes = r.heldBytes(bucket, old.Row, bytes)
 	r.state.Buckets[i].Bytes += bytes
 	if r.bucketSums != nil {
 		r.bucketSums.add(first, end, bytes)
 	}
 	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
+}
+
+// heldBytes returns what a version counts for in a bucket, given its size by later columns.
+// The bucket's oldest instant may show columns that have been dropped since, and the stored row keeps their values.
+func (r *Range) heldBytes(b Bucket, row schema.Row, bytes int64) int64 {
+	if !r.state.CountsDropped || r.columns.Revision() == 0 {
+		return bytes
+	}
+	i := r.firstPinFrom(b.Oldest)
+	if i == len(r.state.Pins) || r.state.Pins[i].Revision == r.columns.Revision() {
+		return bytes
+	}
+	return max(bytes, int64(len(row)), r.columns.At(r.state.Pins[i].Revision).MeasureStored(row).In[base.NDJSON].Bytes)
 }
 
 // dropUnseenBuckets uses as few deletions as it can: each slows the store's reads until it is compacted.
@@ -114,12 +132,12 @@ func (r *Range) dropUnseenBuckets() {
 			open = ""
 		case !unseen:
 		case !r.state.owns(b.Shelf):
-			statemachine.Release(r.store, within(b.prefix(), r.span()))
+			statemachine.Release(r.store, b.Within(r.span()))
 			r.save = true
 		case b.Shelf == open:
-			runs[len(runs)-1].End = within(b.prefix(), r.span()).End
+			runs[len(runs)-1].End = b.Within(r.span()).End
 		default:
-			runs, open = append(runs, within(b.prefix(), r.span())), b.Shelf
+			runs, open = append(runs, b.Within(r.span())), b.Shelf
 		}
 		return unseen
 	})
@@ -135,7 +153,7 @@ func (r *Range) historyIntervals() []statemachine.Interval {
 	listed := map[Shelf]bool{}
 	for _, b := range r.state.Buckets {
 		if !r.state.owns(b.Shelf) {
-			all = append(all, within(b.prefix(), r.span()))
+			all = append(all, b.Within(r.span()))
 		} else if !listed[b.Shelf] {
 			all, listed[b.Shelf] = append(all, b.Shelf.whole()), true
 		}

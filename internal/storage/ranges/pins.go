@@ -39,7 +39,8 @@ func (r *Range) pin(ts base.Timestamp) *Pin {
 	return nil
 }
 
-func (r *Range) arm(ts base.Timestamp, cuts, oneShelf bool) Result {
+func (r *Range) arm(c *Command) Result {
+	ts := c.Arm
 	if r.pin(ts) != nil {
 		return Result{}
 	}
@@ -47,9 +48,9 @@ func (r *Range) arm(ts base.Timestamp, cuts, oneShelf bool) Result {
 	if ts <= r.state.LastArmed || ts <= r.state.HighestWrite {
 		return Result{Status: Refused}
 	}
-	r.state.LastArmed, r.state.OneShelf = ts, oneShelf
+	r.state.LastArmed, r.state.OneShelf, r.state.CountsDropped = ts, c.OneShelf, c.CountsDropped
 	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
-	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: cuts, Revision: lowestRevision(r.state.Segments)})
+	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: c.Cuts, Revision: lowestRevision(r.state.Segments)})
 	r.pinsChanged()
 	return Result{}
 }

@@ -54,7 +54,7 @@ func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
 	buckets := r.state.Buckets
 	all, halves := make([]found, len(buckets)), make([]statemachine.Interval, 0, 2*len(buckets))
 	for _, b := range buckets {
-		halves = append(halves, within(b.prefix(), left.Descriptor.Span), within(b.prefix(), right.Descriptor.Span))
+		halves = append(halves, b.Within(left.Descriptor.Span), b.Within(right.Descriptor.Span))
 	}
 	allowance := measuredSegments * r.state.SegmentBytes
 	statemachine.ScanEach(r.store, halves, func(i int, _, value []byte) bool {
@@ -64,7 +64,8 @@ func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
 			return false
 		}
 		if f.right, f.unmeasured = true, allowance <= 0; !f.unmeasured {
-			bytes := r.columns.MeasureStored(decodeVersion(value).Row).In[base.NDJSON].Bytes
+			row := decodeVersion(value).Row
+			bytes := r.heldBytes(buckets[i/2], row, r.columns.MeasureStored(row).In[base.NDJSON].Bytes)
 			f.rightBytes, allowance = f.rightBytes+bytes, allowance-bytes
 		}
 		return f.left && !f.unmeasured

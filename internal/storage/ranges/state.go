@@ -47,6 +47,8 @@ type State struct {
 
 	// Layered says that a [Settled] follows this in its encoding, with more pins and buckets. It is never set in memory.
 	Layered bool `msg:",omitempty"`
+
+	CountsDropped bool `msg:",omitempty" since:"5"` // see [Range.heldBytes]
 }
 
 // EmptyState returns the encoded state of a new table's only range.

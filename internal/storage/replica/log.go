@@ -22,6 +22,9 @@ func (h *Host) newLogWriter() *logwriter.Writer[*group] {
 // DiskHangs reports whether a write to the log has had no answer for a long time. A full disk does answer.
 func (h *Host) DiskHangs() bool { return h.writer.Hangs() }
 
+// DiskIsFull reports whether the log or the store is waiting for room.
+func (h *Host) DiskIsFull() bool { return h.writer.Full() || h.Store.Full() }
+
 // respond sends what was waiting for the jobs to be durable.
 func (h *Host) respond(out *wire.Outbox, jobs []logJob) {
 	type localResponses struct {

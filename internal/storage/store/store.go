@@ -156,6 +156,9 @@ func (s *Store) Written() int64 { return s.written.Load() }
 // DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
 func (s *Store) DiskBytes(space byte) int64 { return s.estimate(spaceOf(space)) }
 
+// FileBytes is [Store.DiskBytes] for an interval.
+func (s *Store) FileBytes(in statemachine.Interval) int64 { return s.estimate(in) }
+
 func (s *Store) estimate(in statemachine.Interval) int64 {
 	bytes, err := s.db.EstimateDiskUsage([]byte(in.Start), []byte(in.End))
 	_ = s.onlyBadBlock(err) // a damaged store does without the figure

@@ -87,6 +87,7 @@ type Writer[G Group] struct {
 	slowInRow atomic.Int32
 	busySince atomic.Int64 // zero when idle
 	callSince atomic.Int64 // the same, for one call of the log
+	full      atomic.Bool
 }
 
 // New returns a writer, whose [Writer.Run] returns once ctx has ended.
@@ -114,6 +115,9 @@ func (w *Writer[G]) Hangs() bool {
 	since := time.Duration(w.callSince.Load())
 	return since != 0 && w.cfg.Now()-since > HangTime
 }
+
+// Full reports whether a write to the log is waiting for room.
+func (w *Writer[G]) Full() bool { return w.full.Load() }
 
 // call runs f, which writes to the log.
 func (w *Writer[G]) call(f func() error) error {
@@ -219,7 +223,8 @@ func (w *Writer[G]) Append(writes []raftlog.Write) bool {
 func (w *Writer[G]) persist(write func() error) bool {
 	w.busySince.Store(int64(w.cfg.Now()))
 	defer w.busySince.Store(0)
-	for warned := false; w.ctx.Err() == nil; warned = true {
+	defer w.full.Store(false)
+	for w.ctx.Err() == nil {
 		err := w.call(write)
 		if err == nil {
 			return true
@@ -227,7 +232,7 @@ func (w *Writer[G]) persist(write func() error) bool {
 		if !host.DiskIsFull(err) {
 			w.cfg.Fail(fmt.Errorf("append to the log: %w", err))
 		}
-		if !warned {
+		if !w.full.Swap(true) {
 			w.cfg.Logger.Error("the disk is full: this node takes no writes until there is room")
 		}
 		w.cfg.YieldRoom()

@@ -2,6 +2,8 @@ package logwriter
 
 import (
 	"context"
+	"log/slog"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,4 +55,19 @@ func TestAHostThatStopsAcknowledgesNoEntryThatItHasNotWritten(t *testing.T) {
 	w.runSome([]Job[follower]{appending(2)})
 	w.runSome([]Job[follower]{{}}) // it answers a repeat of the append, and so has nothing to write
 	must.Equal(t, "the acknowledgements", len(*responses), 0)
+}
+
+func TestALogIsFullForJustAsLongAsItWaitsForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := notingWriter(t.Context(), t)
+		w.cfg.Logger, w.cfg.YieldRoom = slog.New(slog.DiscardHandler), func() {}
+		var full []bool
+		w.persist(func() error {
+			if full = append(full, w.Full()); len(full) < 3 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		must.Equal(t, "full at each try, and afterwards", append(full, w.Full()), []bool{false, true, true, false})
+	})
 }
