@@ -67,4 +67,4 @@ Two export nodes, a storage node and `pull` itself were killed. Both ways gave t
 ## Changes replaced the copy
 
 Adding `--since` to the nightly command put the changes in the place of the copy to which they applied. Now changes replace only what is itself changes, which `pull` tells from the first column, and in a folder from the manifest too.
-A warning would have come too late in a cron job. One CSV or Parquet file of a table whose own first column is `_op` still passes for changes.
+A warning would have come too late in a cron job. One CSV or Parquet file of a table whose own first column is `_op` still passed for changes, until [a record](bugs/copy-taken-for-changes.md) took the place of that test.

@@ -23,10 +23,10 @@ func TestCommandsWorkAcrossAChangeOfColumns(t *testing.T) {
 		tidemark load t new.csv --replace
 		tidemark pull t -o - | cmp - new.ndjson
 		for form in csv ndjson; do
-			tidemark pull t -o next.$form --base old.$form --changes changes.$form && exit 1
+			tidemark pull t -o next.$form --base old.$form --changes changes.$form
 		done
-		cat new.csv`)
-	if want := "id,n,rate,memo\n1,10,,\n2,20,,\n3,30,1.5000,\n"; !strings.HasSuffix(got, want) {
+		cat changes.csv new.csv`)
+	if want := "_op,id,n,rate,memo\nupsert,1,10,,\nupsert,2,20,,\nupsert,3,30,1.5000,\nid,n,rate,memo\n1,10,,\n2,20,,\n3,30,1.5000,\n"; !strings.HasSuffix(got, want) {
 		t.Errorf("the commands wrote\n%s\nwhich should end with\n%s", got, want)
 	}
 }

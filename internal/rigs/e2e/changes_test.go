@@ -5,10 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -100,11 +104,11 @@ func TestTheRecipesMergeChanges(t *testing.T) {
 	for heading, prepare := range map[string]func(*testing.T) (env []string, load, compare string){
 		"Into PostgreSQL": func(t *testing.T) ([]string, string, string) {
 			return startPostgres(t), `tidemark pull ledger -o - --format csv --snapshot $1 | perl -pe 's/^\\\./"$&"/' |
-				psql -qc "CREATE TABLE $2 (id bigint PRIMARY KEY, memo text, amount numeric(38, 2) NOT NULL)" -c "COPY $2 FROM STDIN CSV HEADER"`, "psql -Atc " + count
+				psql -qc "CREATE TABLE $2 (id bigint PRIMARY KEY, memo text, amount numeric(38, 2) NOT NULL)" -c "COPY $2 FROM STDIN CSV HEADER" -c "COMMENT ON TABLE $2 IS '$1'"`, "psql -Atc " + count
 		},
 		"Into DuckDB": func(t *testing.T) ([]string, string, string) {
 			needTool(t, "duckdb")
-			return nil, `tidemark pull ledger -o old.ndjson.zst --snapshot $1; tidemark pull ledger -o $1.parquet --snapshot $1
+			return nil, `tidemark pull ledger -o ledger.ndjson.zst --snapshot $1; tidemark pull ledger -o $1.parquet --snapshot $1
 				duckdb books.db -c "CREATE TABLE $2 AS FROM '$1.parquet'"`, "duckdb books.db -list -c " + count
 		},
 	} {
@@ -125,10 +129,65 @@ func TestTheRecipesMergeChanges(t *testing.T) {
 				client.Delete("ledger", []byte(`{"id":3}`)), put(5, "a,\"b\"\n\\.\nc", "-0.01")))
 			takeSnapshotOf(t, c, "ledger", "tuesday")
 
-			merge := "{ " + codeUnder(t, "changes.md", heading) + "} || exit 1\n"
-			got := shell(t, cluster, env, "load() { "+load+"; }\nload monday ledger\n"+merge+merge+"load tuesday later\n"+compare)
-			if !strings.HasSuffix(got, "\n4 of 4\n") {
-				t.Errorf("after merging twice, the tables differ:\n%s", got)
+			recipe := codeUnder(t, "changes.md", heading)
+			merge := "{ " + recipe + "} || exit 1\n"
+			// The job is killed once the database has committed. By the next night, its change has been undone.
+			const killed = `psql() { command psql "$@"; [ "$1" != --single-transaction ] || kill -9 $$; }; duckdb() { command duckdb "$@"; kill -9 $$; }; `
+			env = append(env, "KILLED="+killed+strings.ReplaceAll(recipe, "tuesday", "wednesday"))
+			got := shell(t, cluster, env, "load() { "+load+"; }\nload monday ledger\n"+merge+merge+"load tuesday later\n"+compare+`
+				tidemark pull ledger -o undo.csv
+				printf 'id,memo,amount\n4,other,4\n' > more.csv; tidemark load ledger more.csv
+				tidemark snapshots create wednesday --tables ledger
+				if sh -c "$KILLED"; then exit 1; fi
+				tidemark load ledger undo.csv
+				tidemark snapshots create thursday --tables ledger
+				`+strings.ReplaceAll(merge, "tuesday", "thursday")+compare)
+			if strings.Count(got, "\n4 of 4\n") != 2 {
+				t.Errorf("after merging twice, or after a kill, the tables differ:\n%s", got)
+			}
+		})
+	}
+}
+
+func TestChangesAcrossOtherColumnsTypesOrKeys(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	// A table is its key, its columns, and its rows as CSV.
+	type table struct{ key, columns, rows string }
+	for name, tc := range map[string]struct {
+		was, now table
+		want     string // the changes, or words of the refusal
+	}{
+		"added":     {table{"id", "id:int64", "1\n2\n3"}, table{"id", "id:int64,a:json", "1,\n2,[]"}, "_op,id,a\nupsert,2,[]\ndelete,3,\nEND"},
+		"dropped":   {table{"id", "a:json,id:string", "[],a\n,b\n{},\"c\"\",\""}, table{"id", "id:string", "a\nb"}, "_op,id\nupsert,a\ndelete,\"c\"\",\"\nEND"},
+		"swapped":   {table{"id", "id:int64,a:int64,b:int64", "1,2,3\n2,4,5"}, table{"id", "id:int64,b:int64,a:int64", "1,2,3\n2,5,4"}, "_op,id,b,a\nupsert,1,2,3\nEND"},
+		"retyped":   {table{"id", "id:int64,a:string", "1,2027-01-05T10:30:00+01:00"}, table{"id", "id:int64,a:timestamp", "1,2027-01-05T09:30:00Z"}, "_op,id,a\nupsert,1,2027-01-05T09:30:00"},
+		"key_text":  {table{"id", "id:string", "ABCDEF00-0000-4000-8000-000000000001"}, table{"id", "id:uuid", "ABCDEF00-0000-4000-8000-000000000001"}, "which would now be"},
+		"other_key": {table{"id", "id:int64,a:int64", "1,5"}, table{"id,a", "id:int64,a:int64", "1,4"}, `the primary key ["id"], which is now ["id" "a"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "other_key" && unix.Setxattr(t.TempDir(), "user.test", []byte("1"), 0) != nil {
+				t.Skip("this file system has no extended attributes")
+			}
+			c := newClient(t, cluster, client.Config{})
+			for ending, made := range map[string]table{"_was": tc.was, "_now": tc.now} {
+				def := client.Table{Name: name + ending, PrimaryKey: strings.Split(made.key, ",")}
+				var header []string
+				for column := range strings.SplitSeq(made.columns, ",") {
+					column, kind, _ := strings.Cut(column, ":")
+					header = append(header, column)
+					def.Columns = append(def.Columns, client.Column{Name: column, Type: schema.Type(kind), Nullable: !slices.Contains(def.PrimaryKey, column)})
+				}
+				noError(t, c.CreateTable(t.Context(), def))
+				shell(t, cluster, []string{"ROWS=" + strings.Join(header, ",") + "\n" + made.rows}, `printf '%s\n' "$ROWS" > in.csv; tidemark load `+def.Name+` in.csv`)
+			}
+			for _, form := range []string{"csv", "ndjson", "parquet"} {
+				got := shell(t, cluster, []string{"T=" + name, "F=" + form}, `tidemark pull ${T}_was -o first.$F; mv first.$F old.$F
+					if tidemark pull ${T}_now -o new.$F --base old.$F --changes changes.csv 2>&1; then cat changes.csv; echo END; fi`)
+				if !strings.Contains(got, tc.want) {
+					t.Errorf("from %s, got %q, want %q", form, got, tc.want)
+				}
 			}
 		})
 	}

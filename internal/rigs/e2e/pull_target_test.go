@@ -61,7 +61,7 @@ func TestPullTreatsItsTargetAsCpWould(t *testing.T) {
 			echo old > open/writeonly; chmod 622 open/writeonly`))
 		pulls := f.shell(t, dir, `export XDG_CACHE_HOME=$PWD/home
 			for dir in closed open sticky dropbox; do ./tidemark pull ledger -o $dir/file; cmp $dir/file want; done
-			for dir in closed open sticky; do test ! -O $dir/file; done
+			for dir in closed sticky; do test ! -O $dir/file; done
 			./tidemark pull ledger -o open/writeonly
 			if ./tidemark pull ledger -o open/readonly; then exit 1; fi; grep -qx old open/readonly`)
 		pulls.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}

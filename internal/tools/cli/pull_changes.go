@@ -41,7 +41,7 @@ func (p *pullCommand) changesFile(cmd *cobra.Command) (*pull.ChangesFile, error)
 	if name := strings.TrimSuffix(strings.ToLower(p.changes), ".zst"); format == "" && !strings.Contains(filepath.Ext(name), "json") {
 		format, _ = formOf(p.output, "", false)
 	}
-	file := &pull.ChangesFile{Path: to.path, Container: container}
+	file := &pull.ChangesFile{Path: pull.Followed(to.path), Container: container}
 	switch {
 	case format == "csv":
 		file.Format = base.CSV
@@ -55,7 +55,7 @@ func (p *pullCommand) changesFile(cmd *cobra.Command) (*pull.ChangesFile, error)
 
 // samePlace reports whether two paths name one file, which need not exist yet.
 func samePlace(a, b string) bool {
-	dirA, nameA := filepath.Split(a)
-	dirB, nameB := filepath.Split(b)
+	dirA, nameA := filepath.Split(pull.Followed(a))
+	dirB, nameB := filepath.Split(pull.Followed(b))
 	return pull.SameFile(a, b) || nameA == nameB && pull.SameFile(dirA+".", dirB+".")
 }

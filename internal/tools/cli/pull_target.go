@@ -18,16 +18,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
-const (
-	stdoutFD, noFD = 1, -1
-	maxLinks       = 40 // as in Linux
-)
+const stdoutFD, noFD = 1, -1
 
 // target is what pull's -o names.
 type target struct {
-	path   string // with symbolic links followed, since a rename would replace the link itself
-	fd     int    // if it names a descriptor of this process, such as /dev/stdout; otherwise noFD
-	stream bool   // it is not a file that can be replaced: a descriptor, a named pipe or a device
+	path   string
+	fd     int  // if it names a descriptor of this process, such as /dev/stdout; otherwise noFD
+	stream bool // it is not a file that can be replaced: a descriptor, a named pipe or a device
 }
 
 func findTarget(name string) (target, error) {
@@ -40,26 +37,13 @@ func findTarget(name string) (target, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return target{}, err
 	}
-	t := target{path: name, fd: noFD, stream: err == nil && !info.Mode().IsRegular()}
-	// The last link may lead to a file that does not exist yet, so filepath.EvalSymlinks cannot do this.
-	// Paths are not cleaned, because ".." after a link is not the folder before it.
-	for range maxLinks {
-		dir, base := filepath.Split(t.path)
+	for _, link := range pull.Links(name) {
+		dir, base := filepath.Split(link)
 		if fd, err := strconv.ParseUint(base, 10, 31); err == nil && listsDescriptors(dir) {
 			return target{path: name, fd: int(fd), stream: true}, nil
 		}
-		next, err := os.Readlink(t.path)
-		if err != nil {
-			break // it is no link
-		}
-		if t.path = next; !filepath.IsAbs(next) {
-			t.path = dir + next
-		}
 	}
-	if t.stream {
-		t.path = name
-	}
-	return t, nil
+	return target{path: name, fd: noFD, stream: err == nil && !info.Mode().IsRegular()}, nil
 }
 
 // listsDescriptors reports whether a folder is /dev/fd, by any name.

@@ -16,12 +16,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
-// Changes come from comparing the base with the finished part file. They are in place, and the state says so,
-// before the copy is put in place. So they are not lost with a base that the copy replaces.
+// Changes come from comparing the base with the finished part file. One plan puts them in place, and then the copy.
+// So they are not lost with a base that the copy replaces, and once they can be seen, that copy is sure to follow.
 
 // ChangesFile is where a pull also writes the changes from its base to its copy, as an export of changes would have them.
 type ChangesFile struct {
-	Path      string // not a symbolic link
+	Path      string
 	Format    base.Format
 	Container Container
 }
@@ -34,7 +34,7 @@ type Changed struct {
 	Checksum string `json:"checksum"`
 }
 
-// writtenChanges is the state's record of changes that are in place.
+// writtenChanges is the state's record of changes that are whole, and may be in place.
 type writtenChanges struct {
 	Changed
 	Base    string      `json:"base"`
@@ -53,6 +53,18 @@ func (j Job) checkBase() error {
 		return fmt.Errorf("the earlier copy %s is not a regular file", j.Base)
 	}
 	return err
+}
+
+// checkChangesReplaceable refuses, before anything is fetched, changes that could not be put in place. The last run's own may be there already.
+func (r *run) checkChangesReplaceable(ctx context.Context) error {
+	if r.Changes == nil {
+		return nil
+	}
+	r.state, _ = loadState(r.paths.state) // resume reports what is wrong with it
+	if spent, err := r.hasSpentBase(ctx); err != nil || spent && r.state.serves(r.Request, r.Container) {
+		return err
+	}
+	return r.changes.checkReplaceable(ctx, true)
 }
 
 // owesChanges reports whether the run has yet to put its changes in place.
@@ -79,14 +91,11 @@ func (r *run) keepChanges(ctx context.Context) (Result, error) {
 	if delivered, err := r.delivered(ctx); err != nil {
 		return Result{}, err
 	} else if !delivered {
-		info, err := os.Stat(r.paths.part)
-		if err != nil {
-			return Result{}, unusable(r.paths.part + " is not as the last run left it")
-		}
-		if whole, err := r.state.Finished.matches(ctx, r.paths.part); !whole {
+		file := finished{Content: *r.state.Finished}
+		if whole, err := file.isAt(ctx, r.paths.part); !whole {
 			return Result{}, cmp.Or[error](err, unusable(r.paths.part+" is not as the last run left it"))
 		}
-		if err := r.publish(ctx, finished{path: r.paths.part, info: info, content: *r.state.Finished}); err != nil {
+		if err := r.publishFiles(ctx, stagedFile{r, file, nil}); err != nil {
 			return Result{}, err
 		}
 	}
@@ -101,56 +110,44 @@ func SameFile(a, b string) bool {
 	return os.SameFile(x, y)
 }
 
-// fetchWithChanges is [run.fetch], and also puts in place any changes that the job asks for.
-func (r *run) fetchWithChanges(ctx context.Context) (finished, error) {
-	if _, _, err := tablesOf(*r.state.Export); err != nil && r.Changes != nil {
-		return finished{}, err // before the download, which would be in vain
+// checkComparable refuses an export of which the job's changes cannot be told.
+func (r *run) checkComparable(ctx context.Context) error {
+	if r.Changes == nil {
+		return nil
 	}
-	file, err := r.fetch(ctx)
-	if err != nil {
-		return file, err
+	if _, _, err := tablesOf(*r.state.Export); err != nil {
+		return err
 	}
-	return file, r.writeChanges(ctx)
+	return checkSameKey(ctx, r.Base, r.state.Export.Schema.PrimaryKey)
 }
 
-// writeChanges puts in place the changes that lead to the finished part file, if the run owes them.
-func (r *run) writeChanges(ctx context.Context) error {
-	if owes, err := r.owesChanges(ctx); err != nil || !owes {
-		return err
-	}
+// stageChanges writes the changes that lead to the finished part file to a part file of their own, and has the state describe them.
+func (r *run) stageChanges(ctx context.Context) (stagedFile, error) {
 	defer r.attend(ctx, r.state.Export.ID, nil)()
-	out, err := Job{Container: r.Changes.Container}.newRun(r.Changes.Path)
-	if err != nil {
-		return err
-	}
-	defer out.claim.release()
-	text := &changesText{format: r.Changes.Format, export: *r.state.Export}
+	out, text := r.changes, &changesText{format: r.Changes.Format, export: *r.state.Export}
 	file, err := out.storeChanges(ctx, text, func() error { return text.compare(ctx, r.Base, r.paths.part) })
-	if err = cmp.Or(err, r.claim.check()); err == nil {
-		err = out.publish(ctx, file)
-	}
-	if out.claim.check() == nil {
-		err = errors.Join(err, removeIfThere(out.paths.part))
-	}
 	if err != nil {
-		return fmt.Errorf("writing the changes to %s: %w", r.Changes.Path, cmp.Or(context.Cause(ctx), err))
+		if out.claim.check() == nil {
+			err = errors.Join(err, removeIfThere(out.paths.part))
+		}
+		return stagedFile{}, fmt.Errorf("writing the changes to %s: %w", r.Changes.Path, cmp.Or(context.Cause(ctx), err))
 	}
-	r.state.Changes = &writtenChanges{Changed{r.Changes.Path, text.export.Rows, text.export.Bytes, text.export.Checksum}, r.Base, file.content}
-	return r.save()
+	r.state.Changes = &writtenChanges{Changed{r.Changes.Path, text.export.Rows, text.export.Bytes, text.export.Checksum}, r.Base, file.Content}
+	record := &changesRecord{Content: file.Content, BaseGone: text.export.Rows > 0 && SameFile(r.Base, r.paths.target)}
+	return stagedFile{out, file, record}, r.save()
 }
 
 // storeChanges fills the part file with the text that compare makes. A container must first know how long that is, so it then goes by way of a scratch file.
 func (r *run) storeChanges(ctx context.Context, text *changesText, compare func() error) (f finished, err error) {
-	f.path = r.paths.part
-	if err := removeIfThere(f.path); err != nil {
+	if err := removeIfThere(r.paths.part); err != nil {
 		return f, err
 	}
-	part, err := r.open(f.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	part, err := r.open(r.paths.part, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return f, err
 	}
 	defer func() { err = errors.Join(err, part.Close()) }()
-	if text.w = io.MultiWriter(part, &f.content); r.Container == Plain {
+	if text.w = io.MultiWriter(part, &f.Content); r.Container == Plain {
 		err = compare()
 	} else {
 		err = r.packChanges(ctx, text, compare)
@@ -228,7 +225,7 @@ func (t *changesText) compare(ctx context.Context, earlier, later string) error 
 	was, now := readCopy(ctx, earlier), readCopy(ctx, later)
 	defer was.Close()
 	defer now.Close()
-	err = eachChange(table, format, copyText{earlier, was}, copyText{later, now}, func(change schema.Row) error {
+	err = eachChange(table, changes, format, copyText{earlier, was}, copyText{later, now}, func(change schema.Row) error {
 		if chunk, t.export.Rows = changes.AppendLine(chunk, t.format, change), t.export.Rows+1; len(chunk) < copyBufferBytes {
 			return nil
 		}

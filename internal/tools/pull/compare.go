@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -20,28 +21,40 @@ type copyText struct {
 	io.Reader
 }
 
+// startAfresh is the way out when no changes can lead from the earlier copy to the later.
+const startAfresh = "no changes can lead from that copy to this one, so pull without --changes, and load the whole copy"
+
 // eachChange yields, in key order, the rows of [schema.Table.Changes] that turn one copy of a table into another. Each is valid only during the call.
-// The earlier copy decides the result, so it must be whole rows of the table in key order. It may be empty.
-func eachChange(table *schema.Table, format base.Format, earlier, later copyText, yield func(schema.Row) error) error {
-	was, now := newCursor(table, format, earlier), newCursor(table, format, later)
+//
+// The earlier copy may be empty, or have had other columns or types. So values are compared as they are written, and never converted, and a column
+// that a copy lacks counts as null. But its keys must be written and ordered as the table's now are, or no change could name its rows.
+func eachChange(table, changes *schema.Table, format base.Format, earlier, later copyText, yield func(schema.Row) error) error {
+	was, now := newCursor(table, changes, format, earlier), newCursor(table, changes, format, later)
+	now.trusted = true
 	var change schema.Row
 	for was.err == nil && now.err == nil && (was.line != nil || now.line != nil) {
-		if bytes.Equal(was.line, now.line) {
+		if !was.otherHeader && bytes.Equal(was.line, now.line) {
 			was.advance()
 			now.advance()
 			continue
 		}
-		var from, to schema.Row
-		switch order := was.compare(now); {
+		change = change[:0]
+		order := was.compare(now)
+		switch {
+		case was.err != nil || now.err != nil:
 		case order < 0:
 			was.checkOrder() // any other row has its place from the later copy
-			from = was.advance()
-		case order > 0:
-			to = now.advance()
-		default:
-			from, to = was.advance(), now.advance()
+			change = was.appendDeletion(change)
+		case order > 0 || !was.hasValuesOf(now):
+			change = table.AppendChange(change, nil, now.row)
 		}
-		if change = table.AppendChange(change[:0], from, to); len(change) > 0 && was.err == nil && now.err == nil {
+		if order <= 0 {
+			was.advance()
+		}
+		if order >= 0 {
+			now.advance()
+		}
+		if len(change) > 0 && was.err == nil && now.err == nil {
 			if err := yield(change); err != nil {
 				return err
 			}
@@ -52,22 +65,20 @@ func eachChange(table *schema.Table, format base.Format, earlier, later copyText
 
 // cursor steps through a copy's rows, and parses only those that are compared.
 type cursor struct {
-	table  *schema.Table
-	format base.Format
-	name   string
-	lines  *bufio.Scanner
-	err    error // the first
+	lineParser
+	name  string
+	lines *bufio.Scanner
+	err   error // the first
 
 	number         int    // of the present row, from 1
 	line, previous []byte // line is nil at the end
-	row            schema.Row
-	key            []byte
+	parsedLine
 }
 
 var errCutShort = errors.New("it is cut short")
 
-func newCursor(table *schema.Table, format base.Format, of copyText) *cursor {
-	c := &cursor{table: table, format: format, name: of.name, lines: bufio.NewScanner(of)}
+func newCursor(table, changes *schema.Table, format base.Format, of copyText) *cursor {
+	c := &cursor{lineParser: lineParser{table: table, changes: changes, format: format}, name: of.name, lines: bufio.NewScanner(of)}
 	c.lines.Buffer(make([]byte, longestLine), longestLine)
 	c.lines.Split(func(text []byte, atEnd bool) (int, []byte, error) {
 		if n := schema.RowLen(format, text); n > 0 {
@@ -77,8 +88,8 @@ func newCursor(table *schema.Table, format base.Format, of copyText) *cursor {
 		}
 		return 0, nil, nil
 	})
-	if header := table.Header(format); len(header) > 0 && c.lines.Scan() && !bytes.Equal(c.lines.Bytes(), header) {
-		c.err = fmt.Errorf("%s begins with %.200q, and not with the table's header, %.200q", c.name, c.lines.Bytes(), header)
+	if format == base.CSV && c.lines.Scan() && !c.readHeader(c.lines.Bytes()) {
+		c.err = fmt.Errorf("%s begins with %.200q, and not with the table's header, %.200q: %s", c.name, c.lines.Bytes(), table.Header(format), startAfresh)
 	}
 	c.advance()
 	return c
@@ -90,26 +101,43 @@ func (c *cursor) fail(err error) {
 	}
 }
 
-// advance goes on to the next row. It returns the one that it leaves, if that was parsed.
-func (c *cursor) advance() (left schema.Row) {
-	left, c.previous = c.row, append(c.previous[:0], c.line...)
-	if c.line, c.row, c.number = nil, nil, c.number+1; c.lines.Scan() {
+func (c *cursor) advance() {
+	c.previous = append(c.previous[:0], c.line...)
+	c.line, c.parsedLine, c.number = nil, parsedLine{}, c.number+1
+	if c.lines.Scan() {
 		c.line = c.lines.Bytes()
 	} else {
 		c.fail(c.lines.Err())
 	}
-	return left
 }
 
 // parse reports whether there is a row, which then has its key.
 func (c *cursor) parse() bool {
-	if c.row == nil && c.line != nil {
-		row, err := c.table.ParseLine(c.format, c.line)
-		if c.fail(err); err == nil {
-			c.row, c.key = row, c.table.AppendKey(c.key[:0], row)
+	if c.key == nil && c.line != nil {
+		var err error
+		if c.parsedLine, err = c.parseLine(c.line); err != nil {
+			c.fail(fmt.Errorf("%w: %s", err, startAfresh))
 		}
 	}
-	return c.row != nil
+	return c.key != nil
+}
+
+// appendDeletion appends the change that deletes the present row.
+func (c *cursor) appendDeletion(dst schema.Row) schema.Row {
+	if c.row == nil {
+		return append(dst, c.deletion...)
+	}
+	return c.table.AppendChange(dst, c.row, nil)
+}
+
+// hasValuesOf reports whether the present row is the same as that of the later copy.
+func (c *cursor) hasValuesOf(later *cursor) bool {
+	if c.row != nil {
+		return bytes.Equal(c.row, later.row)
+	}
+	values, err := later.valuesOf(later.line, later.columns)
+	later.fail(err)
+	return maps.Equal(c.values, values)
 }
 
 // compare orders two cursors by their keys. The end comes after all keys.
@@ -124,7 +152,7 @@ func (c *cursor) compare(other *cursor) int {
 }
 
 func (c *cursor) checkOrder() {
-	if before, err := c.table.ParseLine(c.format, c.previous); err == nil && bytes.Compare(c.table.AppendKey(nil, before), c.key) >= 0 {
-		c.fail(errors.New("its key does not come after that of the row before"))
+	if before, err := c.parseLine(c.previous); c.number > 1 && err == nil && bytes.Compare(before.key, c.key) >= 0 {
+		c.fail(errors.New("its key does not come after that of the row before: " + startAfresh))
 	}
 }

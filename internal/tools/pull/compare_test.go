@@ -25,17 +25,17 @@ func TestChangesBetweenCopies(t *testing.T) {
 		head + "a,9\n\"\",10\n\"b\n": "row 3 of old: it is cut short",
 		head + "a,9\na,9\n":          "row 2 of old: its key does not come after that of the row before",
 		head + "\"\",10\na,9\n":      "row 2 of old: its key does not come after that of the row before",
-		head + "a,9,1\n":             "row 1 of old: the row has 3 fields, and the table has 2 columns",
+		head + "a,9,1\n":             "row 1 of old: the row has 3 fields, and the header has 2",
 		`{"memo":"a","id":9}` + "\n": `old begins with "{\"memo\":\"a\",\"id\":9}\n", and not with the table's header, "memo,id\n"`,
 	} {
 		var got []byte
 		old := copyText{"old", iotest.OneByteReader(strings.NewReader(earlier))}
-		err := eachChange(table, base.CSV, old, copyText{"new", strings.NewReader(later)}, func(change schema.Row) error {
+		err := eachChange(table, must.Get(table.Changes()), base.CSV, old, copyText{"new", strings.NewReader(later)}, func(change schema.Row) error {
 			got = must.Get(table.Changes()).AppendLine(got, base.CSV, change)
 			return nil
 		})
 		if err != nil {
-			got = []byte(err.Error())
+			got = []byte(strings.TrimSuffix(err.Error(), ": "+startAfresh))
 		}
 		must.Equal(t, fmt.Sprintf("from %q", earlier), string(got), want)
 	}

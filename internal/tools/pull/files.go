@@ -71,5 +71,5 @@ func (d *fingerprint) matches(ctx context.Context, path string) (bool, error) {
 		return false, nil
 	}
 	got, err := fingerprintOf(ctx, path, d.Size)
-	return got == *d, err
+	return err == nil && got == *d, err
 }

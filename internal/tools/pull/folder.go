@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,12 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // A pull into a folder is a run for each table's file, and one for the manifest, whose state holds the request for all the exports.
 //
 //  1. Every table is downloaded before any file is replaced, so a failure leaves the earlier copy whole.
-//  2. The old manifest goes before the first file is replaced, and the new one comes after the last.
+//  2. One plan replaces the files and the manifest: see publish.go.
 //  3. The exports end only after that. A later run goes on only if all of them are still active.
 
 // A small export takes several round trips and little else, so up to tablesAtOnce are fetched together.
@@ -39,9 +39,11 @@ type folderRun struct {
 
 // ready is a table that has been fetched, and has yet to be put in place.
 type ready struct {
-	copy    TableCopy
-	entry   any // in the manifest's file
-	publish func(context.Context) error
+	copy  TableCopy
+	entry any // in the manifest's file
+	// It has either a file or parts.
+	file  finished
+	parts *client.Manifest
 }
 
 // ToFolder pulls the tables of some jobs, at one instant, into a folder that it creates if need be, and whose name ends with a slash.
@@ -49,26 +51,28 @@ type ready struct {
 // and those of different jobs may be called at the same time.
 func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err error) {
 	f := &folderRun{dir: dir}
-	if f.manifest, err = f.claim(jobs[0], client.ManifestName); err != nil {
+	if err := f.makeFolders(jobs); err != nil {
+		return Manifest{}, err
+	}
+	if f.manifest, err = jobs[0].newRun(f.path(client.ManifestName)); err != nil {
 		return Manifest{}, err
 	}
 	defer f.manifest.claim.release()
-	if err := f.checkReplaced(jobs); err != nil {
+	if err := cmp.Or(f.manifest.finishPublishing(ctx, dir), f.checkManifestReplaceable()); err != nil {
 		return Manifest{}, err
 	}
 	for _, j := range jobs {
 		if j.Request, err = j.request(ctx); err != nil {
 			return Manifest{}, err
 		}
-		r, err := f.claim(j, j.FileName())
+		r, err := j.newFileRun(ctx, f.path(j.FileName()))
 		if err != nil {
 			return Manifest{}, err
 		}
 		defer r.claim.release()
-		if f.tables = append(f.tables, r); j.Container == Parts {
-			if err := f.partsOf(j.Request).stranger(isPartName); err != nil {
-				return Manifest{}, fmt.Errorf("%w: move it away, or choose another folder", err)
-			}
+		f.tables = append(f.tables, r)
+		if err := f.checkTarget(ctx, r); err != nil {
+			return Manifest{}, err
 		}
 	}
 
@@ -103,21 +107,39 @@ func (j Job) FileName() string {
 func (f *folderRun) path(name string) string { return f.dir + name }
 
 func (f *folderRun) partsOf(req client.ExportRequest) partsFolder {
-	return partsFolder(f.path(req.Table + "/"))
+	return partsIn(f.dir, req.Table)
 }
 
-func (f *folderRun) claim(j Job, name string) (*run, error) {
-	if table := j.Request.Table; !filepath.IsLocal(table) || filepath.Base(table) != table {
-		return nil, fmt.Errorf("%.100q cannot be the name of a table", table)
+func (f *folderRun) makeFolders(jobs []Job) error {
+	for _, j := range jobs {
+		if !isFileName(j.Request.Table) {
+			return fmt.Errorf("%.100q cannot be the name of a table", j.Request.Table)
+		}
+		if j.Container == Parts && strings.EqualFold(j.Request.Table, client.ManifestName) {
+			return fmt.Errorf("the folder for table %q would have the manifest's name: pull it with -o FILE.parquet", j.Request.Table)
+		}
+		folder, _ := filepath.Split(f.path(j.FileName()))
+		if err := os.MkdirAll(folder, 0o777); err != nil {
+			return err
+		}
 	}
-	if j.Container == Parts && strings.EqualFold(j.Request.Table, client.ManifestName) {
-		return nil, fmt.Errorf("the folder for table %q would have the manifest's name: pull it with -o FILE.parquet", j.Request.Table)
+	return nil
+}
+
+// checkTarget refuses, before anything is fetched, a table that could not be put in place.
+func (f *folderRun) checkTarget(ctx context.Context, r *run) error {
+	if r.Container != Parts {
+		return r.checkReplaceable(ctx, r.Request.Since != "")
 	}
-	folder, _ := filepath.Split(f.path(name))
-	if err := os.MkdirAll(folder, 0o777); err != nil {
-		return nil, err
+	folder := f.partsOf(r.Request)
+	if err := folder.stranger(isPartName); err != nil {
+		return fmt.Errorf("%w: move it away, or choose another folder", err)
 	}
-	return j.newRun(f.path(name))
+	shown, err := folder.shown()
+	if err != nil || r.Shard.N > 1 { // another shard may be showing parts that the manifest has yet to list
+		return err
+	}
+	return f.checkPartsReplaceable(r.Request.Table, shown)
 }
 
 func (f *folderRun) requests() (all []client.ExportRequest) {
@@ -179,9 +201,9 @@ func (f *folderRun) discard(ctx context.Context) error {
 				return err
 			}
 		}
-		// Another export of the same snapshot will have the same parts.
-		if m.state.Container == Parts && (req.Snapshot == "" || !slices.ContainsFunc(f.tables, func(r *run) bool { return r.Request.Table == req.Table && r.Container == Parts })) {
-			_ = f.partsOf(req).sweep(func(_ string, staged bool) bool { return staged }) // a leftover costs only space
+		// Another export of the same snapshot will have the same parts, and other shards may have staged theirs.
+		if m.state.Container == Parts && m.Shard.N <= 1 && (req.Snapshot == "" || !slices.ContainsFunc(f.tables, func(r *run) bool { return r.Request.Table == req.Table && r.Container == Parts })) {
+			_ = f.partsOf(req).sweep(func(string) bool { return true }) // a leftover costs only space
 		}
 	}
 	for _, r := range f.tables {
@@ -275,18 +297,19 @@ func (f *folderRun) fetchFile(ctx context.Context, r *run, export client.Export)
 		f.turn.Lock()
 		defer f.turn.Unlock()
 	}
-	publish := func(context.Context) error { return nil }
+	var file finished
 	delivered, err := r.delivered(ctx)
-	if err == nil && !delivered {
-		var file finished
+	if delivered {
+		file.Content = *r.state.Finished
+	} else if err == nil {
 		file, err = r.fetch(ctx)
-		publish = func(ctx context.Context) error { return r.publish(ctx, file) }
 	}
 	if err != nil {
 		return ready{}, err
 	}
+	r.label(file)
 	copied := r.describe(resumedFrom)
-	return ready{copied, copied, publish}, nil
+	return ready{copy: copied, entry: copied, file: file}, nil
 }
 
 // attend keeps an export from going idle while others are downloaded, and lets the cluster free its history once it is stored.
@@ -303,24 +326,53 @@ func (r *run) attend(ctx context.Context, id string, stored *atomic.Bool) (stop 
 	})
 }
 
+// publish puts the tables in place, unless they are a shard's that must wait for the others'.
 func (f *folderRun) publish(ctx context.Context, tables []ready) error {
 	m := f.manifest
-	last, err := m.writeManifest(manifestOf(tables, m.Shard, func(t ready) any { return t.entry }))
+	p, err := f.plan(ctx, tables)
+	if err != nil && m.Shard.N > 1 && m.finishPublishing(ctx, f.dir) == nil { // another shard may have been halfway
+		p, err = f.plan(ctx, tables)
+	}
 	if err != nil {
 		return err
 	}
-	// A rename removes it durably. The claim's release clears away what is left.
-	if err := durable.Rename(m.paths.target, m.paths.newState(m.claim.token)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	manifest := manifestOf(tables, m.Shard, func(t ready) any { return t.entry })
+	old, _ := readManifest(m.paths.target) // without one, the parts' names decide
+	whole, displaces := true, false
+	shared := old.SnapshotTS == manifest.SnapshotTS && old.Shard != m.Shard
+	for _, s := range p.Parts {
+		whole, shared = whole && s.missing == 0, shared || s.ofOthers > 0
+		displaces = displaces || s.displacesOthers(old, m.Shard, manifest.SnapshotTS)
+	}
+	if !whole && displaces {
+		m.Notify(fmt.Sprintf("shard %s has come, and stays hidden: %s keeps the copy that it has until the other shards have been pulled into it", m.Shard, f.dir))
+		return nil
+	}
+	if whole && shared {
+		manifest.Shard = noShard
+	}
+	if p.Manifest, err = encodeManifest(manifest); err != nil {
 		return err
 	}
-	ctx = context.WithoutCancel(ctx) // the folder is of no use until the manifest is back
-	for _, table := range tables {
-		if err := table.publish(ctx); err != nil {
-			return err
+	return m.publish(ctx, f.dir, p)
+}
+
+// plan lacks only the manifest. It checks again what would be replaced, since a download can take hours.
+func (f *folderRun) plan(ctx context.Context, tables []ready) (p plan, _ error) {
+	for i, t := range tables {
+		r := f.tables[i]
+		if t.parts == nil {
+			if err := f.checkTarget(ctx, r); err != nil {
+				return p, err
+			}
+			p.Files = append(p.Files, placement{t.file, r.FileName(), r.recordFor(t.file)})
+			continue
 		}
+		swap, err := swapTo(f.dir, r.Request.Table, t.parts.Parts, r.Shard)
+		if err = cmp.Or(err, f.checkPartsReplaceable(swap.Table, swap.Stale)); err != nil {
+			return p, err
+		}
+		p.Parts = append(p.Parts, swap)
 	}
-	if err := m.claim.check(); err != nil {
-		return err
-	}
-	return durable.Rename(last, m.paths.target)
+	return p, f.checkManifestReplaceable()
 }

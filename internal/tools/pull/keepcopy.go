@@ -1,99 +1,123 @@
 package pull
 
 import (
-	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
-	"regexp"
 	"slices"
-
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/format/parquetfile"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // Changes replace only earlier changes. They are of no use without the copy that they apply to, and its instant may be gone from the cluster.
+// No bytes can tell the two apart, so a file counts as changes only if a record beside it, or its folder's manifest, says so of just those bytes.
 
-// startOfChanges matches the first bytes of changes as NDJSON, which may have no rows, or as CSV.
-var startOfChanges = regexp.MustCompile(`^(\{"` + schema.OpColumn + `":"(upsert|delete)"|$|` + schema.OpColumn + `,)`)
+// changesRecord says that a file holds changes.
+type changesRecord struct {
+	Content fingerprint `json:"content"`
+	// BaseGone says that they have rows, and that their own run replaced the copy to which they apply. Nothing can then tell them again.
+	BaseGone bool `json:"base_gone,omitempty"`
+}
+
+// recordFor returns the record of a job's own file, which is nil for a copy.
+func (j Job) recordFor(file finished) *changesRecord {
+	if j.Request.Since == "" {
+		return nil
+	}
+	return &changesRecord{Content: file.Content}
+}
+
+// store writes a target's record, or removes it if c is nil. It is a step of a plan, so one that is cut short is written again.
+func (c *changesRecord) store(at paths) error {
+	if err := removeIfThere(at.record); err != nil || c == nil {
+		return err
+	}
+	text, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return writeSynced(at.record, text, 0o666)
+}
+
+func (c *changesRecord) isStored(at paths) bool {
+	stored, _ := loadRecord(at) // one that cannot be read proves nothing
+	return c != nil && stored != nil && *stored == *c
+}
+
+// loadRecord returns nil if there is no whole record.
+func loadRecord(at paths) (record *changesRecord, _ error) {
+	text, err := os.ReadFile(at.record)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if json.Unmarshal(text, &record) != nil {
+		record = nil
+	}
+	return record, nil
+}
+
+// recordOf returns the record of the bytes that a target has now, or nil.
+func recordOf(ctx context.Context, at paths) (*changesRecord, error) {
+	record, err := loadRecord(at)
+	if record == nil {
+		return nil, err
+	}
+	if current, err := record.Content.matches(ctx, at.target); !current {
+		return nil, err
+	}
+	return record, nil
+}
 
 func errNotChanges(path string) error {
-	return fmt.Errorf("changes must not replace %s, which is not from a pull of changes: choose another place for them, or remove it", path)
+	return fmt.Errorf("changes must not replace %s, since nothing records that a pull wrote it as changes: choose another place for them, or remove it", path)
 }
 
-// checkReplaced refuses a job whose changes would replace something else. target is the path of its own file.
-func (j Job) checkReplaced(target string) error {
+// checkReplaceable returns an error if the run's target must not be replaced by changes, or else by a copy.
+func (r *run) checkReplaceable(ctx context.Context, byChanges bool) error {
+	record, err := recordOf(ctx, r.paths)
 	switch {
-	case j.Changes != nil:
-		return checkIsChanges(j.Changes.Path)
-	case j.Request.Since != "":
-		return checkIsChanges(target)
-	}
-	return nil
-}
-
-// checkReplaced is [Job.checkReplaced] for a folder. A copy's manifest is part of it.
-func (f *folderRun) checkReplaced(jobs []Job) error {
-	if jobs[0].Request.Since == "" {
-		return nil
-	}
-	var old client.FolderManifest[struct{ Since string }]
-	switch text, err := os.ReadFile(f.manifest.paths.target); {
-	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
-	case json.Unmarshal(text, &old) != nil || slices.Contains(old.Tables, struct{ Since string }{}):
-		return errNotChanges(f.manifest.paths.target)
+	case record != nil && record.BaseGone:
+		return fmt.Errorf("%s has changes from a copy that has since been replaced, so they cannot be told again: apply them, and then remove that file", r.named)
+	case record != nil || !byChanges || isAbsent(r.paths.target):
+		return nil
 	}
-	for _, j := range jobs {
-		path := f.path(j.FileName())
-		if j.Container == Parts {
-			entries, _ := os.ReadDir(string(f.partsOf(j.Request))) // a folder that cannot be listed loses no part
-			i := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return isPartName(e.Name()) })
-			if i < 0 {
-				continue
-			}
-			path = f.partsOf(j.Request).placed(entries[i].Name())
-		}
-		if err := checkIsChanges(path); err != nil {
-			return err
+	for _, listed := range listingsOf(r.named) {
+		if listed.Since != "" && checkSHA256(ctx, r.paths.target, listed.SHA256) == nil {
+			return nil
 		}
 	}
-	return nil
+	return errNotChanges(r.named)
 }
 
-// checkIsChanges returns an error if there is a file at path that does not hold changes.
-func checkIsChanges(path string) error {
-	f, err := os.Open(path)
+// checkManifestReplaceable refuses changes for a folder whose manifest is not one of changes. A copy's manifest is part of it.
+func (f *folderRun) checkManifestReplaceable() error {
+	if f.manifest.Request.Since == "" {
+		return nil
+	}
+	old, err := readManifest(f.manifest.paths.target)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
-	}
-	defer f.Close()
-	if !holdsChanges(f) {
-		return errNotChanges(path)
+	} else if err != nil || slices.ContainsFunc(old.Tables, func(t listing) bool { return t.Since == "" }) {
+		return errNotChanges(f.manifest.named)
 	}
 	return nil
 }
 
-func holdsChanges(f *os.File) bool {
-	if file, size := asParquet(f); file != nil {
-		name, err := parquetfile.FirstColumn(file, size)
-		return err == nil && name == schema.OpColumn
+// checkPartsReplaceable refuses changes that would take the place of parts which the manifest does not list as changes.
+func (f *folderRun) checkPartsReplaceable(table string, parts []string) error {
+	if f.manifest.Request.Since == "" {
+		return nil
 	}
-	const enough = 64
-	start, err := bufio.NewReader(io.NewSectionReader(f, 0, enough)).Peek(enough)
-	if new(zstd.Header).Decode(start) == nil {
-		text, _ := zstd.NewReader(f, zstd.WithDecoderConcurrency(1)) // only a bad option makes it fail
-		defer text.Close()
-		start, err = bufio.NewReader(text).Peek(enough)
+	old, _ := readManifest(f.manifest.paths.target) // without one, nothing is listed
+	listed := listingOf(old, table)
+	isListed := namedIn(listed.Parts)
+	for _, name := range parts {
+		if listed.Since == "" || !isListed(name) {
+			return errNotChanges(partsIn(f.dir, table).placed(name))
+		}
 	}
-	return (err == nil || errors.Is(err, io.EOF)) && startOfChanges.Match(start)
+	return nil
 }

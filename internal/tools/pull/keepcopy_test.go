@@ -1,29 +1,54 @@
 package pull
 
 import (
+	"fmt"
 	"os"
-	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func TestChangesDoNotReplaceACopyThatBeginsWithItsOwnOpColumn(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "copy.csv")
-	must.Do(os.WriteFile(path, []byte("_op,id,amount\nrefund,1,5\n"), 0o600))
-	for flag, job := range map[string]Job{
-		"--since":   {Request: client.ExportRequest{Since: "monday"}},
-		"--changes": {Changes: &ChangesFile{Path: path}},
-	} {
-		known.Bug(t, "copy-taken-for-changes", func() error {
-			err := job.checkReplaced(path)
-			if err == nil {
-				return known.Broken("pull %s may write over the copy", flag)
+func (p *pullTest) refuses(words string) {
+	p.Helper()
+	if _, err := p.job.ToFile(p.Context(), p.paths.target); !strings.Contains(fmt.Sprint(err), words) {
+		p.Fatalf("got %v, want %q", err, words)
+	}
+}
+
+func TestChangesDoNotReplaceACopyThatLooksLikeChanges(t *testing.T) {
+	for name, copied := range map[string]string{"its own _op": "_op,id,amount\nrefund,1,5\n", "no rows": "", "an upsert": threeChanges} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullTest(t)
+			p.nextNight(false)
+			p.finish(2, "") // which leaves the record of other bytes
+			copied = strings.ReplaceAll(copied, "new", "own")
+			for _, path := range []string{p.job.Changes.Path, p.paths.target} {
+				p.must(os.WriteFile(path, []byte(copied), 0o600))
+				p.refuses(errNotChanges(path).Error())
+				must.Equal(t, "the copy", string(p.read(path)), copied)
+				p.job.Changes, p.job.Request.Since = nil, "monday"
 			}
-			must.Equal(t, "the refusal of "+flag, err.Error(), errNotChanges(path).Error())
-			return nil
 		})
 	}
+}
+
+func TestChangesDoNotReplaceACopyThatCameDuringTheDownload(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(false)
+	p.atHalf(func() { p.must(os.WriteFile(p.job.Changes.Path, []byte("a copy\n"), 0o600)) })
+	p.refuses("changes must not replace")
+	must.Equal(t, "the copy", string(p.read(p.job.Changes.Path)), "a copy\n")
+}
+
+func TestChangesWhoseBaseIsGoneStayUntilTheyAreRemoved(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(true)
+	first := p.finish(2, "")
+	p.refuses("apply them, and then remove that file")
+	p.wantChanges(first, threeChanges)
+
+	p.must(os.Remove(p.job.Changes.Path))
+	p.wantChanges(p.finish(3, ""), "")
+	p.wantChanges(p.finish(4, ""), "") // nothing is lost with changes that have no rows
 }

@@ -3,10 +3,13 @@ package pull
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // Manifest describes the tables in a folder. While its file exists, the files that it names are those of its instant.
@@ -36,17 +39,75 @@ func (r *run) describe(resumedFrom int64) TableCopy {
 	return TableCopy{r.resultOf(e, resumedFrom, *r.state.SHA256), r.FileName(), e.Schema, e.Where}
 }
 
-// writeManifest writes a manifest to the run's part file, with the permissions of the one that it will replace, and returns that file's path.
-func (r *run) writeManifest(m client.FolderManifest[any]) (string, error) {
-	f, err := os.Create(r.paths.part)
-	if err != nil {
-		return "", err
-	}
-	if old, err := os.Stat(r.paths.target); err == nil {
-		_ = f.Chmod(old.Mode().Perm()) // some file systems refuse all such calls
-	}
-	encoder := json.NewEncoder(f)
+func encodeManifest(m client.FolderManifest[any]) (string, error) {
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
-	return r.paths.part, errors.Join(encoder.Encode(m), durable.Sync(f), f.Close(), r.claim.check())
+	err := encoder.Encode(m)
+	return text.String(), err
+}
+
+// stageManifest writes a manifest to the run's part file, with the permissions of the one that it will replace.
+// If an earlier run has removed that one, the part file has them from that run.
+func (r *run) stageManifest(text string) error {
+	err := writeSynced(r.paths.part, []byte(text), 0o666)
+	if err == nil && !isAbsent(r.paths.target) {
+		r.inheritAccess(r.paths)
+	}
+	return errors.Join(err, r.claim.check())
+}
+
+// folderListing is what a manifest of either kind says of the files in its folder.
+type folderListing = client.FolderManifest[listing]
+
+type listing struct {
+	Table, Since string
+	File, SHA256 string
+	Parts        []client.ManifestPart
+}
+
+func readManifest(path string) (m folderListing, _ error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // opening a pipe could wait for ever
+		return m, fmt.Errorf("%s is not a regular file", path)
+	}
+	text, err := os.ReadFile(path)
+	if err == nil && (json.Unmarshal(text, &m) != nil || m.SnapshotTS == 0) {
+		return folderListing{}, fmt.Errorf("%s is not the manifest of a pull", path)
+	}
+	return m, err
+}
+
+// listingOf returns the zero value for a table that a manifest lacks.
+func listingOf(m folderListing, table string) listing {
+	if i := slices.IndexFunc(m.Tables, func(t listing) bool { return t.Table == table }); i >= 0 {
+		return m.Tables[i]
+	}
+	return listing{}
+}
+
+// listingsOf returns what the manifests beside a file, and beside the links on the way to it, say of it, by the manifests' paths.
+func listingsOf(path string) map[string]listing {
+	found := map[string]listing{}
+	for _, link := range Links(path) {
+		dir, name := filepath.Split(link)
+		m, _ := readManifest(dir + client.ManifestName) // another program's file lists nothing
+		for _, t := range m.Tables {
+			if t.File == name || SameFile(dir+t.File, path) && filepath.Base(Followed(dir+t.File)) == filepath.Base(Followed(path)) {
+				found[dir+client.ManifestName] = t
+			}
+		}
+	}
+	return found
+}
+
+// withdrawManifests removes the manifests that would no longer be true once the run's target is replaced by itself.
+func (r *run) withdrawManifests() error {
+	for path := range listingsOf(r.named) {
+		if err := removeDurably(Followed(path)); err != nil {
+			return fmt.Errorf("%s is left as it was, since a manifest describes it: %w", r.named, err)
+		}
+		r.Notify(fmt.Sprintf("removed %s, which described the earlier %s; a pull into the folder writes a new one", path, r.named))
+	}
+	return nil
 }

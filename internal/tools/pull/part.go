@@ -99,7 +99,7 @@ func (p *part) Write(b []byte) (int, error) {
 	if info, err := p.file.Stat(); err != nil {
 		return 0, err
 	} else if info.Size() < p.content.Size { // the write would leave a hole
-		return 0, errChanged(p.run.paths.part)
+		return 0, changedError(p.run.paths.part)
 	}
 	return io.MultiWriter(p.file, &p.content).Write(b)
 }
@@ -217,15 +217,15 @@ func (p *part) checkpoint() error {
 
 // finish cuts off anything that follows the export's last byte.
 func (p *part) finish(ctx context.Context) (f finished, sums Sums, err error) {
-	f = finished{path: p.run.paths.part, content: p.content}
+	f = finished{Content: p.content}
 	if f.info, err = p.file.Stat(); err == nil && f.info.Size() > p.content.Size {
 		err = errors.Join(p.file.Truncate(p.content.Size), durable.Sync(p.file))
 	}
 	if err == nil {
-		err = f.mustBeAt(ctx, f.path)
+		err = f.mustBeAt(ctx, p.run.paths.part)
 	}
 	if sums = p.hashes.sums(); err == nil && !p.hashed {
-		sums, err = sumsOf(ctx, f.path)
+		sums, err = sumsOf(ctx, p.run.paths.part)
 	}
 	return f, sums, err
 }

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/quarrytide/tidemark/client"
@@ -20,13 +22,22 @@ type partsFolder string
 const stagedPrefix, stagedSuffix = ".", ".part"
 
 // partName is narrow, because pull removes the files that it matches.
-var partName = regexp.MustCompile(`^part-\d{7,}-(\d+)-[0-9a-f]{8}\.parquet$`)
+var partName = regexp.MustCompile(`^part-(\d{7,})-(\d+)-[0-9a-f]{8}\.parquet$`)
 
 func isPartName(name string) bool { return partName.MatchString(name) }
 
-func isPartOf(name string, instant client.Timestamp) bool {
-	return partName.ReplaceAllString(name, "$1") == instant.String()
+// numberOfPart counts from 0. Like instantOfPart, it gives the greatest value for a number that is too long.
+func numberOfPart(name string) int {
+	number, _ := strconv.Atoi(partName.ReplaceAllString(name, "$1"))
+	return number
 }
+
+func instantOfPart(name string) client.Timestamp {
+	instant, _ := strconv.ParseUint(partName.ReplaceAllString(name, "$2"), 10, 64)
+	return client.Timestamp(instant)
+}
+
+func partsIn(dir, table string) partsFolder { return partsFolder(dir + table + "/") }
 
 func (f partsFolder) placed(name string) string { return string(f) + name }
 func (f partsFolder) staged(name string) string { return f.placed(stagedPrefix + name + stagedSuffix) }
@@ -43,14 +54,34 @@ func (f partsFolder) stranger(belongs func(name string) bool) error {
 	return err
 }
 
-// sweep removes the parts, staged or in place, that are stale. It leaves all other files.
-func (f partsFolder) sweep(stale func(name string, staged bool) bool) error {
+// shown returns the names of the parts that are in place, in order.
+func (f partsFolder) shown() (names []string, _ error) {
+	entries, err := os.ReadDir(string(f))
+	for _, e := range entries {
+		if isPartName(e.Name()) {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+// has reports whether a part is staged or in place. It does not read the part, which got its name only once it had been checked and synced.
+func (f partsFolder) has(p client.ManifestPart) bool {
+	for _, path := range []string{f.staged(p.Name), f.placed(p.Name)} { // in the order in which another shard may be moving it
+		if info, err := os.Stat(path); err == nil {
+			return info.Size() == p.Bytes
+		}
+	}
+	return false
+}
+
+// sweep removes the staged parts that are stale. It leaves all other files.
+func (f partsFolder) sweep(stale func(name string) bool) error {
 	entries, err := os.ReadDir(string(f))
 	for _, e := range entries {
 		name := strings.TrimSuffix(strings.TrimPrefix(e.Name(), stagedPrefix), stagedSuffix)
-		staged := f.staged(name) == f.placed(e.Name())
-		if (staged || name == e.Name()) && isPartName(name) && stale(name, staged) {
-			err = errors.Join(err, removeIfThere(f.placed(e.Name())))
+		if f.staged(name) == f.placed(e.Name()) && isPartName(name) && stale(name) {
+			err = errors.Join(err, removeIfThere(f.staged(name)))
 		}
 	}
 	return err
@@ -63,18 +94,22 @@ func checkPart(ctx context.Context, path string, p client.ManifestPart) error {
 	} else if info.Size() != p.Bytes {
 		return fmt.Errorf("%s has %d bytes, not %d", path, info.Size(), p.Bytes)
 	}
+	return checkSHA256(ctx, path, p.SHA256)
+}
+
+func checkSHA256(ctx context.Context, path, want string) error {
 	hash := sha256.New()
-	err := readInto(ctx, hash, path, p.Bytes+1)
-	if sum := hexSum(hash); err == nil && sum != p.SHA256 {
-		return fmt.Errorf("the SHA-256 of %s is %s, not %s", path, sum, p.SHA256)
+	err := readInto(ctx, hash, path, math.MaxInt64)
+	if sum := hexSum(hash); err == nil && sum != want {
+		return fmt.Errorf("the SHA-256 of %s is %s, not %s", path, sum, want)
 	}
 	return err
 }
 
-// namedIn returns a function that reports whether a manifest has a part.
-func namedIn(m client.Manifest) func(name string) bool {
-	names := make(map[string]bool, len(m.Parts))
-	for _, p := range m.Parts {
+// namedIn returns a function that reports whether a name is that of one of some parts.
+func namedIn(parts []client.ManifestPart) func(name string) bool {
+	names := make(map[string]bool, len(parts))
+	for _, p := range parts {
 		names[p.Name] = true
 	}
 	return func(name string) bool { return names[name] }

@@ -2,16 +2,13 @@ package pull
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // partsRun gets one table's Parquet parts. The files are their own state: one with the right name and SHA-256 is not fetched again, whichever export it came from.
@@ -21,7 +18,7 @@ type partsRun struct {
 	manifest client.Manifest // these two are set once the export is active
 	signed   client.SignedManifest
 
-	files             sync.Map     // the paths of the checked files, by their [client.ManifestPart]
+	files             sync.Map     // the set of each [client.ManifestPart] that has been checked
 	found, got, total atomic.Int64 // bytes of parts
 	safe              atomic.Int64 // the end of the last part that was stored
 }
@@ -33,7 +30,10 @@ func describePart(p client.Part) client.ManifestPart {
 // fetchParts stages the parts that the folder lacks.
 func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Export) (ready, error) {
 	r := &partsRun{run: table, folder: f.partsOf(table.Request)}
-	if err := r.folder.sweep(func(name string, staged bool) bool { return staged && !isPartOf(name, export.SnapshotTS) }); err != nil {
+	// A shard that is late leaves alone what the others have staged of a later instant.
+	if err := r.folder.sweep(func(name string) bool {
+		return instantOfPart(name) < export.SnapshotTS || instantOfPart(name) > export.SnapshotTS && r.Shard.N <= 1
+	}); err != nil {
 		return ready{}, err
 	}
 	if r.Base != "" {
@@ -65,7 +65,9 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Ex
 		}
 		copied.Rows, copied.Bytes = copied.Rows+p.Rows, copied.Bytes+p.Bytes
 	}
-	return ready{copied, r.signed, r.publishParts}, nil
+	belongs := namedIn(r.manifest.Parts)
+	err := r.folder.sweep(func(name string) bool { return r.Shard.N <= 1 && !belongs(name) })
+	return ready{copy: copied, entry: r.signed, parts: &r.manifest}, err
 }
 
 func (r *partsRun) awaitManifest(ctx context.Context, export client.Export, tables []string) error {
@@ -126,9 +128,12 @@ func (r *partsRun) find(ctx context.Context, p client.ManifestPart) bool {
 	}
 	for _, path := range []string{r.folder.staged(p.Name), r.folder.placed(p.Name)} {
 		if checkPart(ctx, path, p) == nil {
-			r.files.Store(p, path)
+			r.files.Store(p, true)
 			r.count(&r.found, p.Bytes)
 			return true
+		}
+		if ctx.Err() != nil || removeIfThere(r.folder.staged(p.Name)) != nil { // a wrong one must not replace a right one
+			break
 		}
 	}
 	return false
@@ -141,22 +146,7 @@ func (r *partsRun) stage(p client.ManifestPart, data []byte) error {
 	}
 	err := r.writeDurably(r.folder.staged(p.Name), r.paths.newPart(r.claim.token), data, 0o666)
 	if err == nil {
-		r.files.Store(p, r.folder.staged(p.Name))
+		r.files.Store(p, true)
 	}
 	return err
-}
-
-// publishParts removes the earlier copy before it shows the new one, so that the folder never has parts of both.
-func (r *partsRun) publishParts(context.Context) error {
-	belongs := namedIn(r.manifest)
-	if err := r.folder.sweep(func(name string, _ bool) bool { return !belongs(name) }); err != nil {
-		return err
-	}
-	for _, p := range r.manifest.PartsOf(r.Shard) {
-		path, _ := r.files.Load(p)
-		if err := os.Rename(path.(string), r.folder.placed(p.Name)); err != nil {
-			return changedIfGone(path.(string), err)
-		}
-	}
-	return errors.Join(durable.SyncFolder(string(r.folder)), r.claim.check())
 }

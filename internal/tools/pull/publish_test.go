@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,4 +57,35 @@ func TestTheLongestNameCanBePulled(t *testing.T) {
 	p.interrupt()
 	p.finish(1, "")
 	must.Equal(t, "the files in the folder", len(must.Get(os.ReadDir(dir))), 1)
+}
+
+// A folder in the place of the record stops a run between its two renames, as a kill could.
+func TestOnceChangesCanBeSeenTheirCopyFollows(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(true)
+	record := p.paths.record
+	r := must.Get(p.job.newRun(p.paths.target))
+	files := plan{Files: []placement{{Name: "delta", Changes: new(changesRecord)}, {Name: "copy"}}}
+	for i, text := range []string{threeChanges, string(p.want)} {
+		must.Get(files.Files[i].Content.Write([]byte(text)))
+		p.must(os.WriteFile(filepath.Join(filepath.Dir(record), files.Files[i].Name+".part"), []byte(text), 0o600))
+	}
+	p.must(os.MkdirAll(record+"/obstacle", 0o700))
+	must.Equal(t, "the run stops", r.publish(t.Context(), filepath.Dir(record)+"/", files) != nil, true)
+	r.claim.release()
+	must.Equal(t, "the changes", string(p.read(p.job.Changes.Path)), threeChanges)
+	must.Do(os.RemoveAll(record), os.Remove(p.job.Changes.Path)) // they have been applied
+
+	p.wantChanges(p.finish(2, ""), "")
+}
+
+func TestAFileIsNotOverwrittenWithoutRoom(t *testing.T) {
+	dir := t.TempDir()
+	var disk syscall.Statfs_t
+	must.Do(syscall.Statfs(dir, &disk), os.WriteFile(dir+"/copy", []byte("yesterday\n"), 0o600), os.WriteFile(dir+"/new", nil, 0o600))
+	if err := os.Truncate(dir+"/new", int64(float64(disk.Blocks)*float64(disk.Bsize))+1<<20); err != nil || disk.Blocks == 0 {
+		t.Skip("this file system has no sparse file that is larger than itself:", err)
+	}
+	must.Equal(t, "the disk is full", errors.Is(overwrite(dir+"/copy", dir+"/new"), syscall.ENOSPC), true)
+	must.Equal(t, "the copy", string(must.Get(os.ReadFile(dir+"/copy"))), "yesterday\n")
 }

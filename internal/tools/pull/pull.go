@@ -7,18 +7,20 @@
 //  2. Bytes are synced before the state counts them, and the state is synced before the server
 //     is told that it may let them go. Bytes that the state does not count are written again.
 //  3. The state holds the finished file's fingerprint before the rename, so that a later run can
-//     tell that file from an older one.
+//     tell that file from an older one. publish.go has the steps around the rename.
 //  4. The export is deleted after the rename, and the state after that.
 //
 // A part is continued only for the same request, and only if the cluster knows its export.
 package pull
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +101,7 @@ func (j Job) request(ctx context.Context) (_ client.ExportRequest, err error) {
 	return j.Request, err
 }
 
-// ToFile pulls into the file at path, which is not a symbolic link. It goes on from wherever an earlier run stopped.
+// ToFile pulls into the file at path. It goes on from wherever an earlier run stopped.
 func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 	if err := j.checkBase(); err != nil {
 		return Result{}, err
@@ -107,12 +109,18 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 	if j.Request, err = j.request(ctx); err != nil {
 		return Result{}, err
 	}
-	r, err := j.newRun(path)
+	r, err := j.newFileRun(ctx, path)
 	if err != nil {
 		return Result{}, err
 	}
 	defer r.claim.release()
-	if err := j.checkReplaced(path); err != nil {
+	if j.Changes != nil {
+		if r.changes, err = (Job{Container: j.Changes.Container, Notify: j.Notify}).newFileRun(ctx, j.Changes.Path); err != nil {
+			return Result{}, err
+		}
+		defer r.changes.claim.release()
+	}
+	if err := cmp.Or(r.checkReplaceable(ctx, j.Request.Since != ""), r.checkChangesReplaceable(ctx)); err != nil {
 		return Result{}, err
 	}
 
@@ -142,21 +150,38 @@ func (u unusable) Error() string { return string(u) }
 // run is one call of [Job.ToFile].
 type run struct {
 	Job
+	named string // the target, before links are followed
 	paths paths
 	claim *claim
 	state state
 	// gained is set once this run has received a piece.
 	gained bool
+	// changes is the run that writes [Job.Changes].
+	changes *run
 }
 
 // newRun claims the file at path. The caller must release the claim.
 func (j Job) newRun(path string) (_ *run, err error) {
 	j.wire = new(atomic.Int64)
-	r := &run{Job: j}
+	r := &run{Job: j, named: path}
 	if r.paths, err = pathsFor(path, j.Shard); err == nil {
 		r.claim, err = newClaim(r.paths)
 	}
 	return r, err
+}
+
+// newFileRun is [Job.newRun] for any file but a manifest. It first puts in place what an earlier run had begun to.
+func (j Job) newFileRun(ctx context.Context, path string) (*run, error) {
+	r, err := j.newRun(path)
+	if err != nil {
+		return nil, err
+	}
+	dir, _ := filepath.Split(r.paths.target)
+	if err := r.finishPublishing(ctx, dir); err != nil {
+		r.claim.release()
+		return nil, err
+	}
+	return r, nil
 }
 
 // resume goes on with what an earlier run left, if it left anything.
@@ -298,11 +323,22 @@ func (r *run) adopt(ctx context.Context, export client.Export) (err error) {
 // complete downloads what is missing and puts the file in place.
 func (r *run) complete(ctx context.Context) (Result, error) {
 	resumedFrom := r.state.Mark.Offset
-	file, err := r.fetchWithChanges(ctx)
-	if err == nil {
-		err = r.publish(ctx, file)
+	if err := r.checkComparable(ctx); err != nil {
+		return Result{}, err // before the download, which would be in vain
 	}
+	file, err := r.fetch(ctx)
 	if err != nil {
+		return Result{}, err
+	}
+	var files []stagedFile
+	if r.Changes != nil {
+		changes, err := r.stageChanges(ctx)
+		if err != nil {
+			return Result{}, err
+		}
+		files = append(files, changes)
+	}
+	if err := r.publishFiles(ctx, append(files, stagedFile{r, file, r.recordFor(file)})...); err != nil {
 		return Result{}, err
 	}
 	return r.finish(ctx, resumedFrom)
@@ -314,12 +350,8 @@ func (r *run) fetch(ctx context.Context) (finished, error) {
 	if err != nil {
 		return file, err
 	}
-	r.state.Finished, r.state.SHA256 = &file.content, &sums
+	r.state.Finished, r.state.SHA256 = &file.Content, &sums
 	return file, r.save()
-}
-
-func (r *run) publish(ctx context.Context, file finished) error {
-	return file.publish(ctx, r.paths.target, r.paths.newState(r.claim.token))
 }
 
 // finish ends a run whose target is in place.

@@ -89,16 +89,19 @@ func (r *run) writeDurably(path, temporary string, data []byte, mode os.FileMode
 	if err := r.claim.check(); err != nil { // a run that has been taken over puts no more files beside the target
 		return err
 	}
-	f, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, durable.Sync(f), f.Close(), r.claim.check()); err != nil {
+	if err := errors.Join(writeSynced(temporary, data, mode), r.claim.check()); err != nil {
 		return errors.Join(err, removeIfThere(temporary))
 	}
 	if err := durable.Rename(temporary, path); err != nil {
 		return err
 	}
 	return r.claim.check()
+}
+
+func writeSynced(path string, data []byte, mode os.FileMode) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeAll(f, data), durable.Sync(f), f.Close())
 }

@@ -39,7 +39,7 @@ func VerifyFolder(ctx context.Context, dir string, key client.PublicKey, shard c
 		if m.SnapshotTS != all.SnapshotTS || !m.SnapshotTime.Equal(all.SnapshotTime) || m.Snapshot != all.Snapshot {
 			return nil, fmt.Errorf("the manifest begins with another instant than the one that is signed for table %q", m.Table)
 		}
-		if err := verifyParts(ctx, partsFolder(dir+m.Table+"/"), m, shard); errors.Is(err, fs.ErrNotExist) && all.Shard.N > 1 && all.Shard != shard {
+		if err := verifyParts(ctx, partsIn(dir, m.Table), m, shard); errors.Is(err, fs.ErrNotExist) && all.Shard.N > 1 && all.Shard != shard {
 			return nil, fmt.Errorf("%w; to check only the shard that was pulled, add --shard %s", err, all.Shard)
 		} else if err != nil {
 			return nil, err
@@ -68,5 +68,5 @@ func verifyParts(ctx context.Context, folder partsFolder, m client.Manifest, sha
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return folder.stranger(namedIn(m))
+	return folder.stranger(namedIn(m.Parts))
 }

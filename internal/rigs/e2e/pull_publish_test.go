@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestACopyWhoseOwnerOrGroupCannotBeKeptIsStillReplacedInOneStep(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("only root can make another user's files")
+	}
+	t.Parallel()
+	f, dir := newPullFixture(t), must.Get(os.MkdirTemp("", "rights")) // t.TempDir is closed to other users
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	as := func(user, group uint32, script string) {
+		t.Helper()
+		cmd := f.shell(t, dir, script)
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: group}}
+		mustRun(t, cmd)
+	}
+	as(0, 0, `chmod 777 .; cp "$(command -v tidemark)" .
+		for file in own shared; do echo old > $file; ln $file $file.link; done
+		chown 1001:2002 own; chmod 640 own; chown 1003:2001 shared; chmod 660 shared`)
+	as(1001, 2001, `for file in own shared; do ./tidemark pull ledger -o $file 2>> said; cmp $file want; grep -qx old $file.link; done`)
+	as(1004, 2001, `cmp shared want; if cat own; then exit 1; fi`)
+	if said := readText(t, dir+"/said"); !strings.Contains(said, "no access control list") {
+		as(1002, 2002, `cmp own want; if cat shared; then exit 1; fi`)
+		as(1003, 2003, `cmp shared want`)
+	}
+}
+
+func TestAFolderPullFollowsLinksAndAFilePullRemovesItsManifest(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	const linked = `mkdir books big; ln -s ../big/rows books/ledger.ndjson; ln -s ../big/list books/manifest.json; tidemark pull ledger -o books/; `
+	for name, script := range map[string]string{
+		"links":          linked + `tidemark pull ledger -o books/; cmp big/rows want; grep -q ledger big/list; test -L books/ledger.ndjson; test -L books/manifest.json`,
+		"a pipe":         `mkdir books; mkfifo pipe; ln -s ../pipe books/ledger.ndjson; tidemark pull ledger -o books/ 2>&1 | grep 'not a regular file'; test -p pipe`,
+		"a listed file":  `tidemark pull ledger -o books/; tidemark pull ledger -o books/ledger.ndjson; test ! -e books/manifest.json`,
+		"a listed link":  linked + `tidemark pull ledger -o books/ledger.ndjson; test ! -e books/manifest.json; test -L books/manifest.json`,
+		"a link to one":  `tidemark pull ledger -o books/; ln -s books/ledger.ndjson link; tidemark pull ledger -o link; test ! -e books/manifest.json`,
+		"another file":   `tidemark pull ledger -o books/; tidemark pull ledger -o books/other.ndjson; test -e books/manifest.json`,
+		"another's list": `echo '{"tables":[{"file":"a"}]}' > manifest.json; tidemark pull ledger -o a; test -e manifest.json`,
+	} {
+		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), script)) })
+	}
+}
+
+func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t, smallParts)
+	for _, night := range []string{"monday", "tuesday", "wednesday"} {
+		takeSnapshotOf(t, f.client, "ledger", night)
+		f.change(t)
+	}
+	const functions = `key=$(tidemark public-key)
+		shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3; }
+		holds() { tidemark verify lake/ --public-key $key $2; grep -q $1 lake/manifest.json; }
+		`
+	for name, script := range map[string]string{
+		"one folder":      `shard monday 1/2; shard monday 2/2; shard tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
+		"a night is lost": `shard monday 1/1; shard tuesday 1/2; shard wednesday 2/2; holds monday; shard wednesday 1/2; holds wednesday; test -z "$(find lake -name '.*')"`,
+		"a late shard": `shard monday 1/1; shard tuesday 1/2; shard monday 2/2; shard tuesday 2/2; holds tuesday
+			shard monday 1/2; holds tuesday`,
+		"late on the first night": `shard tuesday 1/2; shard monday 2/2; shard tuesday 2/2; holds tuesday`,
+		"a copy of one part": `for i in 1 2; do shard monday $i/2 '--where=id<-5'; done
+			shard tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
+		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
+		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
+	} {
+		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
+	}
+}
+
+func TestAPullThatIsKilledAmongItsRenamesIsCompletedWithNoCluster(t *testing.T) {
+	t.Parallel()
+	if out, err := exec.Command(needTool(t, "strace"), "true").CombinedOutput(); err != nil {
+		t.Skipf("strace does not work here: %s", out)
+	}
+	f, dir := newPullFixture(t, smallParts), t.TempDir()
+	const pull = "tidemark pull ledger -o $PWD/lake/ --format parquet"
+	mustRun(t, f.shell(t, dir, pull+"; tidemark public-key > key"))
+	f.change(t)
+	second := must.Get(filepath.Glob(dir + "/lake/ledger/*.parquet"))[1]
+	mustRun(t, f.shell(t, dir, "if strace -f -o /dev/null -P "+second+" -e trace=unlinkat -e inject=unlinkat:signal=KILL "+pull+"; then exit 1; fi; test ! -e lake/manifest.json"))
+	f.cluster.Kill()
+	mustRun(t, f.shell(t, dir, "if "+pull+" --retry-for 100ms; then exit 1; fi; tidemark verify lake/ --public-key key"))
+	mustRun(t, f.shell(t, dir, "rm -f lake/ledger/.parts*"))
+	must.Equal(t, "the copy is the new one", textOfParts(t, dir+"/lake/ledger") == string(f.content()), true)
+}

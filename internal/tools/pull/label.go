@@ -1,0 +1,40 @@
+package pull
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A copy's text names its columns, but not its primary key. That is in an extended attribute, which follows the file when it is renamed.
+const labelXattr = "user.tidemark.copy"
+
+type copyLabel struct {
+	Content    fingerprint `json:"content"` // the attribute would outlast other bytes being written to the file
+	PrimaryKey []string    `json:"primary_key"`
+}
+
+// label marks the run's part file, if that is a copy and its file system allows it.
+func (r *run) label(file finished) {
+	if e := r.state.Export; e != nil && e.Schema != nil && e.Since == "" {
+		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey}); err == nil {
+			_ = unix.Setxattr(r.paths.part, labelXattr, text, 0)
+		}
+	}
+}
+
+// checkSameKey refuses a copy that is known to have had another primary key, since its owner would apply the changes by that one.
+func checkSameKey(ctx context.Context, path string, key []string) error {
+	var was copyLabel
+	text, _ := xattr(path, labelXattr)
+	if labelled := json.Unmarshal(text, &was) == nil; !labelled || slices.Equal(was.PrimaryKey, key) {
+		return nil
+	}
+	if current, err := was.Content.matches(ctx, path); !current {
+		return err
+	}
+	return fmt.Errorf("%s is of a table with the primary key %q, which is now %q: %s", path, was.PrimaryKey, key, startAfresh)
+}

@@ -1,0 +1,25 @@
+# Putting a copy in place
+
+## The problem
+
+`pull` had three procedures, for a file, a folder and Parquet parts, and each lacked something that another had. Only one followed links, and only one thought of a manifest.
+None could finish after a kill without the cluster. If the export had ended meanwhile, the next run deleted the staged files, when the earlier copy was already half gone.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Show the new parts first, and then remove the old | Nothing is lost, but readers see two instants as one table. |
+| Build a second folder, and exchange the two | It is atomic for one table. But NFS has no exchange, the folder may be a link or a mount, and other shards are working in it. |
+| A link to the current folder | It changes the layout that partners' programs read. |
+| **Save a plan, and then carry it out** | Chosen. It needs only renames, and serves any number of files. |
+
+Only the last was built. The plan names each staged file with its length, and a text file also with its CRC. Its steps can be repeated, and by several shards at once, so it needs no lock.
+A reader who ignores the manifest can still see a part of a table during the renames, or after a kill among them until the next run.
+
+Changes and their copy have one plan. With two, a job could apply and remove the changes of a copy that never followed, and the next changes would start from the wrong base.
+The first version dropped a plan if any of its files had gone, which brought just that back. A test showed it. The record of changes is now written before their rename, and proves that step done.
+
+## Cost
+
+Each pull syncs one more small file, and its folder twice more.
