@@ -62,6 +62,29 @@ func TestSlicesThatComeInTurnShareOneScan(t *testing.T) {
 	})
 }
 
+// Each scan's rows are in memory at once, with a cell for every added column.
+func TestRowsThatHaveGainedManyColumnsAreFetchedAFewAtATime(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		o := standard
+		o.Rows, o.RowsPerPiece = 2400, 600 // so a section ends with an empty piece
+		for i := range 400 {
+			o.Added = append(o.Added, schema.Column{Name: fmt.Sprintf("added_%050d", i), Type: schema.String})
+		}
+		c := exporttest.Start(t, o)
+		c.Nodes[0].Corrupt.Store(true)
+		slice := share(0, 2)
+		slice.Columns = []string{"id", "balance"}
+		wantSlice(t, c, open(t, c.Nodes[1], prepare(t, c, slice)), slice)
+		var short int64
+		for _, n := range c.Nodes {
+			short += n.InShortScans.Load()
+		}
+		if short < int64(o.Rows) {
+			t.Errorf("only %d of %d rows were fetched in short scans", short, o.Rows)
+		}
+	})
+}
+
 func TestRowsThatVotersSentForSlicesAreNotFetchedAgainForAWholeCopy(t *testing.T) {
 	memnet.Simulate(t, func(t *testing.T) {
 		o := standard

@@ -41,6 +41,9 @@ const (
 	piecesPerRange   = 2.5
 )
 
+// ShortScanRows is the least that a scan yields unless it is short.
+const ShortScanRows = 500
+
 // Options describe a cluster.
 type Options struct {
 	Nodes, Replicas    int
@@ -49,6 +52,8 @@ type Options struct {
 	CacheBytes         int64
 	SegmentBytes       int64 // only sets the length of parts
 	LongMemos          bool  // every row has the long, repetitive memo that otherwise only one has
+	// Added are columns that the table has gained since its totals were counted. Only its slices can then be exported.
+	Added []schema.Column
 }
 
 // Cluster is some nodes that share a catalog.
@@ -78,13 +83,14 @@ type Node struct {
 	CacheDir string
 	Governor Governor
 
-	Scanned atomic.Int64 // rows
-	Asked   atomic.Int64 // requests from peers
-	Lagging atomic.Bool  // its replicas do not have the pin
-	Corrupt atomic.Bool  // its replicas have the wrong rows
-	Panics  atomic.Bool  // its scans panic
-	Paused  atomic.Bool  // it takes connections from peers, and says nothing
-	CutOff  atomic.Bool  // its view is stale
+	Scanned      atomic.Int64 // rows
+	InShortScans atomic.Int64 // those of them in scans of under [ShortScanRows]
+	Asked        atomic.Int64 // requests from peers
+	Lagging      atomic.Bool  // its replicas do not have the pin
+	Corrupt      atomic.Bool  // its replicas have the wrong rows
+	Panics       atomic.Bool  // its scans panic
+	Paused       atomic.Bool  // it takes connections from peers, and says nothing
+	CutOff       atomic.Bool  // its view is stale
 	// Trickles is how many of its next answers to peers cross a link of 100 bytes a second.
 	Trickles atomic.Int64
 	// ScanDelay is how long a scan takes to start, as a [time.Duration].
@@ -106,6 +112,11 @@ func Start(t testing.TB, o Options) *Cluster {
 		Pins: []meta.Pin{{TS: TS, Ready: true, Tables: []meta.PinnedTable{
 			{Table: TableID, Totals: c.extent(0, o.Rows+1).Totals, From: base.TableSpan(TableID).Start},
 		}}},
+	}
+	if o.Added != nil {
+		t, change := &catalog.Tables[0], must.Get(schema.Change{Add: o.Added}.Check())
+		t.Evolution = &meta.Evolution{First: t.Definition, Changes: []schema.Change{change}, Ceilings: []base.Timestamp{TS - 1}}
+		t.Definition = t.Schema().Definition()
 	}
 	muxes := make([]*http.ServeMux, o.Nodes+o.ExportNodes)
 	for i := range muxes {

@@ -154,6 +154,12 @@ func (r rows) LookUp([]base.Key, base.Timestamp, func(base.Key, schema.Row) erro
 func (r rows) Scan(part base.Span, _ func(int) error, yield func(base.Timestamp, schema.Row) error) error {
 	n, c := r.node, r.node.cluster
 	first, _ := slices.BinarySearch(c.keys, part.Start)
+	yielded := int64(0)
+	defer func() {
+		if yielded < ShortScanRows {
+			n.InShortScans.Add(yielded)
+		}
+	}()
 	for i := first; i < len(c.Rows) && c.keys[i] < part.End; i++ {
 		row := c.Rows[i]
 		if n.Corrupt.Load() && i == first {
@@ -162,6 +168,7 @@ func (r rows) Scan(part base.Span, _ func(int) error, yield func(base.Timestamp,
 			row = c.Table.WithNumber(row, 1, balance)
 		}
 		n.Scanned.Add(1)
+		yielded++
 		if err := yield(TS, row); err != nil {
 			return err
 		}

@@ -54,7 +54,8 @@ func (at Instant) Whole() Instant { return Instant{TS: at.TS, Table: at.Table} }
 // part names a tiling: the sections of an instant or, if section is set, the pieces of the section that starts there.
 type part struct {
 	Instant
-	section base.Key
+	section   base.Key
+	recounted bool // see [Layouts.Recounted]
 }
 
 // Layouts remembers the sections of each instant that is being read, and the pieces of those that were used last.
@@ -80,17 +81,52 @@ func (l *Layouts) Sections(ctx context.Context, at Instant, whole base.Extent) (
 		return t.(*Tiling), nil
 	}
 	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Sections(ctx, at) }
-	return l.fetch(ctx, part{Instant: at}, whole, list, func(t *Tiling) { l.sections.Store(at, t) })
+	return l.fetch(ctx, part{Instant: at}, tilerOf(whole, list), func(t *Tiling) { l.sections.Store(at, t) })
 }
 
 // Pieces returns the pieces of one section of an instant.
 func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (*Tiling, error) {
-	key := part{at, section.Span.Start}
+	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Pieces(ctx, at, section) }
+	return l.ofSection(ctx, part{Instant: at, section: section.Span.Start}, tilerOf(section, list))
+}
+
+// Recounted returns other pieces of a section, some of which list has counted by other columns than the write path did. So list must have checked their totals.
+func (l *Layouts) Recounted(ctx context.Context, at Instant, section base.Span, list func(context.Context) ([]base.Extent, error)) (*Tiling, error) {
+	return l.ofSection(ctx, part{at, section.Start, true}, func(ctx context.Context) (*Tiling, error) {
+		extents, err := list(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return newTiling(base.Extent{Span: section, Totals: Sum(extents)}, extents)
+	})
+}
+
+// Sum returns the totals of some extents.
+func Sum(extents []base.Extent) (sum base.Totals) {
+	for _, e := range extents {
+		sum.Add(e.Totals)
+	}
+	return sum
+}
+
+func (l *Layouts) ofSection(ctx context.Context, key part, build tiler) (*Tiling, error) {
 	if t, ok := l.pieces.Get(key); ok {
 		return t, nil
 	}
-	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Pieces(ctx, at, section) }
-	return l.fetch(ctx, key, section, list, func(t *Tiling) { l.pieces.Add(key, t) })
+	return l.fetch(ctx, key, build, func(t *Tiling) { l.pieces.Add(key, t) })
+}
+
+type tiler func(context.Context) (*Tiling, error)
+
+// tilerOf makes a tiling of the parts of whole that list returns.
+func tilerOf(whole base.Extent, list func(context.Context) ([]base.Extent, error)) tiler {
+	return func(ctx context.Context) (*Tiling, error) {
+		extents, err := list(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return newTiling(whole, extents)
+	}
 }
 
 // Expect begins to list a section's pieces, unless they are known, and does not wait for them.
@@ -100,17 +136,13 @@ func (l *Layouts) Expect(ctx context.Context, at Instant, section base.Extent) {
 	_, _ = l.Pieces(ended, at, section) // whoever needs them gets any error
 }
 
-// fetch lists the parts of whole. Concurrent callers share one request, which continues even if a caller gives up.
-func (l *Layouts) fetch(ctx context.Context, key part, whole base.Extent, list func(context.Context) ([]base.Extent, error), keep func(*Tiling)) (*Tiling, error) {
-	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x", key.TS, key.Table, key.Recipe, key.section), func() (any, error) {
+// fetch builds a tiling. Concurrent callers share one request, which continues even if a caller gives up.
+func (l *Layouts) fetch(ctx context.Context, key part, build tiler, keep func(*Tiling)) (*Tiling, error) {
+	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x %t", key.TS, key.Table, key.Recipe, key.section, key.recounted), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()
 		return contain.Value(func() (*Tiling, error) {
-			extents, err := list(ctx)
-			if err != nil {
-				return nil, err
-			}
-			t, err := newTiling(whole, extents)
+			t, err := build(ctx)
 			if err == nil {
 				keep(t)
 			}

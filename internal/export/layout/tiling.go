@@ -49,6 +49,9 @@ func (t *Tiling) Holding(key base.Key) int {
 // Len returns how many extents there are.
 func (t *Tiling) Len() int { return len(t.extents) }
 
+// Extents returns them all. The caller must not change them.
+func (t *Tiling) Extents() []base.Extent { return t.extents }
+
 // Extent returns the ith extent.
 func (t *Tiling) Extent(i int) base.Extent { return t.extents[i] }
 

@@ -17,14 +17,13 @@ import (
 
 // changedBatches is [Supplier.batchesOf] for a recipe of changes, given the section's pieces at the later instant.
 func (s *Supplier) changedBatches(ctx context.Context, req piece.Request, recipe *Recipe, section base.Span, pieces *layout.Tiling) ([]batch, error) {
-	at := layout.Instant{TS: recipe.since, Table: req.From.Table()}
-	_, sections, err := s.recipeAt(ctx, at.TS, at.Table, recipe.ID)
+	_, sections, err := s.recipeAt(ctx, recipe.since, req.From.Table(), recipe.ID)
 	if err != nil {
 		return nil, err
 	}
 	var stretches []stretch
 	for i := sections.Holding(section.Start); i < sections.Len() && sections.Extent(i).Span.Start < section.End; i++ {
-		before, err := s.layouts.Pieces(ctx, at, sections.Extent(i))
+		before, err := s.piecesToSort(ctx, req, recipe.since, recipe.tables[earlier], sections.Extent(i))
 		if err != nil {
 			return nil, err
 		}

@@ -3,10 +3,12 @@ package supply
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // scanRounds is how many choices of replicas are tried for one whose rows match their totals.
@@ -34,23 +36,60 @@ func (l listing) Pieces(ctx context.Context, at layout.Instant, section base.Ext
 
 // Divide returns pieces of the usual size that tile an extent of an instant. The result depends only on the instant's rows, so all nodes agree on it.
 // It scans the extent if that is too long for a piece, as one can be in an instant that was pinned in disk format 1 or 2, during a bulk load.
-func (s *Supplier) Divide(ctx context.Context, ts base.Timestamp, whole base.Extent) (pieces []base.Extent, err error) {
-	want := piece.Tally{Rows: whole.Totals.Rows, Size: whole.Totals.In[base.NDJSON]}
-	if want.Size.Bytes <= piece.MaxBytes {
+func (s *Supplier) Divide(ctx context.Context, ts base.Timestamp, whole base.Extent) ([]base.Extent, error) {
+	if whole.Totals.In[base.NDJSON].Bytes <= piece.MaxBytes {
 		return []base.Extent{whole}, nil
 	}
-	req := piece.Request{TS: ts, Format: base.NDJSON, Span: whole.Span, Want: want, From: whole.Span.Start, Divide: true}
-	ctx, end := s.detach(ctx, req)
+	ctx, end := s.detach(ctx, piece.Request{TS: ts, Span: whole.Span})
 	defer end()
+	return s.recount(ctx, ts, whole, whole.Revision)
+}
+
+// piecesToSort returns the pieces of a section of a table at an instant, for work that a request has asked for.
+//
+// Their totals bound the memory that their rows take. The write path's do not, if it counted them before many columns
+// were added, since each of those adds a cell to every row. Such a piece is divided by the instant's own columns.
+func (s *Supplier) piecesToSort(ctx context.Context, req piece.Request, ts base.Timestamp, table *schema.Table, section base.Extent) (*layout.Tiling, error) {
+	at := layout.Instant{TS: ts, Table: section.Span.Start.Table()}
+	listed, err := s.layouts.Pieces(ctx, at, section)
+	outgrown := func(p base.Extent) bool {
+		added := table.Places().Width() - table.At(p.Revision).Places().Width()
+		return 2*int64(added)*p.Totals.Rows > sortingWeight(p.Totals)
+	}
+	if err != nil || !slices.ContainsFunc(listed.Extents(), outgrown) {
+		return listed, err
+	}
+	return s.layouts.Recounted(ctx, at, section.Span, func(ctx context.Context) (all []base.Extent, err error) {
+		ctx, end := s.detach(ctx, req)
+		defer end()
+		for _, p := range listed.Extents() {
+			pieces := []base.Extent{p}
+			if outgrown(p) {
+				if pieces, err = s.recount(ctx, ts, p, table.Revision()); err != nil {
+					return nil, err
+				}
+			}
+			all = append(all, pieces...)
+		}
+		return all, nil
+	})
+}
+
+// recount scans an extent, checks its rows against its totals, and cuts it into pieces whose totals are of the instant's revision.
+func (s *Supplier) recount(ctx context.Context, ts base.Timestamp, whole base.Extent, revision base.Revision) ([]base.Extent, error) {
+	req := piece.Request{
+		TS: ts, Format: base.NDJSON, Span: whole.Span, From: whole.Span.Start, Divide: true,
+		Want: piece.Tally{Rows: whole.Totals.Rows, Size: whole.Totals.In[base.NDJSON]}, Revision: whole.Revision, Unconverted: whole.Revision != revision,
+	}
 	for ; req.Round < scanRounds; req.Round++ {
-		if pieces, err = s.divide(ctx, req); err != nil {
+		pieces, got, err := s.divide(ctx, req)
+		if err != nil {
 			return nil, err
 		}
-		var sum base.Totals
-		for _, p := range pieces {
-			sum.Add(p.Totals)
-		}
-		if sum == whole.Totals {
+		if got == req.Want && (req.Unconverted || layout.Sum(pieces) == whole.Totals) {
+			for i := range pieces {
+				pieces[i].Revision = revision
+			}
 			return pieces, nil
 		}
 		s.metrics.Mismatches.Inc()
@@ -58,13 +97,13 @@ func (s *Supplier) Divide(ctx context.Context, ts base.Timestamp, whole base.Ext
 	return nil, fmt.Errorf("the rows from key %x do not match their totals", whole.Span.Start)
 }
 
-// divide joins the answers of the ranges that hold the keys, so that where those meet makes no difference.
-func (s *Supplier) divide(ctx context.Context, req piece.Request) ([]base.Extent, error) {
+// divide joins the answers of the ranges that hold the keys, so that where those meet makes no difference. got is counted as req.Want is.
+func (s *Supplier) divide(ctx context.Context, req piece.Request) (_ []base.Extent, got piece.Tally, _ error) {
 	pieces, start := []base.Extent{{Span: req.Span}}, int64(0) // start is the last piece's offset
 	for req.Unfinished() {
 		part, _, err := s.renderAnywhere(ctx, req, new(piece.Buffer))
 		if err != nil {
-			return nil, err
+			return nil, got, err
 		}
 		at := req.Done.Size.Bytes
 		for _, run := range part.Runs {
@@ -75,8 +114,8 @@ func (s *Supplier) divide(ctx context.Context, req piece.Request) ([]base.Extent
 			pieces[len(pieces)-1].Totals.Add(run.Totals)
 			at += run.Totals.In[base.NDJSON].Bytes
 		}
-		req.From = part.End
-		req.Done.Add(part.Tally)
+		got.Add(part.Tally)
+		req.From, req.Done = part.End, piece.Tally{Rows: got.Rows, Size: base.Size{Bytes: at}}
 	}
-	return pieces, nil
+	return pieces, got, nil
 }
