@@ -44,7 +44,7 @@ The proofs had an independent, model-run check. It found that the title's case d
 | Delete the checks, and keep only the rule | 500 lines fewer, but files that are rightly stopped would load wrongly. |
 | Require `--expect-rows`, or a confirmation of the header | Safe, but it breaks every script, and most users would copy the count from the error. |
 | Quote `\N` in exports | It would change the stored totals of every CSV export. |
-| Drop the exception for a known export too | A length and a checksum, or the head that `pull` writes, prove that every line is a row, so that is no guess. It stays, but not for `\N`, so that one rule holds for pipes and files. |
+| Drop the exception for a known export too | A length and a checksum, or the head that `pull` writes, prove that every line is a row, so that is no guess. It stays, but not for `\N`, so that one rule holds for pipes and files. [That has since changed](bugs/export-needs-verbatim.md). |
 | Doubt needless quotes with commas too | It refuses SQLite's CSV, which quotes every value with a space, and RFC 4180 allows that. With commas only swallowed rows stop the load. |
 | Stop at every quoted field whose lines are as wide as rows | With commas, that refuses `1,"5 Main St⏎Springfield, IL"`. So there each line's key must also fit the table. |
 | Count blank lines at the end as part of the footer | An editor does not show them, so `--skip-footer 1` would leave the total in. They do not count, and a note shows the footer's first line in case the user did count them. |

@@ -71,9 +71,9 @@ type splitter struct {
 
 func (l *layout) newSplitter(opts Options) *splitter {
 	s := &splitter{layout: l, null: opts.Null}
-	if l.csv != nil && (!opts.Verbatim || opts.exported) {
+	if l.csv != nil && !opts.Verbatim {
 		s.doubtNull, s.refuseNull = true, opts.creating()
-		s.doubtEscapes = !opts.exported && (l.csv.Delimiter == '\t' || opts.Null == textFormatNull)
+		s.doubtEscapes = l.csv.Delimiter == '\t' || opts.Null == textFormatNull
 	}
 	return s
 }

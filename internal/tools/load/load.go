@@ -82,9 +82,6 @@ type Options struct {
 
 	// OnProgress, if set, is called often and from one goroutine at a time.
 	OnProgress func(Progress)
-
-	// exported says that Verbatim was not the user's word, but follows from the files being exports.
-	exported bool
 }
 
 // creating reports whether the table is to be made from the input. It holds even if the table exists,
@@ -197,7 +194,7 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 		// An export holds nothing but rows.
 		areExports, unknown := j.areExports(ctx)
 		if err = cmp.Or(unknown, err); areExports {
-			j.opts.Verbatim, j.opts.exported = true, true
+			j.opts.Verbatim = true
 			err = j.prepare(ctx, table, def)
 		}
 	}
@@ -285,7 +282,8 @@ func (j *job) prepare(ctx context.Context, table string, def client.Table) (err 
 // mayBeMisjudged reports whether err is a doubt that would not arise if the files were known to be exports.
 func (j *job) mayBeMisjudged(err error) bool {
 	is := func(doubt error) bool { return errors.Is(err, doubt) }
-	return !j.opts.Verbatim && (is(errStray) || is(errWhichQuoting) || j.opts.creating() && slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errWhichMark}, is))
+	return !j.opts.Verbatim && (is(errStray) || is(errWhichQuoting) || is(errNullOrText) ||
+		j.opts.creating() && slices.ContainsFunc([]error{errWhichOrder, errOtherOrder, errWhichMark}, is))
 }
 
 // firstPass yields the rows of all files in order, up to the first fault.

@@ -1,6 +1,12 @@
 package load
 
-import "testing"
+import (
+	"io"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
 
 func TestAWordForNullIsNotStoredAsText(t *testing.T) {
 	memos := func() *fakeCluster { return newCluster("*id int64", "memo string?") }
@@ -35,10 +41,22 @@ func TestAWordForNullIsTextWhereNothingSpeaksForNull(t *testing.T) {
 	}
 }
 
-func TestTheTextFormatsNullStopsEvenAKnownExport(t *testing.T) {
-	const export = "id,memo\nTotal,x\n" + `a,\N` + "\n"
-	memos := func() *fakeCluster { return newCluster("*id string", "memo string?").listing("old", export) }
-	wantRefusal(t, memos(), export, Options{}, `line 3: column "memo": \N could be text or null`)
-	wantRefusal(t, new(fakeCluster), backupOf("old", export), byID, `line 3: column "memo": \N could be text or null`)
+func TestTheTextFormatsNullIsTextOnlyInAKnownExport(t *testing.T) {
+	const export = "id,memo\n" + `a,\N` + "\n"
+	memos := func() *fakeCluster { return newCluster("*id string", "memo string?") }
+	for name, tc := range map[string]struct {
+		cluster *fakeCluster
+		input   io.Reader
+		opts    Options
+	}{
+		"a listed file":      {memos().listing("old", export), file(t, export), Options{}},
+		"a counted pipe":     {memos().listing("old", export), pipe(t, export), Options{ExpectRows: new(int64(1))}},
+		"a stream from pull": {memos(), pipe(t, streamOf("old", export)), Options{}},
+		"a copy from pull":   {new(fakeCluster), file(t, backupOf("old", export)), byID},
+	} {
+		must.Get(loadOne(t.Context(), tc.cluster, tc.input, tc.opts))
+		must.Equal(t, "the table from "+name, tc.cluster.export(base.CSV), export)
+	}
+	wantRefusal(t, memos().listing("old", export+"b,\n"), export, Options{}, `line 2: column "memo": \N could be text or null`)
 	wantTable(t, memos(), export, Options{Verbatim: true}, export)
 }
