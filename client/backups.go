@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // BackupRequest asks for the instant of a backup.
@@ -61,13 +63,15 @@ type OldSecret struct {
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
-// Without returns the settings with some tables taken out of partners' grants and of schedules. A schedule that has no other table goes too.
+// Without returns the settings with some tables taken out of keys and schedules. A schedule that has no other table goes too.
 func (s Settings) Without(gone func(table string) bool) Settings {
 	s.Keys, s.Schedules = slices.Clone(s.Keys), slices.Clone(s.Schedules)
 	for i := range s.Keys {
-		if k := &s.Keys[i]; k.Role == "partner" { // to any other role, an empty list would open every table
+		if k := &s.Keys[i]; k.Role == "partner" {
 			k.Tables = slices.DeleteFunc(slices.Clone(k.Tables), gone)
 			k.Grants = slices.DeleteFunc(slices.Clone(k.Grants), func(g Grant) bool { return gone(g.Table) })
+		} else {
+			k.Tables = base.MarkDeleted(k.Tables, gone)
 		}
 	}
 	for i := range s.Schedules {

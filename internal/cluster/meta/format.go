@@ -15,6 +15,9 @@ func (m *Machine) upgrade(to base.Version) {
 		m.dropDoubts()
 		m.endOrphanedGrants()
 	}
+	if from < 5 && to >= 5 {
+		m.endOutlivedGrants()
+	}
 }
 
 // raiseVersion records that the nodes may take a version. It changes nothing else, since the replica that applies it may not have taken that yet.

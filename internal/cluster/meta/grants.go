@@ -7,8 +7,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// A partner's grant is on one table: the one that has the name when the key is made, or else the next to take it.
-// The grant ends when that table is deleted. A writer's list only confines it to some names, and stays.
+// A grant, like each name in a key's list, is on one table: the one that has the name when the key is made, or else the next to take it.
+// It ends when that table is deleted.
 
 // Grant lets a partner export a slice of a table. The table must exist when the key is made, so that the slice can be checked.
 type Grant struct {
@@ -55,15 +55,25 @@ func (m *Machine) vetGrants(k *Key) *Result {
 	return nil
 }
 
-// endGrants ends the partners' grants on the names that match.
-func (m *Machine) endGrants(match func(table string) bool) {
-	ending := func(g Grant) bool { return match(g.Table) }
+// endGrants takes the tables that match from the keys, by the rule of a format. Before format 5, only partners lost any.
+func (m *Machine) endGrants(format base.Version, matches func(k *Key, table string) bool) {
 	for i := range m.Catalog.Keys {
-		if k := &m.Catalog.Keys[i]; k.Role == Partner && (slices.ContainsFunc(k.Tables, match) || slices.ContainsFunc(k.Grants, ending)) {
+		k := &m.Catalog.Keys[i]
+		match := func(table string) bool { return matches(k, table) }
+		ending := func(g Grant) bool { return match(g.Table) }
+		switch {
+		case !slices.ContainsFunc(k.Tables, match) && !slices.ContainsFunc(k.Grants, ending), k.Role != Partner && format < 5:
+			continue
+		case k.Role == Partner:
 			k.Tables, k.Grants = slices.DeleteFunc(slices.Clone(k.Tables), match), slices.DeleteFunc(slices.Clone(k.Grants), ending)
-			m.changed()
-			m.noteRevocation()
+		default:
+			k.Tables = base.MarkDeleted(k.Tables, match)
 		}
+		if format >= 5 {
+			k.Revision++ // so a change that gives the old tag cannot put the name back
+		}
+		m.changed()
+		m.noteRevocation()
 	}
 }
 
@@ -71,8 +81,16 @@ func (m *Machine) endGrants(match func(table string) bool) {
 // Nothing tells those from grants on tables that are yet to come, unless no table was ever deleted.
 func (m *Machine) endOrphanedGrants() {
 	if int(m.Catalog.LastTable) > len(m.Catalog.Tables) {
-		m.endGrants(func(table string) bool { return m.table(table) == nil })
+		m.endGrants(4, func(_ *Key, table string) bool { return m.table(table) == nil })
 	}
+}
+
+// endOutlivedGrants ends the partners' grants whose tables have been deleted since their keys last changed, and which passed to later tables before format 4.
+// Until format 5, a reader's or writer's list was meant to pass on, so it keeps the tables that it has now.
+func (m *Machine) endOutlivedGrants() {
+	m.endGrants(5, func(k *Key, table string) bool {
+		return m.history(subject("table", table)).Deleted > m.history(subject("key", k.Name)).Created && (k.Role == Partner || m.table(table) == nil)
+	})
 }
 
 // lacksGrant reports whether a key may not export a table. The node that took the request may have checked a grant that has ended since.

@@ -3,6 +3,7 @@ package meta
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -33,7 +34,7 @@ func TestDeletingATableEndsEveryPartnersGrantOnIt(t *testing.T) {
 	r.createTableNamed("t")
 	r.wantTables("only", "")
 	r.wantTables("both", "coming")
-	r.wantTables("writer", "t")
+	r.wantTables("writer", "t (deleted)")
 	must.Equal(t, "a partner with no table may use one", r.keyNamed("only").MayUse("t"), false)
 
 	late := export("late", "")
@@ -63,4 +64,24 @@ func TestTheUpgradeKeepsGrantsAheadOfTheirTablesIfNoneWasEverDeleted(t *testing.
 	r.createKeyFor("acme", Partner, "coming")
 	r.expect("", Command{Format: CurrentFormat})
 	r.wantTables("acme", "coming")
+}
+
+func TestTheUpgradeEndsGrantsThatPassedToLaterTables(t *testing.T) {
+	r := newRig(t)
+	change := func(id string, c Command) { r.pass(time.Second); r.expect("", r.from(id, c)) }
+	r.createTableNamed("gone")
+	change("1", Command{CreateKey: &Key{Name: "early", Role: Partner, Tables: []string{"kept", "t"}}})
+	change("2", Command{CreateKey: &Key{Name: "app", Role: Writer, Tables: []string{"coming", "gone", "t"}}})
+	change("3", Command{DeleteTable: "t"})
+	r.createTableNamed("t")
+	r.createTableNamed("kept")
+	change("4", Command{CreateKey: &Key{Name: "late", Role: Partner, Tables: []string{"t"}}})
+	change("5", Command{Format: 4, DeleteTable: "gone"})
+	r.wantTables("early", "kept,t") // as the older log had them
+	r.wantTables("app", "coming,gone,t")
+
+	r.expect("", Command{Format: CurrentFormat})
+	r.wantTables("early", "kept")
+	r.wantTables("late", "t")
+	r.wantTables("app", "coming,gone (deleted),t")
 }

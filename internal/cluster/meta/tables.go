@@ -95,7 +95,7 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 	m.Catalog.Closing = append(m.Catalog.Closing, *m.table(name))
 	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(ids[0]))
 	if m.Format >= 4 {
-		m.endGrants(func(table string) bool { return table == name })
+		m.endGrants(m.Format, func(_ *Key, table string) bool { return table == name })
 	}
 	if !closeFirst {
 		m.purgeTable(ids[0])

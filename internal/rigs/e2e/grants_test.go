@@ -32,6 +32,29 @@ func TestAGrantEndsWithItsTable(t *testing.T) {
 	partner.get("/v1/tables").is(200).has("tables", "[]")
 }
 
+func TestAWritersTableEndsWithItsDeletionAndNoRestoreGivesItAnother(t *testing.T) {
+	t.Parallel()
+	first, second, dir := startCluster(t, 1), startCluster(t, 1), t.TempDir()
+	c := newClient(t, first, client.Config{})
+	secret := strings.TrimSpace(tidemark(t, first, "keys", "create", "app", "--role", "writer", "--tables", "t"))
+	noError(t, c.CreateTable(t.Context(), counters("t")))
+	newCaller(t, first).withKey(secret).get("/v1/tables/t/rows").is(200)
+	noError(t, c.DeleteTable(t.Context(), "t"))
+	noError(t, c.CreateTable(t.Context(), counters("t")))
+	noError(t, c.CreateTable(t.Context(), counters("other")))
+	tidemark(t, first, "backup", dir)
+	tidemark(t, second, "restore", dir)
+	for _, app := range []caller{newCaller(t, first).withKey(secret), newCaller(t, second).withKey(secret)} {
+		for _, name := range []string{"t", "other"} {
+			app.get("/v1/tables/"+name+"/rows").fails(403, "forbidden")
+			app.txn(`{"op":"delete","table":"`+name+`","key":{"id":1}}`).fails(403, "forbidden")
+		}
+		app.get("/v1/tables").is(200).has("tables", "[]")
+	}
+	tidemark(t, second, "keys", "update", "app", "--tables", "t")
+	newCaller(t, second).withKey(secret).get("/v1/tables/t/rows").is(200)
+}
+
 func TestAPartnerGetsOnlyItsGrant(t *testing.T) {
 	t.Parallel()
 	f, file := newEntriesFixture(t, 3000), filepath.Join(t.TempDir(), "mine.csv")

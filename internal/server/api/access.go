@@ -162,6 +162,9 @@ func (s *server) table(c *call, name string) (*meta.OpenTable, error) {
 }
 
 func mayNotUse(key *meta.Key, table string) error {
+	if slices.Contains(key.Tables, base.DeletedTable(table)) {
+		return base.Errorf(base.Forbidden, "the key %q was for a table %q that has been deleted: an admin can give it a later one with 'tidemark keys update'", key.Name, table)
+	}
 	return base.Errorf(base.Forbidden, "the key %q may not use the table %.100q", key.Name, table)
 }
 

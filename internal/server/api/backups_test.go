@@ -85,7 +85,7 @@ func TestABackupHasGrantsOnlyBesideTheColumnsThatTheyMean(t *testing.T) {
 	}
 	b := must.Get(describeBackup(meta.NewView(catalog), snapshot))
 	must.Equal(t, "the tables", b.Tables, []client.BackupTable{{Definition: first}})
-	must.Equal(t, "the keys' tables", [][]string{b.Settings.Keys[0].Tables, b.Settings.Keys[1].Tables}, [][]string{{"t"}, {"newer"}})
+	must.Equal(t, "the keys' tables", [][]string{b.Settings.Keys[0].Tables, b.Settings.Keys[1].Tables}, [][]string{{"t"}, {"newer (deleted)"}})
 
 	catalog.Keys = []meta.Key{{Role: meta.Partner, Grants: []meta.Grant{{Table: "t"}}}}
 	if _, err := describeBackup(meta.NewView(catalog), snapshot); base.CodeOf(err) != base.ConditionFailed || !strings.Contains(err.Error(), `table "t"`) {
