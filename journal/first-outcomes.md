@@ -34,3 +34,12 @@ A node already marked a command as doubted when it sent it to a second meta lead
 | Is every request's outcome recorded? | Only if it has an id. | A change with only `If-Match` takes its id from the tag, so one `in_use` would stand until the object changed. |
 | Is every answer an outcome? | Not 401, `conflict`, 429 or 503, which did not judge the request. | The doubted path used to record a `conflict`, which tells the client to send the request again with a new date. That retry could never succeed. |
 | Can a cluster at version 4 have the fix? | No. | Setting the mark needs no new format, but version 4 would then record each `conflict`. |
+
+## Exports
+
+An export's id follows from its request, with the product's defaults in place of those that the key would shorten. For a key whose limit is 8 hours or more, that is the id of version 4.
+For any other the node also looks under the other version's id, so a repeat finds its export across an upgrade. A hash of the body would have lost every earlier export, and `pull` encodes its saved request anew.
+
+A node that would refuse a request with an id first sends a claim that has the ids and no table. Every release answers that with the earlier exports or with a refusal, so it needed no new message.
+
+A refusal is not recorded. Released clients wait for a snapshot by repeating one id until the 404 ends, and a partner must not be able to fill the meta group with requests that are refused.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -143,6 +144,8 @@ func TestAnAdminsRetryGetsItsFirstAnswerEvenIfThatChangedNothing(t *testing.T) {
 	send(http.MethodPost, "/v1/schedules", schedule).is(200)
 	send(http.MethodPost, "/v1/snapshots", snapshot).is(200)
 	send(http.MethodPost, "/v1/snapshots", `{"name":"early","tables":["later"]}`).fails(404, "table_not_found")
+	send(http.MethodPost, "/v1/loads", `{"table":"spare","replace":true}`).is(201)
+	send(http.MethodPost, "/v1/loads", `{"table":"later","replace":true}`).fails(404, "table_not_found")
 	send(http.MethodDelete, "/v1/tables/later", "").fails(404, "table_not_found")
 	send(http.MethodDelete, "/v1/tables/t", "").fails(409, "in_use")
 	send(http.MethodDelete, "/v1/tables/spare", "", "If-Match", "other").fails(412, "precondition_failed")
@@ -175,4 +178,32 @@ func TestARefusalOfAChangeThatHasOnlyATagIsNotRemembered(t *testing.T) {
 	api.do(http.MethodPatch, "/v1/tables/t", `{"drop_columns":["n"]}`, "If-Match", tag).fails(409, "in_use")
 	api.delete("/v1/keys/acme").is(204)
 	api.do(http.MethodPatch, "/v1/tables/t", `{"drop_columns":["n"]}`, "If-Match", tag).is(200)
+}
+
+func TestARetriedPostGivesTheSameExportsWhateverItsKeyMayAskForNow(t *testing.T) {
+	t.Parallel()
+	api := newCaller(t, startCluster(t, 1))
+	api.createTable("a", "id")
+	api.createTable("b", "id")
+	acme := api.withKey(api.post("/v1/keys", `{"name":"acme","role":"partner","tables":["a","b"],"max_lease_s":14400,"max_exports":20}`).is(201).text("key"))
+	post := func() []string {
+		batch := acme.post("/v1/exports/batch", `{"exports":[{"table":"b"},{"table":"a","lease_s":7200}]}`, "Idempotency-Key", "batch").is(201)
+		return []string{
+			acme.post("/v1/exports", `{"table":"a"}`, "Idempotency-Key", "k").is(201).text("id"),
+			acme.post("/v1/exports", `{"table":"a","lease_s":7200,"idle_s":900}`, "Idempotency-Key", "k").is(201).text("id"),
+			batch.text("exports.0.id"), batch.text("exports.1.id"),
+		}
+	}
+	first := post()
+	must.Equal(t, "the exports", len(slices.Compact(slices.Sorted(slices.Values(first)))), 4)
+	for _, change := range []string{`{"max_lease_s":43200}`, `{"max_lease_s":600}`, `{"max_exports":1}`, `{"tables":["b"]}`} {
+		api.patch("/v1/keys/acme", change).is(200)
+		must.Equal(t, "the exports after "+change, post(), first)
+	}
+	api.delete("/v1/exports/" + first[2]).is(204)
+	api.delete("/v1/tables/a").is(204)
+	must.Equal(t, "the exports after their table's deletion", post(), first)
+	acme.post("/v1/exports", `{"table":"a"}`, "Idempotency-Key", "k").has("reason", "released")
+	acme.post("/v1/exports", `{"table":"a"}`, "Idempotency-Key", "new").fails(403, "forbidden")
+	acme.post("/v1/exports", `{"table":"b","lease_s":7200}`, "Idempotency-Key", "new").fails(400, "bad_request")
 }

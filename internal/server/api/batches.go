@@ -1,11 +1,8 @@
 package api
 
 import (
-	"slices"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
@@ -17,22 +14,24 @@ func (s *server) createExports(c *call) error {
 	if len(req.Exports) == 0 {
 		return base.Errorf(base.BadRequest, `a batch needs at least one request in "exports"`)
 	}
-	var specs []meta.ExportSpec
+	var all []askedExport
+	named := map[string]bool{}
+	about := func(i int, err error) error { return input.At("exports", i, err) }
 	for i, one := range req.Exports {
-		spec, err := s.vetExport(c, one)
+		asked, err := readExport(one, c.key)
 		switch {
 		case err != nil:
-		case spec.Snapshot != req.Exports[0].Snapshot:
+		case one.Snapshot != req.Exports[0].Snapshot:
 			err = base.Errorf(base.BadRequest, `the exports of a batch share an instant, so all must have the same "snapshot", or none`)
-		case slices.ContainsFunc(specs, func(other meta.ExportSpec) bool { return other.Table == spec.Table }):
-			err = base.Errorf(base.BadRequest, "a batch may name the table %q only once", spec.Table)
+		case named[one.Table]:
+			err = base.Errorf(base.BadRequest, "a batch may name the table %q only once", one.Table)
 		}
 		if err != nil {
-			return input.At("exports", i, err)
+			return about(i, err)
 		}
-		specs = append(specs, spec)
+		all, named[one.Table] = append(all, asked), true
 	}
-	exports, err := s.startExports(c, specs...)
+	exports, err := s.startExports(c, all, about)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,8 @@ type Rows interface {
 type Exports interface {
 	// CreateExports creates exports of different tables at one instant: all of them, or none.
 	CreateExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error)
+	// FindExports returns the exports that CreateExports has made for the same specs, or nil.
+	FindExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error)
 	// LookupExport finds any export that ever existed, or fails with ExportNotFound. It has the meta leader's word for
 	// the export's state, and once it returns, the view has the deletions that were made before the call.
 	LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error)

@@ -25,6 +25,8 @@ type fakeCluster struct {
 	failure error      // if set, Commit, DeleteTable and Usage give it
 	last    any        // an argument of the last Commit, CreateTable, CreateExport, SplitTable or RemoveNode
 
+	granted map[string][]meta.Export // what FindExports gives for each repeat
+
 	hold  func(context.Context) // if set, Commit, Read and Refresh call it
 	tried chan func()           // if set, TryRead leaves its ending there
 	down  base.TableID          // its ranges are stranded
@@ -138,6 +140,11 @@ func (f *fakeCluster) CreateExports(_ context.Context, specs []meta.ExportSpec) 
 		exports = append(exports, f.data.Export(spec.Format, spec.Owner))
 	}
 	return exports, nil
+}
+
+func (f *fakeCluster) FindExports(_ context.Context, specs []meta.ExportSpec) (found []meta.Export, _ error) {
+	f.set(func() { found = f.granted[specs[0].Repeat] })
+	return found, nil
 }
 
 func (f *fakeCluster) Deliveries(context.Context, meta.DeliveryQuery) (meta.DeliveryPage, error) {

@@ -35,12 +35,15 @@ func (s *server) beginLoad(c *call) error {
 	if err != nil {
 		return err
 	}
-	table, err := s.tableToLoad(c, req)
-	if err != nil {
+	definition := schema.Definition{Name: req.Table}
+	switch table, err := s.tableToLoad(c, req); {
+	case err == nil:
+		definition = table.Definition()
+	case base.CodeOf(err) != base.TableNotFound || c.change.idempotencyKey == "": // otherwise the meta group says so, unless the request is a repeat
 		return err
 	}
 	load := meta.BeginLoad{
-		ID: meta.NewLoadID(req.Table, strings.ToLower(rand.Text())), Definition: table.Definition(),
+		ID: meta.NewLoadID(req.Table, strings.ToLower(rand.Text())), Definition: definition,
 		Create: req.Definition != nil, Replace: req.Replace, Lease: lease, InsteadOf: meta.LoadID(req.InsteadOf),
 	}
 	end := s.beginChange(c, "load begun", "table", req.Table, "replace", req.Replace)

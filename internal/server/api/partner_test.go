@@ -39,7 +39,7 @@ func TestAKeysLimitShortensTheDefaultsButNeverLengthensThem(t *testing.T) {
 	for limit, want := range map[time.Duration][2]time.Duration{
 		0: {defaultLease, defaultIdle}, time.Minute: {time.Minute, time.Minute}, time.Hour: {time.Hour, defaultIdle}, 24 * time.Hour: {defaultLease, defaultIdle},
 	} {
-		spec := must.Get(exportSpec(client.ExportRequest{Table: "ledger"}, &meta.Key{Role: meta.Partner, MaxLease: limit}))
+		spec := must.Get(readExport(client.ExportRequest{Table: "ledger"}, &meta.Key{Role: meta.Partner, MaxLease: limit})).limited
 		must.Equal(t, "the lease and the idle limit under "+limit.String(), [2]time.Duration{spec.Lease, spec.Idle}, want)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
@@ -63,4 +64,22 @@ func TestARequestOutlastsItsTablesCreationHoweverOftenOthersChanged(t *testing.T
 			answer.wantError(404, base.TableNotFound, "ledger")
 		}
 	}
+}
+
+func TestAnExportThatWasMadeBeforeVersion5IsFoundByItsRepeat(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable).withNewKey(`{"name":"acme","role":"partner","tables":["ledger"],"max_lease_s":3600}`)
+	post := func(body string) string {
+		return decoded[client.Export](n.do("POST", "/v1/exports", body, idempotencyHeader, "k").want(201)).ID
+	}
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = 4 })
+	post(`{"table":"ledger","lease_s":3600}`)
+	limited := n.cluster.takeLast().(meta.ExportSpec).Repeat
+	first := post(`{"table":"ledger"}`)
+	must.Equal(t, "the repeat at version 4", n.cluster.takeLast().(meta.ExportSpec).Repeat, limited)
+
+	export := *must.Get(n.cluster.View()).Export(meta.ExportID(first))
+	n.cluster.set(func() { n.cluster.granted = map[string][]meta.Export{limited: {export}} })
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = 5 })
+	must.Equal(t, "the export at version 5, and what was created", []any{post(`{"table":"ledger"}`), n.cluster.takeLast()}, []any{first, nil})
 }

@@ -19,11 +19,32 @@ func (c *Client) CreateExports(ctx context.Context, specs []meta.ExportSpec) ([]
 		if spec.Repeat == "" {
 			spec.Repeat = rand.Text()
 		}
-		digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", c.cfg.Folder.Identity().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
-		var random [8]byte
-		rand.Read(random[:])
-		spec.ID, spec.Via = meta.NewExportID(digest[:], random[:]), c.cfg.Directory.Self()
+		spec.ID, spec.Via = c.proposeID(spec), c.cfg.Directory.Self()
 	}
+	return c.claimExports(ctx, specs)
+}
+
+// FindExports implements [api.Cluster]. Its claim names no table, and so is refused unless it is a repeat.
+func (c *Client) FindExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error) {
+	bare := make([]meta.ExportSpec, len(specs))
+	for i := range specs {
+		bare[i].ID = c.proposeID(&specs[i])
+	}
+	exports, err := c.claimExports(ctx, bare)
+	if base.CodeOf(err) == base.TableNotFound {
+		return nil, nil
+	}
+	return exports, err
+}
+
+func (c *Client) proposeID(spec *meta.ExportSpec) meta.ExportID {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %q %d %q %q", c.cfg.Folder.Identity().Cluster, spec.Owner, spec.Table, spec.Format, spec.Snapshot, spec.Repeat))
+	var random [8]byte
+	rand.Read(random[:])
+	return meta.NewExportID(digest[:], random[:])
+}
+
+func (c *Client) claimExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error) {
 	result, err := c.change(ctx, &control.Request{Claim: &meta.Claim{Export: &specs[0], With: specs[1:], WallTime: c.cfg.Clock.Wall()}})
 	if err != nil {
 		return nil, err
