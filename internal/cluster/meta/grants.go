@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -50,6 +51,32 @@ func (m *Machine) vetGrants(k *Key) *Result {
 		}
 		if _, err := mustCompile(m.table(g.Table).Definition).Select(g.Slice); err != nil {
 			return new(failure(base.BadRequest, "the grant on %q: %v", g.Table, err))
+		}
+	}
+	return nil
+}
+
+// lateGrant refuses a request that names a table or a column which has gone since it was sent. The name may be another's by now, or later. o may be nil.
+func (m *Machine) lateGrant(o *Origin, tables []string, grants []Grant) *Result {
+	if m.Format < 5 || o == nil {
+		return nil
+	}
+	sent, grants := max(o.Sent, 0), slices.Clone(grants)
+	for _, table := range tables {
+		grants = append(grants, Grant{Table: table})
+	}
+	for _, g := range grants {
+		if m.history(subject("table", g.Table)).Deleted > sent {
+			return &Result{Err: tooLate(fmt.Sprintf("table %q was deleted after this request was sent", g.Table))}
+		}
+		columns := slices.Clone(g.Slice.Columns)
+		for _, w := range g.Slice.Where {
+			columns = append(columns, w.Column)
+		}
+		for _, name := range columns {
+			if h := m.columnHistory(g.Table, name); h.Dropped != 0 && h.At > sent {
+				return &Result{Err: tooLate(fmt.Sprintf("column %q of table %q was dropped or added again after this request was sent", name, g.Table))}
+			}
 		}
 	}
 	return nil

@@ -85,3 +85,33 @@ func TestTheUpgradeEndsGrantsThatPassedToLaterTables(t *testing.T) {
 	r.wantTables("late", "t")
 	r.wantTables("app", "coming,gone (deleted),t")
 }
+
+func TestAHeldUpRequestGrantsNoLaterTableOrColumn(t *testing.T) {
+	again := func(r *rig) { r.alter(Command{DeleteTable: "t"}); r.createTableNamed("t"); r.alter(addingX) }
+	for name, c := range map[string]struct {
+		key       Key
+		meanwhile func(*rig)
+	}{
+		"a partner's table": {Key{Role: Partner, Tables: []string{"t"}}, again},
+		"a writer's table":  {Key{Role: Writer, Tables: []string{"t"}}, again},
+		"a table to come":   {Key{Role: Partner, Tables: []string{"t"}}, func(r *rig) { r.alter(Command{DeleteTable: "t"}) }},
+		"a slice":           {Key{Role: Partner, Grants: grantOf("id", "x")}, again},
+		"a column":          {Key{Role: Partner, Grants: grantOf("id", "x")}, func(r *rig) { r.alter(droppingX, addingX) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, old, later := newRig(t), c.key, c.key
+			old.Name, later.Name = "old", "later"
+			r.alter(addingX, Command{Format: CurrentFormat, CreateKey: &old})
+			change, create := Command{ChangeKey: &KeyChange{Name: "old", Tables: &old.Tables, Grants: &old.Grants}}, Command{CreateKey: &later}
+			dated, tagged, creation := r.from("1", change), r.from("2", change), r.from("3", create)
+			tagged.Origin.IfMatch, tagged.Origin.Sent = []ETag{r.keyNamed("old").ETag()}, r.now.Add(time.Second)
+			r.pass(time.Second)
+			c.meanwhile(r)
+			r.expect(base.Conflict, dated)
+			r.expect(base.PreconditionFailed, tagged)
+			r.expect(base.Conflict, creation)
+			r.alter(change, create) // with the present time
+			must.Equal(t, "the keys may use the table", r.keyNamed("old").MayUse("t") && r.keyNamed("later").MayUse("t"), true)
+		})
+	}
+}

@@ -77,6 +77,12 @@ func (m *Machine) changeKey(c *KeyChange, o *Origin) Result {
 	if slices.Equal(statemachine.Encode(nil, &was), statemachine.Encode(nil, &next)) {
 		return Result{Key: &was}
 	}
+	var named Key
+	set(&named.Tables, c.Tables)
+	set(&named.Grants, c.Grants)
+	if refusal := m.lateGrant(o, named.Tables, named.Grants); refusal != nil {
+		return *refusal
+	}
 	if err := next.Check(); err != nil {
 		return Result{Err: base.AsError(err)}
 	}

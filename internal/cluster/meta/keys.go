@@ -69,14 +69,14 @@ func (m *Machine) hasAdminBesides(id KeyID) bool {
 	return slices.ContainsFunc(m.Catalog.Keys, func(k Key) bool { return k.Role == Admin && k.ID != id && k.ExpiresAt.IsZero() })
 }
 
-func (m *Machine) createKey(key Key) Result {
+func (m *Machine) createKey(key Key, o *Origin) Result {
 	if existing := m.keyNamed(key.Name); existing != nil {
 		if existing.Hash == key.Hash {
 			return Result{} // the same request again
 		}
 		return failure(base.AlreadyExists, "there is already a key named %q", key.Name)
 	}
-	if refusal := m.vetKey(&key); refusal != nil {
+	if refusal := cmp.Or(m.lateGrant(o, key.Tables, key.Grants), m.vetKey(&key)); refusal != nil {
 		return *refusal
 	}
 	m.addKey(key)

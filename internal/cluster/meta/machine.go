@@ -239,7 +239,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.FinishRestore != nil:
 		return m.finishRestore(c.FinishRestore)
 	case c.CreateKey != nil:
-		return m.createKey(*c.CreateKey)
+		return m.createKey(*c.CreateKey, c.Origin)
 	case c.DeleteKey != "":
 		return m.deleteKey(c.DeleteKey)
 	case c.ChangeKey != nil:
