@@ -16,15 +16,15 @@ const settingsSubject Subject = "settings"
 // isNew reports whether no table has ever had a name.
 func (m *Machine) isNew() bool { return int(m.Catalog.LastTable) == len(m.Catalog.Loads)+m.FailedLoads }
 
-// beganInNewCluster reports whether a request goes on with a restore that did. One that has other tables, or replaces them when that did not, is another restore.
+// beganInNewCluster reports whether a request goes on with a restore that did. One that has other loads, or replaces tables when that did not, is another restore.
 func (m *Machine) beganInNewCluster(c *BeginRestore, loads []HiddenTable) bool {
 	if m.Format < 5 {
 		return slices.ContainsFunc(loads, isOfNewCluster)
 	}
-	wanted := index(loads, func(l *HiddenTable) string { return l.ID.Table() })
+	wanted := index(loads, func(l *HiddenTable) LoadID { return l.ID })
 	begun := slices.DeleteFunc(slices.Clone(m.Catalog.Loads), func(l HiddenTable) bool { return l.Restore != c.ID || !l.NewCluster })
 	return len(begun) > 0 && len(begun) == len(wanted) &&
-		!slices.ContainsFunc(begun, func(l HiddenTable) bool { return wanted[l.ID.Table()] == nil || l.Replace != c.Replace })
+		!slices.ContainsFunc(begun, func(l HiddenTable) bool { return wanted[l.ID] == nil || l.Replace != c.Replace })
 }
 
 func isOfNewCluster(l HiddenTable) bool { return l.NewCluster }

@@ -80,3 +80,11 @@ func TestABackupWithoutTablesBringsNoDeletedKeyBack(t *testing.T) {
 		must.Equal(t, "the deleted key", r.keyNamed("acme"), nil)
 	}
 }
+
+func TestARestoreThatMustBeginAgainInAClusterInUseBringsNoKeys(t *testing.T) {
+	r := newCluster(t)
+	r.expect("", restoring("r", "1", true, "t"))
+	r.expect("", Command{CreateTable: &CreateTable{Definition: r.restoringX(nil, false).BeginRestore.Tables[0], Range: 2, Nodes: []base.NodeID{1}}})
+	r.expect("", r.filled(restoring("r", "2", true, "t")))
+	r.wantSettings("at the end", false)
+}
