@@ -185,7 +185,7 @@ No process has started, and a cluster must outlast one failure and one pause. If
 
 **The operator vouches for a disk that did go back.** Vouching exists to choose the first history of [the original proof](bugs/old-disk.md). If the witness returns, and its replica sees that the leader contradicts a committed entry,
 it logs an error and ignores its group. We first took that to keep the lost writes on its disk. Three model-run trials on real nodes showed that it does so only for some ranges: in others the witness took a snapshot over its copy, led against the other history,
-or applied that history on top of its own and stopped with a panic, as an export node did too. So copy the witness's folder before starting it. A node could stop as a whole at its first contradiction, which has not been built.
+or applied that history on top of its own and stopped with a panic, as an export node did too. Such a witness is now [kept apart, with its data](bugs/witness-overwrites.md).
 
 ## What the proofs leave open
 

@@ -141,6 +141,15 @@ func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID, by proof
 	return l.callRoll(ctx, func(since heardSince) bool { return l.objectToLoss(node, since, by) == nil })
 }
 
+// objectToSweep says why the data that was set aside for a node must not be deleted, if it must not.
+func (l *Leader) objectToSweep(ctx context.Context, node base.NodeID) *base.Error {
+	missed := false
+	if l.inspect(func(m *meta.Machine) { missed = m.Catalog.RecoveredWithout(node) }); missed {
+		return base.Errorf(base.InUse, "a range was recovered without node %d, whose data may have writes that the cluster lacks: move its folder elsewhere, and read it with 'tidemark ranges rescue'", node)
+	}
+	return l.objectToLoss(node, l.callRollToSpare(ctx, node, byHeartbeats), byHeartbeats)
+}
+
 // objectToLoss says why a node cannot be spared, if it cannot. Without it, each of its ranges needs a quorum
 // of voters that have been heard from since some time, and a [proof] that those have all of its records.
 // Node zero may be any that has not been heard from.

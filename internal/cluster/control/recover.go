@@ -60,6 +60,8 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 				node.Stateless = report.load.Stateless
 			}
 			s.Nodes[n.ID] = node
+		} else {
+			s.Gone = append(s.Gone, n.ID)
 		}
 	}
 	return s
@@ -153,8 +155,12 @@ func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, m
 	default:
 		return nil, meta.Result{Err: base.Errorf(base.Conflict, "plan %.100q does not say what is lost by now, so nothing was done: ask for a new plan", req.Plan)}, nil
 	}
+	var version base.Version
+	l.inspect(func(m *meta.Machine) { version = m.Catalog.ClusterVersion })
 	for i := range plan {
-		plan[i].Range.ID, plan[i].Plan = NewRangeID(), name
+		if plan[i].Range.ID, plan[i].Plan = NewRangeID(), name; version < meta.RollsSince {
+			plan[i].Roll = nil
+		}
 	}
 	result, err := l.propose(ctx, &meta.Command{Recover: plan})
 	if err != nil || result.Err != nil {

@@ -74,7 +74,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Member != "":
 		resp.Result.Err = l.disown(req.Member)
 	case req.Spare != nil:
-		resp.Result.Err = l.objectToLoss(*req.Spare, l.callRollToSpare(ctx, *req.Spare, byHeartbeats), byHeartbeats)
+		resp.Result.Err = l.objectToSweep(ctx, *req.Spare)
 	case req.Command != nil && req.Command.Revokes() != nil:
 		resp, err = l.revoke(ctx, req.Command)
 	case req.Command != nil:

@@ -285,119 +285,161 @@ func (z *Mover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 24
-	// string "Cluster"
-	o = append(o, 0xde, 0x0, 0x18, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Cluster)
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o, err = z.Lineage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
+	_ = zb0001Mask
+	if z.Waivers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
-	// string "Node"
-	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	if z.CountsIn == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
-	// string "Role"
-	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
-	o, err = z.Role.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Role")
-		return
-	}
-	// string "Roster"
-	o = append(o, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
-	o, err = z.Roster.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Roster")
-		return
-	}
-	// string "Empty"
-	o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
-	for za0001 := range z.Empty {
-		o, err = z.Empty[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Cluster"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+		o = msgp.AppendString(o, z.Cluster)
+		// string "Lineage"
+		o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+		o, err = z.Lineage.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Empty", za0001)
+			err = msgp.WrapError(err, "Lineage")
 			return
 		}
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendString(o, z.Token)
+		// string "Role"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+		o, err = z.Role.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Role")
+			return
+		}
+		// string "Roster"
+		o = append(o, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+		o, err = z.Roster.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roster")
+			return
+		}
+		// string "Empty"
+		o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Empty)))
+		for za0001 := range z.Empty {
+			o, err = z.Empty[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Empty", za0001)
+				return
+			}
+		}
+		// string "Process"
+		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
+		o = msgp.AppendUint64(o, z.Process)
+		// string "Addr"
+		o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+		o = msgp.AppendString(o, z.Addr)
+		// string "Join"
+		o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Join)))
+		for za0002 := range z.Join {
+			o = msgp.AppendString(o, z.Join[za0002])
+		}
+		// string "Moves"
+		o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+		o = msgp.AppendUint32(o, z.Moves)
+		// string "Moving"
+		o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Moving)
+		// string "Reached"
+		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Reached)
+		// string "Running"
+		o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Running)
+		// string "Serving"
+		o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Serving)
+		// string "Waiting"
+		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
+		for za0003 := range z.Waiting {
+			o = msgp.AppendString(o, z.Waiting[za0003])
+		}
+		// string "Seq"
+		o = append(o, 0xa3, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.Seq)
+		// string "Skipped"
+		o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
+		o, err = z.Skipped.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Skipped")
+			return
+		}
+		// string "Behind"
+		o = append(o, 0xa6, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
+		o = msgp.AppendBool(o, z.Behind)
+		// string "Seen"
+		o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+		o = msgp.AppendUint64(o, z.Seen)
+		// string "SeenByRun"
+		o = append(o, 0xa9, 0x53, 0x65, 0x65, 0x6e, 0x42, 0x79, 0x52, 0x75, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.SeenByRun)))
+		for za0004 := range z.SeenByRun {
+			o = msgp.AppendUint64(o, z.SeenByRun[za0004])
+		}
+		// string "Run"
+		o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+		o, err = z.Run.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		// string "Twin"
+		o = append(o, 0xa4, 0x54, 0x77, 0x69, 0x6e)
+		o = msgp.AppendString(o, z.Twin)
+		// string "Misled"
+		o = append(o, 0xa6, 0x4d, 0x69, 0x73, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Misled)
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Waivers"
+			o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x76, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Waivers)))
+			for za0005 := range z.Waivers {
+				o, err = z.Waivers[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Waivers", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "CountsIn"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73, 0x49, 0x6e)
+			if z.CountsIn == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CountsIn.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CountsIn")
+					return
+				}
+			}
+		}
 	}
-	// string "Process"
-	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
-	o = msgp.AppendUint64(o, z.Process)
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "Join"
-	o = append(o, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Join)))
-	for za0002 := range z.Join {
-		o = msgp.AppendString(o, z.Join[za0002])
-	}
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendUint32(o, z.Moves)
-	// string "Moving"
-	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Moving)
-	// string "Reached"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Reached)
-	// string "Running"
-	o = append(o, 0xa7, 0x52, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Running)
-	// string "Serving"
-	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Serving)
-	// string "Waiting"
-	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0003 := range z.Waiting {
-		o = msgp.AppendString(o, z.Waiting[za0003])
-	}
-	// string "Seq"
-	o = append(o, 0xa3, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "Skipped"
-	o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
-	o, err = z.Skipped.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Skipped")
-		return
-	}
-	// string "Behind"
-	o = append(o, 0xa6, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.Behind)
-	// string "Seen"
-	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
-	o = msgp.AppendUint64(o, z.Seen)
-	// string "SeenByRun"
-	o = append(o, 0xa9, 0x53, 0x65, 0x65, 0x6e, 0x42, 0x79, 0x52, 0x75, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SeenByRun)))
-	for za0004 := range z.SeenByRun {
-		o = msgp.AppendUint64(o, z.SeenByRun[za0004])
-	}
-	// string "Run"
-	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
-	o, err = z.Run.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Run")
-		return
-	}
-	// string "Twin"
-	o = append(o, 0xa4, 0x54, 0x77, 0x69, 0x6e)
-	o = msgp.AppendString(o, z.Twin)
-	// string "Misled"
-	o = append(o, 0xa6, 0x4d, 0x69, 0x73, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Misled)
 	return
 }
 
@@ -615,6 +657,42 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Misled")
 				return
 			}
+		case "Waivers":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waivers")
+				return
+			}
+			if cap(z.Waivers) >= int(zb0006) {
+				z.Waivers = (z.Waivers)[:zb0006]
+			} else {
+				z.Waivers = make(Waivers, zb0006)
+			}
+			for za0005 := range z.Waivers {
+				bts, err = z.Waivers[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waivers", za0005)
+					return
+				}
+			}
+		case "CountsIn":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CountsIn = nil
+			} else {
+				if z.CountsIn == nil {
+					z.CountsIn = new(base.Descriptor)
+				}
+				bts, err = z.CountsIn.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CountsIn")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -641,7 +719,16 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Waiting {
 		s += msgp.StringPrefixSize + len(z.Waiting[za0003])
 	}
-	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.SeenByRun) * (msgp.Uint64Size)) + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize
+	s += 4 + msgp.Uint64Size + 8 + z.Skipped.Msgsize() + 7 + msgp.BoolSize + 5 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.SeenByRun) * (msgp.Uint64Size)) + 4 + z.Run.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Twin) + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Waivers {
+		s += z.Waivers[za0005].Msgsize()
+	}
+	s += 9
+	if z.CountsIn == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CountsIn.Msgsize()
+	}
 	return
 }
 
@@ -797,6 +884,163 @@ func (z *Roster) Msgsize() (s int) {
 	s += 5 + z.Last.Msgsize() + 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Former {
 		s += 1 + 5 + z.Former[za0002].Node.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Former[za0002].Token)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Waiver) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Node"
+	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Number"
+	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Number)
+	// string "Gaps"
+	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+	o, err = z.Gaps.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Gaps")
+		return
+	}
+	// string "Unheard"
+	o = append(o, 0xa7, 0x55, 0x6e, 0x68, 0x65, 0x61, 0x72, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unheard)))
+	for za0001 := range z.Unheard {
+		o, err = z.Unheard[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Waiver) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Gaps":
+			bts, err = z.Gaps.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+		case "Unheard":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unheard")
+				return
+			}
+			if cap(z.Unheard) >= int(zb0002) {
+				z.Unheard = (z.Unheard)[:zb0002]
+			} else {
+				z.Unheard = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.Unheard {
+				bts, err = z.Unheard[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unheard", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Waiver) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint64Size + 5 + z.Gaps.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Unheard {
+		s += z.Unheard[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Waivers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Waivers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Waivers, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Waivers) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
 	}
 	return
 }

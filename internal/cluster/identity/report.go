@@ -8,6 +8,7 @@
 //   - Members admit each other only within one cluster and lineage, and only under the id and token that their rosters list.
 //   - A cluster whose storage nodes all start at new addresses takes a new lineage, so a clone never meets its original.
 //   - No report stops a serving storage node, unless that node votes alone and has forgotten what the reporter saw it write.
+//   - A node that saw writes which a vouch has passed over is never admitted by a node that went on from that vouch.
 //   - No report is saved as an objection. A node waits only for as long as the cause answers.
 package identity
 
@@ -53,7 +54,23 @@ type Report struct {
 	Run       base.Run // the latest that the reporter knows
 	Twin      string   // the address of another process of that node, to which the reporter is connected
 	Misled    bool     // when the reporter last called the asker back, another process answered
+
+	Waivers Waivers `msg:",omitempty" since:"5"`
+	// CountsIn is the meta group as its replica here has it, if that replica is confirmed, or is about to be by a vouch.
+	CountsIn *base.Descriptor `msg:",omitempty" since:"5"`
 }
+
+// Waiver records that a node's disk was vouched for while some members were not heard.
+type Waiver struct {
+	Node   base.NodeID `json:"node"`
+	Number uint64      `json:"number"` // about its log's Seq at the time
+	Gaps   base.Gaps   `json:"gaps"`   // whatever it had forgotten lies in these
+	// Unheard only shrinks. A member leaves it by finding that none of its marks lies in Gaps.
+	Unheard []base.NodeID `json:"unheard,omitempty"`
+}
+
+// Waivers are in the order of their numbers, the highest first.
+type Waivers []Waiver
 
 // Lineage tells a cluster from its clones. It is part of the cluster's id.
 type Lineage struct {
@@ -93,6 +110,8 @@ type Self struct {
 	Unmigrated bool
 	// Marks has the highest Seq that it has heard of, for each other node.
 	Marks map[base.NodeID]uint64
+	// MarksByRun has the same for each run that can still matter, and also for nodes that have left.
+	MarksByRun map[base.NodeID][]uint64
 
 	// Listened says that it has waited long enough for any running member to have called it.
 	Listened bool

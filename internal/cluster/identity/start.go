@@ -56,7 +56,7 @@ func (r round) decide(rules ...func() *Decision) Decision {
 // Start decides whether a member's process may begin a run. An ordinary restart needs no answer at all.
 func Start(self Self, answers Answers) Decision {
 	r := newRound(self, answers)
-	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
+	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.yieldToWaiver, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
 }
 
 // roster returns the node's own, with the later members that it may take from its kin.

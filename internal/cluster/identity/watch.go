@@ -18,7 +18,7 @@ func Watch(self Self, run base.Run, answers Answers) Decision {
 			return nil
 		}
 	}
-	return r.decide(r.heedWitness, r.yieldToSuccessor, restart(r.followMove), restart(r.followRollback), func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
+	return r.decide(r.heedWitness, r.yieldToSuccessor, r.yieldToWaiver, restart(r.followMove), restart(r.followRollback), func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
 }
 
 // yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.

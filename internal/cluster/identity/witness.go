@@ -1,6 +1,10 @@
 package identity
 
-import "github.com/quarrytide/tidemark/internal/base"
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
 
 // Testimony is what the other storage nodes have said of a node's log in one round.
 type Testimony struct {
@@ -24,4 +28,9 @@ func Testify(self Self, answers Answers) (t Testimony) {
 		}
 	}
 	return t
+}
+
+// AnySaw reports whether a member of either role has seen a Seq in some gaps of the process's log.
+func AnySaw(self Self, gaps base.Gaps, answers Answers) bool {
+	return newRound(self, answers).kin.any(func(p heard) bool { return self.Roster.Has(p.Token) && slices.ContainsFunc(p.SeenByRun, gaps.Hold) })
 }

@@ -12644,47 +12644,79 @@ func (z *Recipe) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Range"
-	o = append(o, 0x86, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Roll == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Replaces"
-	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaces)))
-	for za0001 := range z.Replaces {
-		o, err = z.Replaces[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Range"
+		o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Range.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Replaces", za0001)
+			err = msgp.WrapError(err, "Range")
 			return
 		}
-	}
-	// string "Sources"
-	o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
-	for za0002 := range z.Sources {
-		o, err = z.Sources[za0002].MarshalMsg(o)
+		// string "Replaces"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Replaces)))
+		for za0001 := range z.Replaces {
+			o, err = z.Replaces[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces", za0001)
+				return
+			}
+		}
+		// string "Sources"
+		o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+		for za0002 := range z.Sources {
+			o, err = z.Sources[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources", za0002)
+				return
+			}
+		}
+		// string "Plan"
+		o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendString(o, z.Plan)
+		// string "Loss"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x73)
+		o, err = z.Loss.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Sources", za0002)
+			err = msgp.WrapError(err, "Loss")
 			return
 		}
+		// string "Done"
+		o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendBool(o, z.Done)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Roll"
+			o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x6c)
+			if z.Roll == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Absent"
+				o = append(o, 0x81, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Roll.Absent)))
+				for za0003 := range z.Roll.Absent {
+					o, err = z.Roll.Absent[za0003].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Roll", "Absent", za0003)
+						return
+					}
+				}
+			}
+		}
 	}
-	// string "Plan"
-	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-	o = msgp.AppendString(o, z.Plan)
-	// string "Loss"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x73)
-	o, err = z.Loss.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Loss")
-		return
-	}
-	// string "Done"
-	o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendBool(o, z.Done)
 	return
 }
 
@@ -12768,6 +12800,59 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Done")
 				return
 			}
+		case "Roll":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Roll = nil
+			} else {
+				if z.Roll == nil {
+					z.Roll = new(Roll)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Roll")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Roll")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Absent":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Roll", "Absent")
+							return
+						}
+						if cap(z.Roll.Absent) >= int(zb0005) {
+							z.Roll.Absent = (z.Roll.Absent)[:zb0005]
+						} else {
+							z.Roll.Absent = make([]base.NodeID, zb0005)
+						}
+						for za0003 := range z.Roll.Absent {
+							bts, err = z.Roll.Absent[za0003].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Roll", "Absent", za0003)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Roll")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12790,7 +12875,15 @@ func (z *Recovery) Msgsize() (s int) {
 	for za0002 := range z.Sources {
 		s += z.Sources[za0002].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Plan) + 5 + z.Loss.Msgsize() + 5 + msgp.BoolSize
+	s += 5 + msgp.StringPrefixSize + len(z.Plan) + 5 + z.Loss.Msgsize() + 5 + msgp.BoolSize + 5
+	if z.Roll == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.ArrayHeaderSize
+		for za0003 := range z.Roll.Absent {
+			s += z.Roll.Absent[za0003].Msgsize()
+		}
+	}
 	return
 }
 
@@ -13806,6 +13899,81 @@ func (z *Role) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Role) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Absent"
+	o = append(o, 0x81, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
+	for za0001 := range z.Absent {
+		o, err = z.Absent[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Absent", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Absent":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent")
+				return
+			}
+			if cap(z.Absent) >= int(zb0002) {
+				z.Absent = (z.Absent)[:zb0002]
+			} else {
+				z.Absent = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.Absent {
+				bts, err = z.Absent[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absent", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Roll) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Absent {
+		s += z.Absent[za0001].Msgsize()
+	}
 	return
 }
 

@@ -13,7 +13,29 @@ type Recovery struct {
 	Sources  []base.NodeID // whose replicas it is made from, the best first
 	Plan     string        // to which the operator agreed
 	Loss     Loss
-	Done     bool // the range has its rows, so the old replicas can go
+	Done     bool  // the range has its rows, so the old replicas can go
+	Roll     *Roll `msg:",omitempty" since:"5"`
+}
+
+// RollsSince is the first version whose recoveries have a [Roll].
+const RollsSince base.Version = 5
+
+// Roll says who was missing when a recovery was planned.
+type Roll struct {
+	Absent []base.NodeID // their replicas may have writes that the recovered range lacks
+}
+
+// Missed reports whether the recovery may have been planned without a node's replicas.
+func (r Recovery) Missed(node base.NodeID) bool {
+	if r.Roll == nil {
+		return !slices.Contains(r.Sources, node)
+	}
+	return slices.Contains(r.Roll.Absent, node)
+}
+
+// RecoveredWithout reports whether some recovery is known to have been planned without a node.
+func (c *Catalog) RecoveredWithout(node base.NodeID) bool {
+	return slices.ContainsFunc(c.Recoveries, func(r Recovery) bool { return r.Roll != nil && r.Missed(node) })
 }
 
 // Loss is what a recovered range lacks, besides any writes that reached none of its sources.

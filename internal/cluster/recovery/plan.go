@@ -28,6 +28,7 @@ type Situation struct {
 	Ranges []base.Descriptor // as the map has them
 	Begun  []meta.Recovery
 	Nodes  map[base.NodeID]Node
+	Gone   []base.NodeID // the other members
 }
 
 func (s Situation) isUp(id base.NodeID) bool { return s.Nodes[id].Up }
@@ -65,24 +66,32 @@ func (s Situation) Suspects() []base.Descriptor {
 }
 
 // Awaited returns the nodes that may have a replica of a suspect, and are neither up nor gone. Nothing is known to be lost until there are none.
-func (s Situation) Awaited(replicas []Replica) (awaited []base.NodeID) {
+func (s Situation) Awaited(replicas []Replica) []base.NodeID {
+	return slices.DeleteFunc(s.absent(replicas), func(id base.NodeID) bool { return !s.remains(id) })
+}
+
+// absent returns the nodes that may have a replica of a suspect, and are not up.
+func (s Situation) absent(replicas []Replica) []base.NodeID {
+	nodes := slices.Clone(s.Gone)
 	named := s.Suspects()
 	for _, d := range named {
 		if r := s.unfinished(d); r != nil {
-			awaited = append(awaited, r.Sources...)
+			if nodes = append(nodes, r.Sources...); r.Roll != nil {
+				nodes = append(nodes, r.Roll.Absent...)
+			}
 		}
 	}
 	for _, c := range replicas {
 		named = append(named, c.Descriptor)
 	}
 	for _, d := range named {
-		awaited = append(awaited, d.Observer)
+		nodes = append(nodes, d.Observer)
 		for _, member := range d.Replicas {
-			awaited = append(awaited, member.ID.Node())
+			nodes = append(nodes, member.ID.Node())
 		}
 	}
-	slices.Sort(awaited)
-	return slices.DeleteFunc(slices.Compact(awaited), func(id base.NodeID) bool { return s.isUp(id) || !s.remains(id) })
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id base.NodeID) bool { return id == 0 || s.isUp(id) })
 }
 
 func overlapping(replicas []Replica, span base.Span) []Replica {
@@ -138,6 +147,7 @@ func (s Situation) Plan(replicas []Replica) (plan []meta.Recovery) {
 				}
 			}
 		}
+		r.Roll = &meta.Roll{Absent: s.absent(replicas)}
 		founder := s.chooseFounder(r, own, founded)
 		if !s.Nodes[founder].Damaged {
 			founded[founder]++

@@ -139,13 +139,15 @@ func (c *Cluster) Remove(id uint32) {
 // Vouch gives the operator's word that no running node's disk has gone back.
 func (c *Cluster) Vouch() {
 	c.Note("vouch for the disks")
-	c.Must(func(m *Machine) error {
-		var runs json.RawMessage
-		if err := m.callWithSecret(http.MethodGet, "/v1/nodes/vouch", "", &runs); err != nil {
-			return err
-		}
-		return m.callWithSecret(http.MethodPost, "/v1/nodes/vouch", string(runs), nil)
-	})
+	c.Must(c.vouchAt)
+}
+
+func (c *Cluster) vouchAt(m *Machine) error {
+	var runs json.RawMessage
+	if err := m.callWithSecret(http.MethodGet, "/v1/nodes/vouch", "", &runs); err != nil {
+		return err
+	}
+	return m.callWithSecret(http.MethodPost, "/v1/nodes/vouch", string(runs), nil)
 }
 
 // GiveUp gives the operator's word that a member will never run again.

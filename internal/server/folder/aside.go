@@ -19,7 +19,13 @@ const formerName = "former-identity.json"
 func (f *Folder) MarkDamaged() error { return f.mark("condemned") }
 
 // MarkOutgrown is [Folder.MarkDamaged] for data that may have writes that no other has. It is never swept.
-func (f *Folder) MarkOutgrown() error { return errors.Join(f.mark("outgrown"), f.MarkDamaged()) }
+func (f *Folder) MarkOutgrown() error { return errors.Join(f.Preserve(), f.MarkDamaged()) }
+
+// Preserve marks the data, so that it is never swept if it comes to be set aside.
+func (f *Folder) Preserve() error { return f.mark("outgrown") }
+
+// IsPreserved reports whether [Folder.Preserve] was called for this data.
+func (f *Folder) IsPreserved() bool { return f.exists(f.Data("outgrown")) }
 
 // MarkBadBlock notes that a part of the store cannot be read. The rest, and the log, may serve until the cluster can spare them.
 func (f *Folder) MarkBadBlock() error { return f.mark("bad-block") }
@@ -56,8 +62,8 @@ func (f *Folder) SetAside(node base.NodeID) error {
 		_ = vfs.Copy(f.fs, identity, former)
 	}
 	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])
-	if f.exists(f.Data("outgrown")) {
-		name = strings.Replace(name, "set-aside", "outgrown", 1)
+	if f.IsPreserved() {
+		name = outgrown(name)
 	}
 	return errors.Join(f.syncDir(f.dir), f.fs.Rename(f.Data(), filepath.Join(f.dir, name)), f.syncDir(f.dir))
 }
@@ -73,11 +79,30 @@ func (f *Folder) readFormer() (Identity, error) {
 
 // Sweep deletes the set-aside stores that are spent. It gives spent the node that [Folder.SetAside] was given.
 func (f *Folder) Sweep(spent func(base.NodeID) bool) error {
+	return f.eachSetAside(spent, func(name string) error { return f.fs.RemoveAll(filepath.Join(f.dir, name)) })
+}
+
+// PreserveSetAside keeps some set-aside stores from ever being swept, and returns their new paths.
+func (f *Folder) PreserveSetAside(wanted func(base.NodeID) bool) (paths []string, _ error) {
+	err := f.eachSetAside(wanted, func(name string) error {
+		path := filepath.Join(f.dir, outgrown(name))
+		if err := f.fs.Rename(filepath.Join(f.dir, name), path); err != nil {
+			return err
+		}
+		paths = append(paths, path)
+		return f.syncDir(f.dir)
+	})
+	return paths, err
+}
+
+func outgrown(name string) string { return strings.Replace(name, "set-aside", "outgrown", 1) }
+
+func (f *Folder) eachSetAside(of func(base.NodeID) bool, do func(name string) error) error {
 	names, err := f.fs.List(f.dir)
 	for _, name := range names {
 		var node base.NodeID
-		if _, mismatch := fmt.Sscanf(name, "set-aside-%d-", &node); mismatch == nil && spent(node) {
-			err = errors.Join(err, f.fs.RemoveAll(filepath.Join(f.dir, name)))
+		if _, mismatch := fmt.Sscanf(name, "set-aside-%d-", &node); mismatch == nil && of(node) {
+			err = errors.Join(err, do(name))
 		}
 	}
 	return err

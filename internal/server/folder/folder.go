@@ -23,7 +23,8 @@ import (
 //	data/          one store: identity.json, log/, store/
 //	cache/         rendered pieces; disposable
 //	set-aside-*/   an earlier data/, kept until the cluster has rebuilt what it held
-//	outgrown-*/    an earlier data/ that may have taken writes alone, kept until an operator deletes it
+//	outgrown-*/    an earlier data/ that may have writes which the cluster lacks, kept until an operator deletes it
+//	rescued/       the rows of replicas that a recovery went on without, kept until an operator deletes them
 type Folder struct {
 	// Latest is the last format that it opens. It may be set before the first use.
 	Latest base.Version

@@ -61,6 +61,10 @@ type Identity struct {
 	Forgot uint64 `json:"forgot,omitempty"`
 	// MadeUp is the Seq below which nothing forgotten matters any more, since every replica has been confirmed or an operator has accepted the loss.
 	MadeUp uint64 `json:"made_up,omitempty"`
+	// Accepted has the gaps below MadeUp whose loss an operator has accepted, until every replica has been confirmed.
+	Accepted base.Gaps `json:"accepted,omitempty"`
+	// Waivers has the vouches that went on without some members, this node's own and others'.
+	Waivers identity.Waivers `json:"waivers,omitempty"`
 
 	Checksum uint32 `json:"checksum,omitempty"`
 }

@@ -76,6 +76,7 @@ func (n *node) assembleMembership() {
 	n.peers = peers.New(n.life, peers.Config{
 		Addr: n.Addr, Join: n.Join, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Catalog: n.catalog,
 		Logger: n.Logger, Log: n.log.Load, Host: n.host, Orders: func() (bool, []base.NodeID) { return n.operator.Orders() },
+		Vouching: func() bool { return n.inquiry.IsVouching() },
 	})
 	n.joiner = join.New(n.life, join.Config{
 		Addr: n.Addr, SplitBytes: n.SplitBytes, Release: n.Release, Folder: n.folder, Transport: n.transport, Peers: n.peers, Catalog: n.catalog,
@@ -83,6 +84,7 @@ func (n *node) assembleMembership() {
 	})
 	n.inquiry = witness.New(n.life, witness.Config{
 		Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, Run: func() uint64 { return n.run },
+		TrustDisks: n.TrustDisks,
 	})
 	n.operator = operator.New(n.life, operator.Config{
 		Started: n.started, TrustDisks: n.TrustDisks, Folder: n.folder, Transport: n.transport, Directory: n.directory, Catalog: n.catalog,
@@ -95,6 +97,7 @@ func (n *node) assembleMembership() {
 	n.membership = membership.New(n.life, membership.Config{
 		Addr: n.Addr, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Peers: n.peers,
 		Inquiry: n.inquiry, Damage: n.damage, Logger: n.Logger, Log: n.log.Load, Self: n.self, ClearObservers: n.clearObservers,
+		Checkpoint: func() { wait.AtMost(drainTime, n.host().Checkpoint) },
 	})
 	n.housekeeper = housekeeping.New(n.life, housekeeping.Config{
 		Folder: n.folder, Book: n.book, Ranges: &n.ranges, Directory: n.directory, Catalog: n.catalog, Peers: n.peers, Logger: n.Logger, Log: n.log.Load,

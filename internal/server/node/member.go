@@ -69,7 +69,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Combiner: n.transport.Combiner(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		TrustDisks: n.TrustDisks, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
+		Forked: n.damage.NoteFork, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		Gate:    machines.Gate(n.Release, n.transport.Version),
 		Restart: n.damage.RestartForBadBlock,

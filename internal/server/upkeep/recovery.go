@@ -5,18 +5,24 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/server/rescue"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // This file is the side of a recovery that every node with an old replica takes.
+
+// rescuePause lies between two tries to write a replica out, each of which may fill the disk.
+const rescuePause = time.Minute
 
 var (
 	errUnheard = errors.New("the node has not heard of that recovery, or a later one has taken its place")
@@ -24,13 +30,26 @@ var (
 	errAltered = errors.New("the replica has changed")
 )
 
-// retire stops a replica that a recovery replaces, and deletes it once that has finished.
+// retire stops a replica that a recovery replaces, and deletes it once that has finished. If the recovery did not see it, it first writes its rows out.
 func (k *Keeper) retire(r *replica.Replica, by *meta.Recovery) {
-	if by.Done {
-		k.Host.Remove(r)
-	} else {
-		k.Host.Retire(r)
+	if !k.Host.Retire(r) || !by.Done {
+		return
 	}
+	if by.Missed(k.Host.Node) {
+		m := k.replayOf(r)
+		if m == nil {
+			return
+		}
+		written, err := rescue.Write(k.FS, k.FS.PathJoin(k.Dir, "rescued"), m)
+		if err != nil {
+			k.Logger.Error("a replica of a recovered range stays until its rows can be written out", "range", m.Descriptor.ID, "error", err)
+			_ = wait.For(k.ctx, rescuePause) // the task ends either way
+			return
+		}
+		k.Logger.Error("a range was recovered without this node, whose replica may have had acknowledged writes that the cluster lacks: its rows are kept in a file until you delete it",
+			"table", written.Table, "file", written.Path, "rows", written.Rows, "pending", written.Pending)
+	}
+	k.Host.Remove(r)
 }
 
 // tidyRecoveries frees what is left of the replicas that have gone.

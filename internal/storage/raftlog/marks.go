@@ -33,6 +33,17 @@ func (l *Log) Marks(node base.NodeID) base.Marks {
 	return slices.Clone(*l.marks.of(node))
 }
 
+// SeqsByRun returns the Seqs of [Log.Marks] for every peer.
+func (l *Log) SeqsByRun() map[base.NodeID][]uint64 {
+	seqs := map[base.NodeID][]uint64{}
+	for _, m := range l.marks.all() {
+		if m.node < gapMark {
+			seqs[m.node] = append(seqs[m.node], m.Seq)
+		}
+	}
+	return seqs
+}
+
 // HighestMark returns the highest of [Log.Marks].
 func (l *Log) HighestMark(node base.NodeID) base.Mark {
 	l.marks.mu.Lock()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -31,5 +32,11 @@ func TestAWitnessKeepsItsCommittedEntriesFromALeaderThatLacksThem(t *testing.T) 
 		must.Equal(t, "the witness's value", value(witness, "k"), "111")
 		must.Equal(t, "the members that count as caught up", len(leader.CaughtUp()), 2)
 		must.Equal(t, "the witness's answer to a read", confirm(witness), ErrNotLeader)
+
+		if _, err := leader.ship(witness.id, func(context.Context, int) error { return nil }); err == nil {
+			t.Error("the witness has taken a snapshot")
+		}
+		r.host(1).Remove(witness)
+		must.Equal(t, "its value after a snapshot and a removal", value(r.host(1).Holding("k"), "k"), "111")
 	})
 }

@@ -27,8 +27,7 @@ type group struct {
 	lastIndex uint64 // of the entries that Raft has handed out
 	peers     []*peer
 	ballot    ballot
-	votedFor  run  // that of the candidate which has this replica's vote
-	forked    bool // see [group.contradicts]
+	votedFor  run // that of the candidate which has this replica's vote
 
 	ticksWithoutQuorum, ticksUnsettled int
 
@@ -85,7 +84,7 @@ func (g *group) step(m raftpb.Message) {
 }
 
 func (g *group) receive(m *wire.Message) {
-	if partner := g.ignoredPartner(); g.forked || partner != nil && uint64(partner.id) == m.From {
+	if partner := g.ignoredPartner(); g.forked.Load() || partner != nil && uint64(partner.id) == m.From {
 		return
 	}
 	switch m.Kind {
@@ -116,7 +115,10 @@ func (g *group) receive(m *wire.Message) {
 			g.promise = promise{leader: base.ReplicaID(m.From).Node(), since: g.stepper.now}
 			if m.Type == raftpb.MsgHeartbeat {
 				g.takeHeartbeat(m)
-			} else if g.forked = g.contradicts(m); g.forked {
+			} else if g.contradicts(m) {
+				if g.forked.Store(true); g.host.Forked != nil {
+					g.host.Forked()
+				}
 				return
 			}
 		}
@@ -192,7 +194,7 @@ func (g *group) contradicts(m *wire.Message) bool {
 func (g *group) tick(diskStalled bool) {
 	g.unthrottle()
 	g.tickGathered()
-	if g.forked {
+	if g.forked.Load() {
 		return
 	}
 	if g.seekConfirmation(); g.sleep.asleep {

@@ -106,6 +106,8 @@ type Config struct {
 	PaceCopy func(ctx context.Context, c Copy, bytes int) error
 	// Synced, if set, is told how long each write to the log took.
 	Synced func(time.Duration)
+	// Forked, if set, is told when a leader has contradicted a committed entry here. That replica is then never replaced or removed. It must not block.
+	Forked func()
 	// Restart asks for the node to be started again, when only that can restore a lost state.
 	Restart func()
 	// Fail is called when the node must not go on. It must not return.

@@ -237,6 +237,9 @@ func (h *Host) hasOutgrown(id base.RangeID, rec record.Record) bool {
 
 // Remove deletes a replica for good. The caller must know that the range no longer needs it.
 func (h *Host) Remove(r *Replica) {
+	if r.forked.Load() {
+		return
+	}
 	r.unwanted.Store(true)
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()

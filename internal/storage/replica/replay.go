@@ -1,18 +1,13 @@
 package replica
 
 import (
-	"iter"
-	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func (r *Replica) replayer() replay.Replayer {
-	return replay.Replayer{Range: r.rangeID, Store: r.host.Store, Open: r.host.Open, EntriesAfter: r.entriesAfter, Fail: r.host.Fail}
+	log := replay.Log{Log: r.host.Log, Range: r.rangeID, Fail: r.host.Fail}
+	return replay.Replayer{Range: r.rangeID, Store: r.host.Store, Open: r.host.Open, EntriesAfter: log.EntriesAfter, Fail: r.host.Fail}
 }
 
 // Replay returns the replica as it would be once it had applied all of its log, or nil if the replica has been removed.
@@ -37,27 +32,6 @@ func (r *Replica) replaySaved() (m *replay.Result) {
 		m = r.replayer().All(rec)
 	}
 	return m
-}
-
-// entriesAfter yields the entries of the log that follow a record, if the log goes on from there.
-func (r *Replica) entriesAfter(rec record.Record) iter.Seq[raftpb.Entry] {
-	return func(yield func(raftpb.Entry) bool) {
-		if r.Observes() {
-			return
-		}
-		log := r.host.Log.Group(r.rangeID)
-		if term, err := log.Term(rec.Applied.Index); err != nil || term != rec.Applied.Term || log.Replica() != rec.ID {
-			return
-		}
-		last, _ := log.LastIndex()
-		for next := rec.Applied.Index + 1; next <= last; {
-			entries, _ := r.entries(log, next, min(next+sliceEntries, last+1), sliceBytes) // there are none if a new leader has just cut the log
-			if len(entries) == 0 || slices.ContainsFunc(entries, func(e raftpb.Entry) bool { return !yield(e) }) {
-				return
-			}
-			next += uint64(len(entries))
-		}
-	}
 }
 
 // InspectUncommitted calls f with the machine as it would be if all of the log were committed, which may never come true.

@@ -105,6 +105,8 @@ func (h *Host) admit(d base.Descriptor, rec record.Record) error {
 	}
 	old := h.Replica(d.ID)
 	switch {
+	case old != nil && old.forked.Load():
+		return errors.New("the replica here has committed entries that its range has lost")
 	case old != nil && old.id == rec.ID && old.reaches(rec.Applied):
 		return errHasIt
 	case old != nil && old.id > rec.ID || !h.disk().LogReaches(d.ID, rec):

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -86,6 +87,25 @@ func (h *Host) Vouch() {
 		h.raft.trust.vouched = true
 		for _, g := range h.raft.groups {
 			g.becomeConfirmed()
+		}
+	})
+}
+
+// VouchWhereNeeded is [Host.Vouch] for a disk that is known to have gone back. It leaves out the ranges that have a quorum without it,
+// since two old disks that were confirmed could outvote a replica that has everything.
+func (h *Host) VouchWhereNeeded() {
+	_ = h.inRaft(func() { // fails only when the host stops
+		for _, g := range h.raft.groups {
+			present := func(p *peer) quorum.State {
+				if !g.hasHeard(p, heardTime) {
+					return quorum.Silent
+				}
+				return quorum.Unconfirmed
+			}
+			if g.survives() || !g.isQuorum(present) {
+				h.raft.trust.add(g.Descriptor())
+				g.becomeConfirmed()
+			}
 		}
 	})
 }

@@ -85,6 +85,15 @@ func (t *Transport) Learn(runs map[base.NodeID]base.Run) {
 	}
 }
 
+// HangUp closes the live connections to some members, so that each is judged again before it is heard.
+func (t *Transport) HangUp(on func(base.NodeID) bool) {
+	for _, l := range t.appendLinks(nil) {
+		if c := l.conn.Load(); c != nil && !l.open && !c.inMemory && on(c.node) {
+			l.close(errors.New("the peer must be admitted again"))
+		}
+	}
+}
+
 func (l *link) isSuperseded() bool {
 	c := l.conn.Load()
 	return c != nil && !l.open && !c.inMemory && l.t.Run(c.node).After(c.run)

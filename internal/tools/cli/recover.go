@@ -26,7 +26,8 @@ const (
 func newRangesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "ranges", Short: "Recover ranges that are lost", Example: `  tidemark ranges recover ledger`, Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-	cmd.AddCommand(newRecoverCommand(addClientFlags(cmd)))
+	flags := addClientFlags(cmd)
+	cmd.AddCommand(newRecoverCommand(flags), newRescueCommand(flags))
 	return cmd
 }
 

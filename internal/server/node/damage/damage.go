@@ -55,6 +55,7 @@ type Handler struct {
 	failing  sync.Once // handles the first fatal fault
 	restarts bool      // what came of that
 	damaged  atomic.Bool
+	forked   atomic.Bool
 }
 
 // New returns a handler whose work in the background ends with ctx.

@@ -20,7 +20,7 @@ const firstRetireTime = 3 * time.Second
 var (
 	// ErrGivenUp says that the store is no member any more.
 	ErrGivenUp   = fmt.Errorf("%w: the cluster has given it up", folder.ErrDamaged)
-	errOutgrown  = fmt.Errorf("%w: it is from when this node voted alone, and the cluster has gone on since", folder.ErrDamaged)
+	errOutgrown  = fmt.Errorf("%w: the cluster has gone on from another history", folder.ErrDamaged)
 	errUnreached = errors.New("its peers do not reach it at its --advertise, which may be another node's")
 )
 
@@ -54,10 +54,13 @@ func (h *Handler) GiveUpData(ctx context.Context, cause error) error {
 	if id := h.cfg.Folder.Identity(); id.Node != 0 || id.Token == "" { // a store that has yet to join holds nothing
 		given, err = h.retire(ctx, cause)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case given.Removed:
+	}
+	if h.cfg.Folder.IsPreserved() {
+		h.cfg.Logger.Error("this node's data may have acknowledged writes that the cluster lacks, so it is kept until you delete it: 'tidemark ranges rescue' reads its rows", "under", h.cfg.Folder.Dir())
+	}
+	if given.Removed {
 		h.quitRemoved()
 		return ctx.Err()
 	}
@@ -97,6 +100,11 @@ func (h *Handler) retireVia(ctx context.Context, via peers.Sponsor) (meta.Result
 		return meta.Result{}, errUnreached
 	}
 	id := h.cfg.Folder.Identity()
+	if via.Waivers.Awaits(id.Node) { // it has not shown that the cluster has all of its writes
+		if err := h.cfg.Folder.Preserve(); err != nil {
+			return meta.Result{}, err
+		}
+	}
 	resp, err := h.cfg.Peers.AskVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: h.cfg.Addr, Running: h.cfg.Log() != nil, Readable: h.cfg.Folder.HasBadBlock()}})
 	return resp.Result, err
 }

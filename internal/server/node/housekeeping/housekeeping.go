@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
@@ -69,8 +68,7 @@ func (k *Keeper) Run(host *replica.Host, wasAlone bool) {
 			}
 			continue
 		}
-		swept := k.cfg.Folder.Sweep(func(node base.NodeID) bool { return k.isSpent(view, node) })
-		if err := errors.Join(swept, k.noteNeeds(host)); err != nil {
+		if err := errors.Join(k.sweep(view), k.noteNeeds(host)); err != nil {
 			k.cfg.Logger.Warn("could not keep the node's folder up to date", "error", err)
 		}
 	}

@@ -10,6 +10,18 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
+// sweep deletes the data that was set aside and is spent. That of a node which missed a recovery never is.
+func (k *Keeper) sweep(view *meta.View) error {
+	kept, err := k.cfg.Folder.PreserveSetAside(view.RecoveredWithout)
+	for _, path := range kept {
+		k.cfg.Logger.Error("a range was recovered without this node's earlier data, so that is kept until you delete it: 'tidemark ranges rescue' reads its rows", "folder", path)
+	}
+	if err != nil {
+		return err
+	}
+	return k.cfg.Folder.Sweep(func(node base.NodeID) bool { return k.isSpent(view, node) })
+}
+
 // isSpent reports whether the data that was set aside for a node may go. It stays until all that it held has been rebuilt,
 // unless it takes the room that the rebuilding needs, and every range works without it.
 func (k *Keeper) isSpent(view *meta.View, node base.NodeID) bool {

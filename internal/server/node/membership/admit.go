@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -32,6 +33,10 @@ func (g *Guard) admit(peer transport.Identity, addr string) error {
 	roster := g.cfg.Peers.Roster()
 	if !roster.Has(peer.Token) && !roster.Excludes(peer.Node, peer.Token) {
 		g.cfg.Directory.RequestHeartbeat() // it may just have joined
+	}
+	if roster.Has(peer.Token) && g.cfg.Peers.Waivers().Awaits(peer.Node) {
+		g.cfg.Peers.Settle(addr)
+		return fmt.Errorf("a disk was vouched for while node %d was away, and that node has not shown that it has the same history", peer.Node)
 	}
 	return identity.Admit(g.cfg.Folder.Role(), roster, g.cfg.Log().Witnessed(peer.Node),
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})

@@ -37,6 +37,8 @@ type Config struct {
 	Self func() meta.Node
 	// ClearObservers gives an export node an empty log and store, and saves a roster.
 	ClearObservers func(identity.Roster) error
+	// Checkpoint saves the replicas, within a bounded time.
+	Checkpoint func()
 }
 
 // Guard keeps one process from acting as its node when it must not.

@@ -79,6 +79,7 @@ func (g *Guard) obey(v identity.Decision, answers identity.Answers, last *compla
 			g.cfg.Damage.Leave(given.Removed)
 		}
 	case err != nil:
+		g.cfg.Checkpoint() // the folder is kept for its rows, and an observer has no log
 		g.cfg.Damage.Fail(err)
 	case v.Action == identity.Exit:
 		g.cfg.Damage.Fail(errors.New(v.Why))

@@ -120,17 +120,13 @@ func (s *Service) ServeOrder(body []byte, reply func([]byte, error)) {
 	}()
 }
 
-// TellReplicas tells the replicas what an operator has said, which may have been before they started.
+// TellReplicas tells the replicas whom an operator has given up, which may have been before they started.
 func (s *Service) TellReplicas() {
 	host := s.cfg.Host()
 	if host == nil {
 		return
 	}
-	vouched, givenUp := s.orders.given()
-	if vouched {
-		host.Vouch()
-		s.cfg.Directory.RequestHeartbeat()
-	}
+	_, givenUp := s.orders.given()
 	for _, id := range givenUp {
 		host.GiveUp(id)
 	}

@@ -37,9 +37,8 @@ func (s *Service) vouchFor(ctx context.Context, runs map[base.NodeID]int64) (map
 // takeVouch acts on an operator's word that this node's disk has not gone back.
 func (s *Service) takeVouch() {
 	logging.Audit(s.cfg.Logger, "an operator has vouched for this node's disk")
-	if s.cfg.Inquiry.AcceptLoss() {
-		return
+	if !s.cfg.Inquiry.WentBack() {
+		s.orders.vouch()
 	}
-	s.orders.vouch()
-	s.TellReplicas()
+	s.cfg.Inquiry.Vouch()
 }

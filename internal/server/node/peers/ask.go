@@ -25,28 +25,46 @@ func (s *Service) Ask(ctx context.Context, addrs []string) identity.Answers {
 
 // AskBy is [Service.Ask] by either of the methods that [Service.ServeReport] answers.
 func (s *Service) AskBy(ctx context.Context, method transport.Method, addrs []string) identity.Answers {
+	return s.ask(ctx, s.question(), addrs, method)
+}
+
+// AskEveryWay asks by both. A node that waits at its start takes only the open method, and only the other goes round a cut link.
+func (s *Service) AskEveryWay(ctx context.Context, addrs []string) identity.Answers {
+	return s.ask(ctx, s.question(), addrs, route.MethodReport, route.MethodWitness)
+}
+
+func (s *Service) question() *question {
+	id := s.cfg.Folder.Identity()
+	return &question{Cluster: id.Cluster, Node: id.Node, Process: s.cfg.Transport.Process(), Addr: s.cfg.Addr, Moving: id.Home() != s.cfg.Addr, CallBack: !s.reached.Load()}
+}
+
+// ask also takes in the waivers of those that answer.
+func (s *Service) ask(ctx context.Context, q *question, addrs []string, methods ...transport.Method) identity.Answers {
 	ctx, cancel := context.WithTimeout(ctx, AskTime)
 	defer cancel()
-	id := s.cfg.Folder.Identity()
-	body := statemachine.Encode(nil, &question{Cluster: id.Cluster, Node: id.Node, Process: s.cfg.Transport.Process(), Addr: s.cfg.Addr, Moving: id.Home() != s.cfg.Addr, CallBack: !s.reached.Load()})
+	body := statemachine.Encode(nil, q)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	answers := identity.Answers{}
+	answers, waived := identity.Answers{}, false
 	for _, addr := range addrs {
-		asking.Go(func() {
-			var r identity.Report
-			answer, err := s.cfg.Transport.Call(ctx, addr, method, body)
-			if err == nil {
-				_, err = r.UnmarshalMsg(answer)
-			}
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[addr] = r
-			}
-		})
+		for _, method := range methods {
+			asking.Go(func() {
+				var r identity.Report
+				answer, err := s.cfg.Transport.Call(ctx, addr, method, body)
+				if err == nil {
+					_, err = r.UnmarshalMsg(answer)
+				}
+				if err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					answers[addr], waived = r, waived || len(r.Waivers) > 0
+				}
+			})
+		}
 	}
-	asking.Wait()
+	if asking.Wait(); waived {
+		s.changeWaivers(func(self identity.Self) identity.Waivers { return identity.HearWaivers(self, answers) })
+	}
 	return answers
 }
 

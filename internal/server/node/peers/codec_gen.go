@@ -77,34 +77,143 @@ func (z *guestRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Cluster"
-	o = append(o, 0x87, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Cluster)
-	// string "Node"
-	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
+	// map header, size 3
+	// string "Lineage"
+	o = append(o, 0x83, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint32(o, z.Lineage)
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendString(o, z.Token)
+	// string "Waivers"
+	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x76, 0x65, 0x72, 0x73)
+	o, err = z.Waivers.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Node")
+		err = msgp.WrapError(err, "Waivers")
 		return
 	}
-	// string "Process"
-	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
-	o = msgp.AppendUint64(o, z.Process)
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "Moving"
-	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Moving)
-	// string "CallBack"
-	o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBool(o, z.CallBack)
-	// string "Echo"
-	o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
-	o = msgp.AppendUint64(o, z.Echo)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Lineage":
+			z.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "Waivers":
+			bts, err = z.Waivers.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waivers")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *news) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + z.Waivers.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.News == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Cluster"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+		o = msgp.AppendString(o, z.Cluster)
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "Process"
+		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
+		o = msgp.AppendUint64(o, z.Process)
+		// string "Addr"
+		o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+		o = msgp.AppendString(o, z.Addr)
+		// string "Moving"
+		o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Moving)
+		// string "CallBack"
+		o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b)
+		o = msgp.AppendBool(o, z.CallBack)
+		// string "Echo"
+		o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
+		o = msgp.AppendUint64(o, z.Echo)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "News"
+			o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
+			if z.News == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Lineage"
+				o = append(o, 0x83, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+				o = msgp.AppendUint32(o, z.News.Lineage)
+				// string "Token"
+				o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+				o = msgp.AppendString(o, z.News.Token)
+				// string "Waivers"
+				o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x76, 0x65, 0x72, 0x73)
+				o, err = z.News.Waivers.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "News", "Waivers")
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -168,6 +277,58 @@ func (z *question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Echo")
 				return
 			}
+		case "News":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.News = nil
+			} else {
+				if z.News == nil {
+					z.News = new(news)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "News")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "News")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Lineage":
+						z.News.Lineage, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "News", "Lineage")
+							return
+						}
+					case "Token":
+						z.News.Token, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "News", "Token")
+							return
+						}
+					case "Waivers":
+						bts, err = z.News.Waivers.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "News", "Waivers")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "News")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -182,6 +343,11 @@ func (z *question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *question) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Addr) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.Uint64Size
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + z.Node.Msgsize() + 8 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Addr) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 5
+	if z.News == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.News.Token) + 8 + z.News.Waivers.Msgsize()
+	}
 	return
 }

@@ -44,6 +44,8 @@ type Config struct {
 	Host func() *replica.Host
 	// Orders returns whether an operator has vouched for this node's disk, and which nodes one has given up.
 	Orders func() (vouched bool, givenUp []base.NodeID)
+	// Vouching returns whether a vouch is about to confirm the replicas.
+	Vouching func() bool
 }
 
 // Service asks and answers for one process.
@@ -52,6 +54,7 @@ type Service struct {
 	life    context.Context
 	callers callers
 	movers  movers
+	waivers waivers
 	reached atomic.Bool                     // a peer has called it at its address
 	misled  atomic.Uint64                   // the last process whose address led to another when this node called it back
 	members atomic.Pointer[identity.Roster] // once it acts as one

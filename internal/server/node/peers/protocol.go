@@ -2,6 +2,7 @@ package peers
 
 import (
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
@@ -16,6 +17,14 @@ type question struct {
 	// CallBack asks to be sent Process at Addr, as an Echo.
 	CallBack bool
 	Echo     uint64 // a question that has one asks nothing
+	News     *news  `msg:",omitempty" since:"5"`
+}
+
+// news is the asker's waivers, with what shows that it is a member.
+type news struct {
+	Lineage uint32
+	Token   string
+	Waivers identity.Waivers
 }
 
 // guestRequest is a [control.Request] from a node that is no member, and the cluster that it is meant for.

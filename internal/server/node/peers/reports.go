@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
@@ -18,7 +19,12 @@ func (s *Service) Report() identity.Report {
 	r := identity.Report{
 		Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: s.cfg.Folder.Role(), Roster: s.Roster(), Empty: id.Empty,
 		Process: s.cfg.Transport.Process(), Addr: s.cfg.Addr, Join: s.cfg.Join, Moves: s.Moves(), Moving: id.Node != 0 && id.Home() != s.cfg.Addr,
-		Reached: s.reached.Load(), Running: s.members.Load() != nil, Serving: stale == nil, Waiting: s.movers.addresses(),
+		Reached: s.reached.Load(), Running: s.members.Load() != nil, Serving: stale == nil, Waiting: s.movers.addresses(), Waivers: s.Waivers(),
+	}
+	if host := s.cfg.Host(); host != nil && s.cfg.Folder.Version() >= identity.WaiversSince {
+		if group := host.Replica(base.MetaRange); group != nil && (s.cfg.Vouching() || group.Confirmed()) {
+			r.CountsIn = new(group.Descriptor())
+		}
 	}
 	if log := s.cfg.Log(); log != nil {
 		r.Seq = log.Seq()
@@ -29,10 +35,12 @@ func (s *Service) Report() identity.Report {
 }
 
 // Facts returns all that this process knows of itself. Its log must be open.
-func (s *Service) Facts() identity.Self {
+func (s *Service) Facts() identity.Self { return s.factsWith(s.cfg.Log()) }
+
+func (s *Service) factsWith(log *raftlog.Log) identity.Self {
 	self := identity.Self{
 		Report: s.Report(), Alone: s.VotesAlone(), Unmigrated: !s.cfg.Folder.IsMigrated(),
-		Marks: map[base.NodeID]uint64{}, Fresh: 1 + rand.Uint32N(math.MaxUint32),
+		Marks: map[base.NodeID]uint64{}, MarksByRun: log.SeqsByRun(), Fresh: 1 + rand.Uint32N(math.MaxUint32),
 	}
 	self.Vouched, self.GivenUp = s.cfg.Orders()
 	if host := s.cfg.Host(); host != nil {
@@ -40,7 +48,7 @@ func (s *Service) Facts() identity.Self {
 		self.Rules = group != nil && group.Descriptor().HasQuorum(func(node base.NodeID) bool { return node == self.Node })
 	}
 	for _, m := range self.Roster.Members {
-		self.Marks[m.ID] = s.cfg.Log().Witnessed(m.ID)
+		self.Marks[m.ID] = log.Witnessed(m.ID)
 	}
 	return self
 }
@@ -70,6 +78,7 @@ func (s *Service) ServeReport(body []byte, reply func([]byte, error)) {
 	}
 	go s.callBack(s.life, asker)
 	go func() {
+		s.hearNews(asker)
 		r := s.Report()
 		marks := log.Marks(asker.Node)
 		r.Seen, r.SeenByRun, r.Twin = marks.Highest().Seq, marks.Seqs(), s.cfg.Transport.Twin(asker.Node, asker.Process)

@@ -40,6 +40,8 @@ type Config struct {
 	Log func() *raftlog.Log
 	// Run returns the number of this process's run.
 	Run func() uint64
+	// TrustDisks stands for a vouch at every start, unless a member shows it to be wrong.
+	TrustDisks bool
 }
 
 // Inquiry is what a process has learnt by asking them.
@@ -50,12 +52,22 @@ type Inquiry struct {
 	wentBack     atomic.Bool
 	meta, tables atomic.Bool // enough nodes have answered for those ranges
 
+	word       atomic.Int32    // a [word]
+	vouched    chan struct{}   // has a token once that has been set
+	lastWaiver identity.Waiver // the last that this process made
+
 	mu       sync.Mutex
 	answered map[base.NodeID]bool
 }
 
 // New returns an inquiry that ends with ctx at the latest.
-func New(ctx context.Context, cfg Config) *Inquiry { return &Inquiry{cfg: cfg, life: ctx} }
+func New(ctx context.Context, cfg Config) *Inquiry {
+	q := &Inquiry{cfg: cfg, life: ctx, vouched: make(chan struct{}, 1)}
+	if cfg.TrustDisks {
+		q.word.Store(int32(settings))
+	}
+	return q
+}
 
 // WentBack reports whether the disk is known to have gone back.
 func (q *Inquiry) WentBack() bool { return q.wentBack.Load() }
@@ -115,6 +127,9 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 	}
 	q.Hear(nil)
 	go q.clearSurvivors(host)
+	if q.cfg.Folder.Role() == meta.StorageNode {
+		go q.honourVouches(host)
+	}
 	for pause := peers.RetryPause; q.cfg.Folder.Role() == meta.StorageNode; {
 		silent := slices.DeleteFunc(meta.StorageNode.Among(q.cfg.Peers.Roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
 		if !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) }) {
@@ -125,7 +140,7 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 			q.meta.Store(true)
 		}
 		if q.tables.Load() && q.cfg.Directory.IsCurrent() && outages.Hash() == 0 && len(host.Unconfirmed()) == 0 {
-			q.closeInquiry()
+			q.closeInquiry(nil)
 			return
 		}
 		if wait.For(q.life, pause) != nil {
@@ -162,7 +177,7 @@ func (q *Inquiry) clearSurvivors(host *replica.Host) {
 	}
 }
 
-// askWitnesses asks in two ways. A node that waits at its start takes only the open method, and only the other goes round a cut link.
+// askWitnesses is [peers.Service.AskEveryWay], but neither way's answers wait for the other's.
 func (q *Inquiry) askWitnesses(addrs []string) {
 	var asking sync.WaitGroup
 	for _, method := range [...]transport.Method{route.MethodReport, route.MethodWitness} {
@@ -171,22 +186,11 @@ func (q *Inquiry) askWitnesses(addrs []string) {
 	asking.Wait()
 }
 
-// closeInquiry records that nothing which the log has forgotten so far can matter again, whoever saw it.
-func (q *Inquiry) closeInquiry() {
-	q.saveFinding(func(id *folder.Identity) { id.MadeUp = max(id.MadeUp, id.Forgot, q.cfg.Log().Seq()) })
-}
-
-// AcceptLoss takes an operator's vouch for a disk that is known to have gone back, and reports whether this is one.
-// Its replicas stay unconfirmed, so that each range goes on from its latest replica. Two confirmed old disks could outvote that.
-func (q *Inquiry) AcceptLoss() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !q.wentBack.Load() {
-		return false
-	}
-	q.closeInquiry()
-	q.wentBack.Store(false)
-	return true
+// closeInquiry records that nothing which the log has forgotten so far casts doubt on it again, whoever saw it. No quorum has made up for the accepted gaps yet.
+func (q *Inquiry) closeInquiry(accepted base.Gaps) {
+	q.saveFinding(func(id *folder.Identity) {
+		id.MadeUp, id.Accepted = max(id.MadeUp, id.Forgot, q.cfg.Log().Seq()), accepted
+	})
 }
 
 // MadeUp returns the Seq below which the node needs no witness. An export node never does.

@@ -39,6 +39,6 @@ func TestAnOldDiskIsDoubtedUntilAnOperatorAcceptsTheLoss(t *testing.T) {
 
 	q := start()
 	must.Equal(t, "gone back, and doubted after all have answered", []bool{q.WentBack(), q.Doubts(2)}, []bool{true, true})
-	must.Equal(t, "whether there is a loss to accept, twice", []bool{q.AcceptLoss(), q.AcceptLoss()}, []bool{true, false})
+	must.Equal(t, "whether there is a loss to accept, twice", []bool{q.acceptLoss(), q.acceptLoss()}, []bool{true, false})
 	must.Equal(t, "doubted after that, and after the next start", []bool{q.Doubts(2), start().Doubts(2)}, []bool{false, false})
 }

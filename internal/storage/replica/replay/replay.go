@@ -25,6 +25,8 @@ type Replayer struct {
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// EntriesAfter yields the entries that follow a record, if the log goes on from there.
 	EntriesAfter func(record.Record) iter.Seq[raftpb.Entry]
+	// SplitEntries, if it is set, yields the log of a range that an entry splits off. Such a range has no replica of its own until its node has run again.
+	SplitEntries func(base.RangeID) iter.Seq[raftpb.Entry]
 	// Fail is called when the node must not go on. It must not return.
 	Fail func(error)
 }
@@ -44,6 +46,11 @@ type Result struct {
 
 // Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
 func (m *Result) Page(in statemachine.Interval) store.Page { return m.unsaved.Page(in, wire.PageBytes) }
+
+// Store returns the records, for opening the states. It tells onBadBlock of each that cannot be read.
+func (m *Result) Store(onBadBlock func(error)) statemachine.Store {
+	return &machinestore.Store{Buffer: m.unsaved, OnBadBlock: onBadBlock}
+}
 
 // All applies the log to a record, to its end or to the first entry that needs a bad block.
 func (r Replayer) All(rec record.Record) *Result {
@@ -87,13 +94,24 @@ func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked ui
 		if e.Index >= stopAt {
 			break
 		}
-		if command := wire.Command(&e); command != nil {
-			if out := machine.Apply(e.Term, command); out.Child != nil {
-				m.States = append(m.States, out.Child.State)
-			}
-		}
+		m.apply(machine, &e)
 		m.Reached = raftlog.Position{Index: e.Index, Term: e.Term}
 	}
 	m.States[0] = machine.AppendState(nil)
+	for i := 1; i < len(m.States) && r.SplitEntries != nil && stopAt == math.MaxUint64; i++ {
+		child := open(r.Range, m.States[i])
+		for e := range r.SplitEntries(child.Descriptor().ID) {
+			m.apply(child, &e)
+		}
+		m.States[i] = child.AppendState(nil)
+	}
 	return m, 0
+}
+
+func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry) {
+	if command := wire.Command(e); command != nil {
+		if out := machine.Apply(e.Term, command); out.Child != nil {
+			m.States = append(m.States, out.Child.State)
+		}
+	}
 }

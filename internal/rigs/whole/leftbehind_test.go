@@ -1,0 +1,286 @@
+package whole
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/server/node"
+	"github.com/quarrytide/tidemark/internal/server/rescue"
+)
+
+// rescued returns the rows of a table that an operator can get from what a machine has kept, besides its present data.
+func (c *Cluster) rescued(m *Machine, table string) (rows string) {
+	files, out := newDisk(m.Image()), Dir+"/rescued"
+	must.Do(files.MkdirAll(out, 0o700))
+	for _, name := range must.Get(files.List(Dir)) {
+		if strings.HasPrefix(name, "outgrown-") || name == "data" && !m.Running() {
+			if err := rescue.Folder(context.Background(), files, files.PathJoin(Dir, name), out, func(rescue.Replica) {}); err != nil {
+				c.Fatalf("rescue %s: %v", name, err)
+			}
+		}
+	}
+	for _, path := range filesUnder(files, out) {
+		if strings.HasPrefix(files.PathBase(path), table+".") {
+			file := must.Get(files.Open(path))
+			rows += string(must.Get(io.ReadAll(file)))
+			must.Do(file.Close())
+		}
+	}
+	return rows
+}
+
+func (c *Cluster) mustHaveKeptFive(m *Machine) {
+	if rows := c.rescued(m, "counter"); rows != countRow(1, 5) {
+		c.Fatalf("%v has kept %q, and only it had counted to 5", m, rows)
+	}
+}
+
+func (c *Cluster) count(through []*Machine, name string, times int) {
+	for i := range times {
+		if _, err := commitOnce(through, fmt.Sprint(name, i), addOne("counter")); err != nil {
+			c.Fatalf("count: %v", err)
+		}
+	}
+}
+
+// mustOnlyRead ends the story if some machine gives another count within a time.
+func (c *Cluster) mustOnlyRead(count int, length time.Duration) {
+	Await(length, func() bool {
+		for _, m := range slices.DeleteFunc(c.Machines(), func(m *Machine) bool { return !m.Running() }) {
+			var read struct{ Row struct{ N int } }
+			if m.Call(http.MethodGet, "/v1/tables/counter/row?id=1", "", &read) == nil && read.Row.N != count {
+				c.Fatalf("%v reads %d, and the cluster has counted to %d", m, read.Row.N, count)
+			}
+		}
+		return false
+	})
+}
+
+// forgetCounts has two of three storage nodes count to 5. The first then goes away, and the second's disk is put back. No storage node runs afterwards, unless away lets it.
+func (c *Cluster) forgetCounts(away func(*Machine), running bool) (witness *Machine, others []*Machine) {
+	c.Clients.Rest(true)
+	c.addCounter("counter")
+	c.AwaitWhole()
+	time.Sleep(30 * time.Second) // so that the image lacks nothing of the clients'
+	witness, others = c.Storage[0], slices.Clone(c.Storage[1:])
+	forgetful, absent := others[0], others[1]
+	if absent.PowerOff(); !running {
+		forgetful.Kill()
+	}
+	image := forgetful.Image()
+	if !running { // both histories then begin with an election for the same term
+		witness.Restart()
+		forgetful.Start()
+		time.Sleep(3 * time.Second)
+		c.Vouch()
+	}
+	c.count(c.Storage[:2], "lost", 5)
+	time.Sleep(2 * time.Second)
+	away(witness)
+	forgetful.PutBack(image)
+	for _, m := range append(slices.Clone(c.Export), witness) {
+		m.Harmed = true
+	}
+	return witness, others
+}
+
+func (c *Cluster) goOnByAVouch(machines []*Machine) {
+	for _, m := range machines {
+		m.Start()
+	}
+	time.Sleep(3 * time.Second)
+	if err := c.vouchAt(machines[0]); err != nil {
+		c.Fatalf("vouch: %v", err)
+	}
+}
+
+func TestAWitnessThatReturnsAfterAWrongVouchKeepsItsWrites(t *testing.T) {
+	for _, how := range []string{"off", "paused", "cut"} {
+		for _, running := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, ", image of a running node: ", running), func(t *testing.T) {
+				if running || how == "cut" {
+					needLongStories(t)
+				}
+				eachSeed(t, Options{Storage: 3, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+					witness, others := c.forgetCounts(map[string]func(*Machine){
+						"off": (*Machine).PowerOff, "paused": (*Machine).Pause, "cut": func(m *Machine) { c.Isolate(m, c.Export[0]) },
+					}[how], running)
+					c.goOnByAVouch(others)
+					c.count(others, "later", 2)
+					c.Mend()
+					c.mustOnlyRead(2, 20*time.Second)
+					c.count(others, "last", 6)
+					c.AwaitWhole()
+					c.mustOnlyRead(8, time.Second)
+					c.mustHaveKeptFive(witness)
+					c.mustHaveKeptFive(c.Export[0])
+					c.awaitLogged("'tidemark ranges rescue' reads its rows")
+				})
+			})
+		}
+	}
+}
+
+// Each of these would otherwise replace the witness's replicas without comparing a single entry.
+func TestAWitnessKeepsItsWritesHoweverFarTheClusterHasGone(t *testing.T) {
+	needLongStories(t)
+	for name, meanwhile := range map[string]func(c *Cluster, witness *Machine){
+		"the logs are cut": func(c *Cluster, _ *Machine) { time.Sleep(c.DeadAfter); c.CutLogs(outageTime) },
+		"the others restart": func(c *Cluster, _ *Machine) {
+			time.Sleep(outageTime)
+			cutPower(time.Second, c.Storage[1:]...)
+		},
+		"its replicas are rebuilt, and the old disk's node is off": func(c *Cluster, _ *Machine) {
+			c.Add(meta.StorageNode).Start()
+			time.Sleep(c.DeadAfter + outageTime)
+			c.Storage[1].PowerOff()
+		},
+		"it has a bad block": func(_ *Cluster, witness *Machine) { witness.EditDisk(markBadBlock) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+				witness, others := c.forgetCounts((*Machine).PowerOff, true)
+				c.goOnByAVouch(others)
+				c.count(others, "later", 2)
+				meanwhile(c, witness)
+				witness.Start()
+				c.mustOnlyRead(2, 20*time.Second)
+				c.Mend()
+				c.AwaitWhole()
+				time.Sleep(5 * time.Second) // for any sweep
+				c.mustHaveKeptFive(witness)
+			})
+		})
+	}
+}
+
+func trustDisks(cfg *node.Config) { cfg.TrustDisks = true }
+
+func TestAWitnessKeepsItsWritesFromNodesThatTrustTheirDisks(t *testing.T) {
+	eachSeed(t, Options{Storage: 3, Tune: trustDisks}, func(c *Cluster) {
+		witness, others := c.forgetCounts((*Machine).PowerOff, false)
+		cutPower(0, others...)
+		c.count(others, "later", 2)
+		witness.Start()
+		c.mustOnlyRead(2, 20*time.Second)
+		c.AwaitWhole()
+		c.mustHaveKeptFive(witness)
+	})
+}
+
+func TestAnExportNodeKeepsATrustedOldDiskFromMakingAMajority(t *testing.T) {
+	needLongStories(t)
+	eachSeed(t, Options{Storage: 3, Export: 1, Tune: trustDisks}, func(c *Cluster) {
+		witness, others := c.forgetCounts((*Machine).PowerOff, true)
+		cutPower(0, others...)
+		c.mustOnlyRead(5, 20*time.Second)
+		witness.Start()
+		c.count(c.Storage, "later", 1)
+		c.mustOnlyRead(6, time.Second)
+	})
+}
+
+// No cluster has gone on from that vouch, so the witness must not be left behind.
+func TestAWrongVouchForOneNodeLapsesIfTheWitnessComesFirst(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		witness, others := c.forgetCounts((*Machine).PowerOff, true)
+		witness.Harmed = false
+		c.goOnByAVouch(others[:1])
+		time.Sleep(10 * time.Second)
+		c.Mend()
+		c.count(c.Storage, "later", 1)
+		c.mustOnlyRead(6, time.Second)
+	})
+}
+
+func TestANodeThatMissedATrueVouchReturnsWithItsData(t *testing.T) {
+	eachSeed(t, Options{Storage: 3, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+		late := c.Storage[2]
+		id := c.ID(late)
+		for _, m := range c.Machines() {
+			m.PowerOff()
+		}
+		c.goOnByAVouch(c.Storage[:2])
+		c.MustServe(failoverTime)
+		c.Mend()
+		if c.AwaitWhole(); c.ID(late) != id {
+			c.Fatalf("node %d has been rebuilt", id)
+		}
+	})
+}
+
+func TestTwoVouchesInARowOutvoteNoRunningReplica(t *testing.T) {
+	needLongStories(t)
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		var third *Machine
+		c.twoOldDisks(func(m *Machine) { third = m })
+		c.Mend()
+		time.Sleep(10 * time.Second)
+		third.SetDelay(50 * time.Millisecond)
+		c.Vouch()
+		c.Vouch()
+		c.mustCountOne()
+	})
+}
+
+// recoverWithout has two members of a counter's range count to 5 alone and go away, and recovers the range from the third.
+func (c *Cluster) recoverWithout(away func(*Machine)) (pair []*Machine) {
+	c.Clients.Rest(true)
+	c.addCounter("counter")
+	c.AwaitWhole()
+	time.Sleep(15 * time.Second)
+	holders := c.holdersOf("counter")
+	pair = holders[:2]
+	holders[2].PowerOff()
+	c.count(pair, "lost", 5)
+	for _, m := range pair {
+		away(m)
+	}
+	c.goOnByAVouch(holders[2:])
+	time.Sleep(c.DeadAfter + 10*time.Second)
+	c.recoverAll(func() {})
+	c.count(Without(c.Storage, pair...), "later", 2)
+	return pair
+}
+
+func TestAMemberThatReturnsAfterARecoveryKeepsItsWrites(t *testing.T) {
+	eachSeed(t, Options{Storage: 5, DeadAfter: 30 * time.Second}, func(c *Cluster) {
+		pair := c.recoverWithout((*Machine).PowerOff)
+		c.Mend()
+		c.mustOnlyRead(2, 10*time.Second)
+		for _, m := range pair {
+			c.mustHaveKeptFive(m)
+		}
+		c.awaitLogged("its rows are kept in a file")
+		for _, m := range Without(c.Storage, pair...) {
+			if rows := c.rescued(m, "counter"); rows != "" {
+				c.Fatalf("%v took part in the recovery, and has kept %q", m, rows)
+			}
+		}
+	})
+}
+
+func TestAMemberThatMissedARecoveryKeepsItsWritesThoughItIsDamagedOrGivenUp(t *testing.T) {
+	needLongStories(t)
+	eachSeed(t, Options{Storage: 5, DeadAfter: 30 * time.Second}, func(c *Cluster) {
+		pair := c.recoverWithout((*Machine).PowerOff)
+		pair[0].EditDisk(markBadBlock)
+		c.GiveUp(c.ID(pair[1]))
+		c.Mend()
+		c.mustOnlyRead(2, outageTime)
+		c.Retire(pair[1])
+		c.Add(meta.StorageNode).Start()
+		c.AwaitWhole()
+		for _, m := range pair {
+			c.mustHaveKeptFive(m)
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package peers
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
+	"github.com/quarrytide/tidemark/internal/server/folder"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// waivers holds the latest that a process has. The folder's lag if the disk is full.
+type waivers struct {
+	changing sync.Mutex
+	mu       sync.Mutex
+	latest   identity.Waivers
+	settling sync.Map // the addresses that [Service.Settle] is asking
+}
+
+// Waivers returns the latest that the node has. The caller must not change them.
+func (s *Service) Waivers() identity.Waivers {
+	s.waivers.mu.Lock()
+	defer s.waivers.mu.Unlock()
+	if s.waivers.latest == nil {
+		return s.cfg.Folder.Identity().Waivers
+	}
+	return s.waivers.latest
+}
+
+// TakeWaivers takes in some more.
+func (s *Service) TakeWaivers(more identity.Waivers) {
+	s.changeWaivers(func(self identity.Self) identity.Waivers { return self.WithWaivers(more) })
+}
+
+func (s *Service) changeWaivers(change func(identity.Self) identity.Waivers) {
+	log := s.cfg.Log()
+	if log == nil || s.cfg.Folder.Identity().Node == 0 {
+		return
+	}
+	s.waivers.changing.Lock()
+	defer s.waivers.changing.Unlock()
+	self := s.factsWith(log)
+	next := change(self)
+	if next.Equal(self.Waivers) {
+		return
+	}
+	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers = next }); err != nil {
+		s.cfg.Logger.Warn("could not record which nodes a vouch went on without", "error", err)
+	}
+	s.waivers.mu.Lock()
+	s.waivers.latest = next
+	s.waivers.mu.Unlock()
+	s.cfg.Transport.HangUp(next.Awaits)
+}
+
+// Tell is [Service.AskEveryWay], and each member that answers has first taken in this node's waivers.
+func (s *Service) Tell(ctx context.Context, addrs []string) identity.Answers {
+	q, id := s.question(), s.cfg.Folder.Identity()
+	q.News = &news{Lineage: id.LineageName, Token: id.Token, Waivers: s.Waivers()}
+	return s.ask(ctx, q, addrs, route.MethodReport, route.MethodWitness)
+}
+
+// hearNews is the other end of [Service.Tell].
+func (s *Service) hearNews(q question) {
+	id := s.cfg.Folder.Identity()
+	if q.News == nil || q.Cluster != id.Cluster || q.News.Lineage != id.LineageName || s.Roster().Excludes(q.Node, q.News.Token) {
+		return
+	}
+	if s.TakeWaivers(q.News.Waivers); q.News.Waivers.Awaits(id.Node) {
+		s.callers.put(q.Addr)
+	}
+}
+
+// Settle has a node that some waiver awaits compare its marks, in the background. If it passes, it is admitted from then on.
+func (s *Service) Settle(addr string) {
+	if _, already := s.waivers.settling.LoadOrStore(addr, nil); !already {
+		go func() {
+			defer s.waivers.settling.Delete(addr)
+			s.Tell(s.life, []string{addr})
+			_ = wait.For(s.life, RetryPause) // the call itself has it refused again
+		}()
+	}
+}
