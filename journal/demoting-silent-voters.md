@@ -25,8 +25,8 @@ and to 59 ms while the node caught up and was promoted, which took 6 s. No call 
 **A wrong guess.** The first plan had the meta group name one survivor for each generation of a range. A model of the rule showed that an old image of the survivor and its returning partner would then make two of two, and fork the range.
 So the ruling names the replica that is out, and stays in the catalog until that replica has been deleted or its node has left.
 
-**A price that stays.** With one zone of three down, the meta group's five voters become three, two of them in one zone. If that zone's disks are then lost for good, so is the meta group, although the first zone may return. Five voters would have survived.
-A pair across the two zones would too, by a give-up, but the death of either of its nodes would stop the whole cluster until then. A lost node beside a lost zone is likelier than a second zone's lost disks, so the three stay.
+**A price that we first paid.** With one zone of three down, the meta group's five voters become three, two of them in one zone. If that zone's disks are then lost for good, so is the meta group, although the first zone may return. Five voters would have survived.
+A pair across the two zones would too, by a give-up, but the death of either of its nodes would stop the whole cluster until then. A lost node beside a lost zone is likelier than a second zone's lost disks, so the three stayed, until [the voters came to be chosen by their zones](bugs/meta-three-in-two-zones.md).
 
 ## The operator's words
 

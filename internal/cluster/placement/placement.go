@@ -103,7 +103,14 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	handovers, mostHandovers := 0, max(leaderMoves, len(nodes)/2)
 	for _, n := range p.mostEndangeredFirst() {
 		r := ranges[n]
-		if m, ok := p.demote(r); ok {
+		if voters := p.metaVoters(r); voters != nil {
+			if m, ok := p.moveTowards(r, voters); ok {
+				p.start(n, m)
+			} else if m, ok := p.unseat(r); ok && r.Moving == nil && !r.Demoting {
+				handovers++
+				p.start(n, m)
+			}
+		} else if m, ok := p.demote(r); ok {
 			p.start(n, m)
 		} else if r.Moving != nil || r.Demoting {
 			continue

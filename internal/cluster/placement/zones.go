@@ -44,6 +44,9 @@ func (z zones) of(node base.NodeID) zone {
 // matter reports whether some choices of nodes are safer than others.
 func (z zones) matter() bool { return 1 < len(z.sizes) && len(z.sizes) < z.nodes }
 
+// protect reports whether zones matter, and are enough for a group to outlast any one of them.
+func (z zones) protect() bool { return z.matter() && len(z.sizes) >= setSize }
+
 // limit returns how many replicas of a group one zone may hold: as few as leave a place for each.
 func (z zones) limit(replicas int) int {
 	for limit := 1; z.limits[replicas] == 0; limit++ {
@@ -60,13 +63,27 @@ func (z zones) limit(replicas int) int {
 
 // admit reports whether a node may hold one of a group's replicas, beside some other nodes. It may be among those.
 func (z zones) admit(node base.NodeID, others []base.NodeID, replicas int) bool {
-	beside := 0
+	return z.beside(node, others) < z.limit(replicas)
+}
+
+// pick returns the first few of each zone's among some nodes, in their order.
+func (z zones) pick(nodes []base.NodeID, few int) (picked []base.NodeID) {
+	for _, node := range nodes {
+		if z.beside(node, picked) < few {
+			picked = append(picked, node)
+		}
+	}
+	return picked
+}
+
+// beside counts the other nodes of a node's zone among some.
+func (z zones) beside(node base.NodeID, others []base.NodeID) (beside int) {
 	for _, other := range others {
 		if other != node && z.of(other) == z.of(node) {
 			beside++
 		}
 	}
-	return beside < z.limit(replicas)
+	return beside
 }
 
 // crowded returns those of a group's nodes whose zone holds too many of them.
@@ -81,13 +98,14 @@ const wideMeta = 5
 // MetaReplicas returns how many replicas the meta group should have, if other ranges have some number.
 // It stays at that if a wider group would have its majority in one zone, and a narrow one would not.
 func MetaReplicas(nodes []Node, usual int) int {
-	z, staying := newZones(nodes), 0
+	z := newZones(nodes)
+	var staying []base.NodeID
 	for _, n := range nodes {
 		if !n.Leaving {
-			staying++
+			staying = append(staying, n.ID)
 		}
 	}
-	if staying < wideMeta || z.limit(wideMeta) > wideMeta/2 && z.limit(usual) == 1 {
+	if len(staying) < wideMeta || len(z.pick(staying, wideMeta/2)) < wideMeta && z.limit(usual) == 1 {
 		return usual
 	}
 	return wideMeta
