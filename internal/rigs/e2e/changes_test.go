@@ -192,3 +192,37 @@ func TestChangesAcrossOtherColumnsTypesOrKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestNoChangesLeadFromACopyUnderAnotherGrant(t *testing.T) {
+	t.Parallel()
+	f := newEntriesFixture(t, 100)
+	takeSnapshotOf(t, f.client, "entries", "monday")
+	takeSnapshotOf(t, f.client, "entries", "tuesday")
+	bank := func(op client.Operator) []client.Grant {
+		return []client.Grant{{Table: "entries", Where: []client.Condition{{Column: "bank", Op: op, Value: []byte("7")}}}}
+	}
+	secret := must.Get(f.client.CreateKey(t.Context(), client.Key{Name: "acme", Role: "partner", Grants: bank("=")})).Key
+	pull := func(flags string) string {
+		return shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, "tidemark pull entries -o out.csv "+flags+" 2>&1 || :")
+	}
+	const whole, since = "--snapshot monday", "--snapshot tuesday --since monday"
+	needsAWholeCopy := func(after any) {
+		t.Helper()
+		if said := pull(since); !strings.Contains(said, `has changed since it exported snapshot "monday"`) {
+			t.Errorf("after %+v, pull said %q", after, said)
+		}
+		must.Equal(t, "with a new copy, pull says", pull(whole)+pull(since), "")
+	}
+	must.Equal(t, "at first, pull says", pull(since)+pull(whole), "")
+	must.Get(f.client.ChangeKey(t.Context(), "acme", client.KeyChange{Grants: bank("="), MaxExports: new(9)}))
+	must.Equal(t, "with the same grant, pull says", pull(since), "")
+	for _, change := range []client.KeyChange{
+		{Grants: bank("<=")}, {Grants: bank("<")}, {Tables: []string{"entries"}}, {Grants: []client.Grant{{Table: "entries", Columns: []string{"id", "memo"}}}},
+	} {
+		must.Get(f.client.ChangeKey(t.Context(), "acme", change))
+		needsAWholeCopy(change)
+	}
+	noError(t, f.client.DeleteKey(t.Context(), "acme"))
+	secret = must.Get(f.client.CreateKey(t.Context(), client.Key{Name: "acme", Role: "partner", Grants: bank("=")})).Key
+	needsAWholeCopy("the key was made again")
+}

@@ -24,11 +24,16 @@ import (
 
 var s3Readers = []string{"pyarrow", "polars", "pandas", "boto3"}
 
-// s3Copier returns the manual's command for a tool, made to list two files at a time.
-func s3Copier(t *testing.T, tool string) string {
+// s3Command returns the manual's command for a tool.
+func s3Command(t *testing.T, tool string) string {
 	needTool(t, tool)
-	documented := regexp.MustCompile(`\| ` + tool + " \\| `(.*)`").FindStringSubmatch(readText(t, "../../../docs/parquet.md"))[1]
-	return documented + map[string]string{"rclone": " --s3-list-chunk 2", "aws": " --page-size 2"}[tool]
+	return regexp.MustCompile(tool + ` (s3 )?sync ".*\$id"`).FindString(readText(t, "../../../docs/parquet.md"))
+}
+
+// s3Copier returns that command, made to leave just the parts in ledger/, and to list two files at a time.
+func s3Copier(t *testing.T, tool string) string {
+	return strings.NewReplacer("${PARTS%/*/}", "$PARTS", "tidemark-copies/$id", "ledger/").Replace(s3Command(t, tool)) +
+		map[string]string{"rclone": " --s3-list-chunk 2", "aws": " --delete --page-size 2"}[tool]
 }
 
 // s3Partner has a Parquet export, the same rows as NDJSON, and a folder in which it runs the usual data tools.
@@ -161,12 +166,33 @@ func TestTheRecipesForParquetPartsWork(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	needTool(t, "jq")
-	f := newPullFixture(t, smallParts)
-	said := shell(t, f.cluster, []string{"AWS_EC2_METADATA_DISABLED=true"},
-		"pwd\n"+codeUnder(t, "parquet.md", "With pull")+codeUnder(t, "parquet.md", "With S3 tools")+s3Copier(t, "rclone"))
-	dir, _, _ := strings.Cut(said, "\n")
-	for _, copied := range []string{"/lake/ledger", "/ledger"} {
-		must.Equal(t, copied+" is right", textOfParts(t, dir+copied) == string(f.content()), true)
+	for _, tool := range []string{"rclone", "aws"} {
+		t.Run(tool, func(t *testing.T) {
+			t.Parallel()
+			f, dir, copier := newPullFixture(t, smallParts), t.TempDir(), s3Command(t, tool)
+			night := "export AWS_EC2_METADATA_DISABLED=true\n" + codeUnder(t, "parquet.md", "With S3 tools") +
+				strings.Replace(codeUnder(t, "parquet.md", "Keeping a copy"), s3Command(t, "rclone"), copier, 1)
+			holds := func(folder string, want []byte) {
+				t.Helper()
+				must.Equal(t, folder+" is right", textOfParts(t, dir+folder+"/ledger") == string(want), true)
+				f.run(t, 0, "verify", dir+folder, "--public-key", dir+"/cluster.pub")
+			}
+			mustRun(t, f.shell(t, dir, codeUnder(t, "parquet.md", "With pull")+night))
+			first := f.content()
+			holds("/lake", first)
+			holds("/current", first)
+
+			f.change(t)
+			for _, failure := range []string{"false", "true"} { // the tool stops halfway, and may not even say so
+				if f.shell(t, dir, strings.Replace(night, copier, copier+`; rm "tidemark-copies/$id"/ledger/part-0000001-*; `+failure, 1)).Run() == nil {
+					t.Error("the recipe succeeded without a part")
+				}
+				holds("/current", first)
+			}
+			mustRun(t, f.shell(t, dir, night))
+			holds("/current", f.content())
+			must.Equal(t, "the copies that are kept", len(must.Get(os.ReadDir(dir+"/tidemark-copies"))), 1)
+		})
 	}
 }
 

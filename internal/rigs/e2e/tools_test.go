@@ -46,10 +46,10 @@ func codeUnder(t *testing.T, name, heading string) string {
 }
 
 // flakyProxy is a forward proxy to one cluster. It refuses the second download with 503 and the fourth
-// with 502, and cuts the first and the third short.
+// with 502, and cuts the first and the third short. It cuts the fifth, and the first answer to a POST, within their headers.
 type flakyProxy struct {
 	*httptest.Server
-	downloads, resumes atomic.Int32
+	downloads, resumes, posts atomic.Int32
 }
 
 func newFlakyProxy(t *testing.T, cluster *localcluster.Cluster) *flakyProxy {
@@ -72,14 +72,33 @@ func newFlakyProxy(t *testing.T, cluster *localcluster.Cluster) *flakyProxy {
 			case 4:
 				http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
 				return
+			case 5:
+				cutHeaders(w, forward, r)
+				return
 			case 1, 3:
 				forward.ModifyResponse = cutBody
 			}
+		} else if r.Method == http.MethodPost && p.posts.Add(1) == 1 {
+			cutHeaders(w, forward, r)
+			return
 		}
 		forward.ServeHTTP(w, r)
 	}))
 	t.Cleanup(p.Close)
 	return p
+}
+
+// cutHeaders closes the connection before an answer has given its length.
+func cutHeaders(w http.ResponseWriter, forward http.Handler, r *http.Request) {
+	answer := httptest.NewRecorder()
+	forward.ServeHTTP(answer, r)
+	if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+		defer conn.Close()
+		fmt.Fprintf(conn, "HTTP/1.1 %d %s\r\n", answer.Code, http.StatusText(answer.Code))
+		if span := answer.Header().Get("Content-Range"); span != "" {
+			fmt.Fprintf(conn, "Content-Range: %s\r\n", span)
+		}
+	}
 }
 
 func cutBody(resp *http.Response) error {

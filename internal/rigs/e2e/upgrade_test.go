@@ -84,7 +84,7 @@ func (u *upgrade) curlHalf() (export client.Export, file string) {
 
 func (u *upgrade) finishCurl(url, file string) {
 	u.t.Helper()
-	cmd := u.command(needTool(u.t, "sh"), "-c", "next_node() { sleep 1; }\n"+recipe(u.t, "Download with curl"))
+	cmd := u.command(needTool(u.t, "sh"), "-c", "next_node() { sleep 1; }; is_whole() { :; }\n"+recipe(u.t, "Download with curl"))
 	cmd.Env = append(cmd.Env, "url="+url, "file="+file, "no_proxy=*")
 	noError(u.t, cmd.Run())
 }
