@@ -48,7 +48,7 @@ A transaction's outcome is in the old table's ranges, and its repeat comes to th
 | **Keep the old ranges for 12 minutes, and ask there first** | Meanwhile a transaction with an id takes one more Raft round for each recent swap, and needs its old range. |
 
 The same idea was rejected for deleted tables, because the key may have another encoding. Here the definition is the same.
-The question is the command that records a failure, so it also stops a copy that is still on its way to the old table. A range whose nodes have been given up is not asked, since restoring after such a loss must work at once.
+The question is the command that records a failure, so it also stops a copy that is still on its way to the old table. At first a range whose nodes had been given up was not asked, which [let retries apply twice](bugs/retry-across-replace.md).
 
 Thinking through a node that has not heard of the swap showed two more faults before any test did. It could judge a condition by the old rows, and record that failure in another table for good.
 And it could take the mark that the question leaves for the transaction's outcome. `txn.TestAConditionOnReplacedRowsSettlesNothing` has the first.

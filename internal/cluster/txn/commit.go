@@ -77,8 +77,8 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes), refused: req.Refusal,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
-	t.receipts, t.altered = receiptKeys(writes, t.anchor), alteredIn(req.Ops)
-	if ts, err := t.recallFromReplaced(ctx, req.FormerKeys); !errors.Is(err, errNoOutcome) {
+	t.receipts, t.altered = receiptKeys(req.Ops), alteredIn(req.Ops)
+	if ts, err := t.recallFromReplaced(ctx, req.FormerReceipts()); !errors.Is(err, errNoOutcome) {
 		return ts, err
 	}
 	defer t.leaveLine()

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,14 +11,20 @@ import (
 
 // receiptKeys returns the anchor, and the lowest key in each other table, in order. Every duplicate of a
 // transaction finds the same key in a table, whatever has become of the others.
-func receiptKeys(writes []ranges.Write, anchor base.Key) []base.Key {
-	keys := []base.Key{anchor}
-	for i := range writes {
-		if table := writes[i].Key.Table(); table != anchor.Table() && (i == 0 || table != writes[i-1].Key.Table()) {
-			keys = append(keys, writes[i].Key)
+func receiptKeys(ops []Op) []base.Key {
+	keys := []base.Key{ops[0].Key}
+	for i := range ops {
+		key := ops[i].Key
+		if key.Table() == ops[0].Key.Table() {
+			continue
+		}
+		at, found := slices.BinarySearchFunc(keys, key.Table(), func(k base.Key, table base.TableID) int { return cmp.Compare(k.Table(), table) })
+		if found {
+			keys[at] = min(keys[at], key)
+		} else {
+			keys = slices.Insert(keys, at, key)
 		}
 	}
-	slices.Sort(keys)
 	return keys
 }
 

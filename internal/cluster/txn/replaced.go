@@ -10,24 +10,33 @@ import (
 
 // When a load replaces a table, the outcomes of earlier transactions stay in the old table's ranges. So a transaction that may be
 // a repeat first goes to where an earlier duplicate would have left its own. If there is none, it leaves errReplaced in that place,
-// and no duplicate that is still on its way can commit there.
+// and no duplicate that is still on its way can commit there. Nothing else tells a new transaction from a repeat, so no old range is passed over, even if it is lost.
 
 var (
 	errReplaced = base.Errorf(base.TableNotFound, "the table has been replaced")
+	// ErrOldRangeDown refuses a transaction that cannot ask there.
+	ErrOldRangeDown = base.Errorf(base.Unavailable, "a table of the transaction was replaced lately, and the old range that knows whether it is a repeat does not answer: "+
+		"send it again when that range is back, or %.0f minutes after the replacement", base.OutcomeLifetime.Minutes())
 	// errNoOutcome means that no duplicate has an outcome in a replaced table, and none will.
 	errNoOutcome = errors.New("no earlier outcome")
 )
 
-// recallFromReplaced returns the outcome that a duplicate had before one of its tables was replaced, or errNoOutcome.
-func (t *transaction) recallFromReplaced(ctx context.Context, formerKeys func(base.Key) []base.Key) (base.Timestamp, error) {
-	if t.repeat == "" || formerKeys == nil {
-		return 0, errNoOutcome
+// FormerReceipts returns the keys under which replaced tables may have the transaction's outcome.
+func (r *Request) FormerReceipts() (former []base.Key) {
+	if r.Repeat == "" || r.FormerKeys == nil {
+		return nil
 	}
-	for _, key := range t.receipts {
-		for _, former := range formerKeys(key) {
-			if ts, err := t.recallAt(ctx, former); !errors.Is(err, errNoOutcome) {
-				return ts, err
-			}
+	for _, key := range receiptKeys(r.Ops) {
+		former = append(former, r.FormerKeys(key)...)
+	}
+	return former
+}
+
+// recallFromReplaced returns the outcome that a duplicate had before one of its tables was replaced, or errNoOutcome.
+func (t *transaction) recallFromReplaced(ctx context.Context, receipts []base.Key) (base.Timestamp, error) {
+	for _, former := range receipts {
+		if ts, err := t.recallAt(ctx, former); !errors.Is(err, errNoOutcome) {
+			return ts, err
 		}
 	}
 	return 0, errNoOutcome
@@ -42,8 +51,7 @@ func (t *transaction) recallAt(ctx context.Context, former base.Key) (base.Times
 		case isPurged(reply.Err), reply.Err == nil && reply.Status == ranges.Failed && reply.Failure.Code == base.TableNotFound:
 			return 0, errNoOutcome
 		case reply.Err != nil:
-			t.obstacle = errors.New("its table was replaced lately, and the old range, which knows whether it is a repeat, does not answer")
-			return 0, t.giveUp()
+			return 0, ErrOldRangeDown
 		case reply.Status == ranges.Failed:
 			a.failure = reply.Failure // which stands only once all of its tables have it
 			if ts, err := a.fail(ctx); !errors.Is(err, errRetry) {

@@ -173,14 +173,15 @@ func TestAReplacedTablesRangesGoOnceNoRepeatCanCome(t *testing.T) {
 	})
 }
 
-func TestATableThatHasLostARangeTakesWritesOnceItIsReplaced(t *testing.T) {
+func TestATableThatHasLostARangeAppliesNoRetryTwiceOnceItIsReplaced(t *testing.T) {
 	needLongTests(t)
-	var took time.Duration
 	err := errors.New("the story has not come to its swap")
 	// The rig's own tables may lose ranges too, so its verdict does not count.
 	Try(t, Options{Storage: 5}, func(c *Cluster) {
 		c.addCounter("counter")
 		c.AwaitWhole()
+		c.Must(func(*Machine) error { _, err := commitOnce(c.Storage, "before", addOne("counter")); return err })
+		committed := time.Now()
 		var list struct{ Ranges []client.Range }
 		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/counter/ranges", "", &list) })
 		lost := slices.DeleteFunc(c.Machines(), func(m *Machine) bool {
@@ -193,15 +194,39 @@ func TestATableThatHasLostARangeTakesWritesOnceItIsReplaced(t *testing.T) {
 		for _, id := range ids {
 			c.GiveUp(id)
 		}
-		began := time.Now()
-		if err = swapCounter(c.Storage, 1); err == nil {
-			_, err = commitOnce(c.Storage, "after", addOne("counter"))
-		}
-		took = time.Since(began)
+		err = c.writeAfterLoss(committed)
 	})
-	if err != nil || took > HealTime {
-		t.Errorf("after %v: %v", took, err)
+	if err != nil {
+		t.Error(err)
 	}
+}
+
+// writeAfterLoss replaces the counter, whose only range is lost with the outcome of a transaction that committed at the given time.
+func (c *Cluster) writeAfterLoss(committed time.Time) error {
+	began, body := time.Now(), `{"ops":[`+addOne("counter")+`]}`
+	err := swapCounter(c.Storage, 1)
+	swapped := time.Now()
+	if err == nil {
+		err = persist(c.Storage, func(m *Machine) error { return m.Call(http.MethodPost, "/v1/txn", body, nil) })
+	}
+	if err != nil || time.Since(began) > HealTime {
+		return fmt.Errorf("a write without an id, after %v: %w", time.Since(began), err)
+	}
+	for ; time.Since(committed) < base.RepeatWindow; time.Sleep(30 * time.Second) {
+		header, _ := c.Storage[0].call(http.MethodGet, "/healthz", "", nil)
+		sent := time.Now()
+		err := c.Storage[0].Call(http.MethodPost, "/v1/txn", body, nil, "Idempotency-Key", "before", base.SentHeader, header.Get(base.TimeHeader))
+		if !strings.Contains(fmt.Sprint(err), "the old range") || time.Since(sent) > time.Second {
+			return fmt.Errorf("the retry was not refused at once: after %v, its error is %w", time.Since(sent), err)
+		}
+	}
+	if _, err := commitOnce(c.Storage, "after", addOne("counter")); err != nil || time.Since(swapped) > base.OutcomeLifetime+time.Second {
+		return fmt.Errorf("a write with an id, after %v: %w", time.Since(swapped), err)
+	}
+	if n, err := countIn(c.Storage, "counter", 1); n != 2 {
+		return fmt.Errorf("two new transactions have added %d: %w", n, err)
+	}
+	return nil
 }
 
 func needLongTests(t *testing.T) {

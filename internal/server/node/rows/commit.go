@@ -38,8 +38,7 @@ func (s *Service) Commit(client context.Context, req txn.Request) (base.Timestam
 			return 0, err
 		}
 	}
-	req.FormerKeys = s.withoutLost(req.FormerKeys)
-	if err := s.checkRoom(req); err != nil {
+	if err := cmp.Or(s.outageInReplaced(&req), s.checkRoom(req)); err != nil {
 		return 0, err
 	}
 	arrived, dated := time.Now(), req.Expires.Add(-base.RequestLifetime)

@@ -50,15 +50,6 @@ func TestATransactionThatNeedsARangeThatIsDownCountsOnlyAgainstThat(t *testing.T
 	must.Equal(t, "without one", s.targetsOf(req), []admission.Target{{Range: 12}})
 }
 
-func TestARangeHasLostItsOutcomesOnlyOnceItsNodesAreGone(t *testing.T) {
-	s, req := twoTables(t)
-	nodes := fiveNodes()
-	s.cfg.Book.SetDown([]base.NodeID{4, 5})
-	must.Equal(t, "while they are down", s.isRangeLost(meta.NewView(meta.Catalog{Nodes: nodes}), req.Ops[1].Key), false)
-	nodes[3].Lost = true
-	must.Equal(t, "once one is lost and one has left", s.isRangeLost(meta.NewView(meta.Catalog{Nodes: nodes[:4]}), req.Ops[1].Key), true)
-}
-
 func TestDuplicatesOfATransactionShareAnID(t *testing.T) {
 	a, b := txn.Op{Key: "a"}, txn.Op{Key: "b"}
 	id := func(repeat string, ops ...txn.Op) uint64 { return identify(txn.Request{Repeat: repeat, Ops: ops}) }

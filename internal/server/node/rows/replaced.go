@@ -2,29 +2,25 @@ package rows
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// withoutLost leaves out of a [txn.Request.FormerKeys] those whose ranges are lost.
-func (s *Service) withoutLost(formerKeys func(base.Key) []base.Key) func(base.Key) []base.Key {
-	return func(key base.Key) []base.Key {
-		return slices.DeleteFunc(formerKeys(key), func(former base.Key) bool { return s.isRangeLost(s.cfg.Directory.Last(), former) })
+// outageInReplaced returns an error if a transaction would only wait for an old range that may have its outcome.
+func (s *Service) outageInReplaced(req *txn.Request) error {
+	if s.cfg.Router.Outages.Hash() == 0 {
+		return nil
 	}
-}
-
-// isRangeLost reports whether most voters of a key's range are on nodes that have been replaced, or are removed and down.
-// Such a range has lost its outcomes along with its rows, which is a common reason to replace a table.
-func (s *Service) isRangeLost(view *meta.View, key base.Key) bool {
-	r, known := s.cfg.Ranges.Find(key)
-	return known && !r.Descriptor.HasQuorum(func(id base.NodeID) bool {
-		member := view.Node(id)
-		return member != nil && (member.Staying() || !member.Lost && !slices.Contains(s.cfg.Book.Down(), id))
-	})
+	for _, key := range req.FormerReceipts() {
+		if s.cfg.Link.OutageAt(key) != nil {
+			return txn.ErrOldRangeDown
+		}
+	}
+	return nil
 }
 
 // A request waits up to withheldTime for a table that is withheld, and looks every withheldPause. It is longer than a swap takes while all ranges work.
