@@ -35,22 +35,26 @@ func (c *clusterClock) note(resp *http.Response) {
 	}
 }
 
-// date returns what to send as [base.SentHeader], or "" if the call needs no date or no node has given the time.
+// date returns what to send as [base.SentHeader], or "" if the call needs no date or no node has given the time lately.
 // A commit that a stall has held up is dated when it began, so that its node serves no later ones first. That is as safe as any late duplicate.
 func (c *clusterClock) date(call *call) string {
-	if c.last.Load() == nil || !call.admin && call.repeatFor == 0 {
+	if !call.admin && call.repeatFor == 0 {
 		return ""
 	}
 	now := c.now()
+	if now == 0 {
+		return ""
+	}
 	if call.began = cmp.Or(call.began, now); !call.stalled {
 		return now.Header()
 	}
 	return max(call.began, now.Add(-oldestDate)).Header()
 }
 
-// now returns zero if no node has given the time.
+// now returns zero if no node has given the time lately. The cluster's time stands still while its machines are frozen,
+// so a date that was counted on for longer could be one at which the outcome of an attempt that is sent now has been dropped.
 func (c *clusterClock) now() base.Time {
-	if last := c.last.Load(); last != nil {
+	if last := c.last.Load(); last != nil && boottime.Now()-last.at <= base.RepeatWindow {
 		return last.time.Add(boottime.Now() - last.at)
 	}
 	return 0

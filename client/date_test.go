@@ -16,3 +16,14 @@ func TestAnOldCommitsDateIsOneThatANodeAccepts(t *testing.T) {
 		t.Errorf("an hour into the cluster's life, its date is %v", time.Duration(date))
 	}
 }
+
+// The cluster may have been frozen since the reading, so that a commit gets its outcome at the time of that.
+func TestNoDateIsLaterThanAnOutcomeIsSureToBeKept(t *testing.T) {
+	for age, dated := range map[time.Duration]bool{base.RepeatWindow - time.Minute: true, base.RepeatWindow + time.Second: false, time.Hour: false} {
+		var clock clusterClock
+		clock.last.Store(&reading{base.Time(time.Hour), boottime.Now() - age})
+		if date := clock.date(&call{repeatFor: commitRepeatLimit}); dated != (date != "") {
+			t.Errorf("%v after a reading, the date is %q", age, date)
+		}
+	}
+}

@@ -53,7 +53,7 @@ The proofs had an independent, model-run check, and hold. They leave out a minor
 would have to record whose counts it began under. It need not, if [every node times the leases](lease-timers.md). Lifting the rest needs a source of time outside the cluster.
 
 So the manual states the assumption: most voters' wall clocks are right when a lease is granted and after an outage, and most voters are not frozen with their clocks. If it fails, an export lasts too long or ends early, and its bytes are still those of its instant.
-A freeze that no clock sees also starts no era, so a copy that is dated across it, and then held for just as long, can be applied again. That was so before.
+A freeze that no clock sees also starts no era, so a copy that is dated across it, and then held for just as long, could be applied again. Clients [no longer count so far](bugs/late-duplicate.md).
 
 ## Tests
 

@@ -105,9 +105,9 @@ func (m *Machine) setHistory(s Subject, h History) {
 // Freed returns the first version of the catalog that lacks the last deleted table of a name, or zero.
 func (m *Machine) Freed(table string) CatalogVersion { return m.history(subject("table", table)).Freed }
 
-// tooLate is the refusal of a duplicate that took too long to come. It has changed nothing.
-func tooLate(why string) *base.Error {
-	return base.Errorf(base.Conflict, "%s: send it again, with the present time if it has %s", why, base.SentHeader)
+// ErrSecretShown answers the repeat of a key's creation.
+func ErrSecretShown(name string) *base.Error {
+	return base.Errorf(base.AlreadyExists, "this request has already created key %q, whose secret cannot be shown again: delete it, and create another", name)
 }
 
 // screen returns the answer to a change that is on record, or may not be made any more. o may be nil.
@@ -118,13 +118,13 @@ func (m *Machine) screen(o *Origin, key *Key) *Result {
 		return nil
 	case m.load(doneSpace+string(o.ID), &done):
 		if key != nil && done.Result.Err == nil && string(done.Hash) != string(key.Hash[:]) {
-			return new(failure(base.AlreadyExists, "this request has already created key %q, whose secret cannot be shown again: delete it, and create another", key.Name))
+			return &Result{Err: ErrSecretShown(key.Name)}
 		}
 		return &done.Result
 	case m.vetCaller(o.Key) != nil:
 		return m.vetCaller(o.Key)
-	case m.Now.Sub(o.Sent) > base.RequestLifetime:
-		return &Result{Err: tooLate("the request took too long to arrive")}
+	case Overdue(o.Sent, m.Now) != nil:
+		return &Result{Err: Overdue(o.Sent, m.Now)}
 	}
 	return nil
 }
@@ -145,6 +145,9 @@ func (m *Machine) Screen(c *Command) *Result {
 func (m *Machine) administer(term uint64, c *Command) Result {
 	if answer := m.Screen(c); answer != nil {
 		return *answer
+	}
+	if refusal := m.supersededIn(c.tablesNamed(), c.Origin); refusal != nil {
+		return *refusal
 	}
 	s, deletes := c.Subject()
 	h, doomed := m.history(s), m.doomed(c)

@@ -238,3 +238,10 @@ func TestARefusalOfTheDateIsNoOutcome(t *testing.T) {
 	r.expect(base.Conflict, held)
 	must.Equal(t, "the limit", r.expect("", r.from("change", change)).Key.MaxExports, 3)
 }
+
+func TestAnOverdueCommandThatAsksForNothingOnlyRecallsAnOutcome(t *testing.T) {
+	r := newRig(t)
+	r.expect(base.Conflict, Recall(Origin{ID: []byte("1"), Key: 1, Doubted: true}))
+	r.expect("", r.from("1", Command{CreateKey: &Key{Name: "k", Role: Admin}}))
+	r.expect("", Recall(Origin{ID: []byte("1"), Key: 1}))
+}

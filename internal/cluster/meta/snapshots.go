@@ -91,7 +91,7 @@ func (m *Machine) endOfSnapshot(name string) base.EndReason {
 }
 
 func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
-	if answer := m.screen(spec.Origin, nil); answer != nil {
+	if answer := cmp.Or(m.screen(spec.Origin, nil), m.supersededIn(spec.Tables, spec.Origin)); answer != nil {
 		return nil, answer
 	}
 	refusal := m.vetSnapshotName(spec)

@@ -207,3 +207,34 @@ func TestARetriedPostGivesTheSameExportsWhateverItsKeyMayAskForNow(t *testing.T)
 	acme.post("/v1/exports", `{"table":"a"}`, "Idempotency-Key", "new").fails(403, "forbidden")
 	acme.post("/v1/exports", `{"table":"b","lease_s":7200}`, "Idempotency-Key", "new").fails(400, "bad_request")
 }
+
+func TestARequestThatWasHeldUpDoesNothingToALaterTable(t *testing.T) {
+	t.Parallel()
+	api := newCaller(t, startCluster(t, 1))
+	now := func() string { return api.get("/healthz").header.Get("Tidemark-Time") }
+	api.createTable("t", "id")
+	api.post("/v1/keys", `{"name":"acme","role":"partner","tables":["other"]}`).is(201)
+	held := now()
+	api.delete("/v1/tables/t").is(204)
+	api.createTable("t", "id")
+	for _, request := range [][3]string{
+		{http.MethodPost, "/v1/keys", `{"name":"whole","role":"partner","tables":["t"]}`},
+		{http.MethodPost, "/v1/keys", `{"name":"sliced","role":"partner","grants":[{"table":"t","columns":["id"]}]}`},
+		{http.MethodPatch, "/v1/keys/acme", `{"tables":["t"]}`},
+		{http.MethodPost, "/v1/loads", `{"table":"t","replace":true}`},
+		{http.MethodPost, "/v1/snapshots", `{"name":"s","tables":["t"]}`},
+		{http.MethodPost, "/v1/schedules", `{"name":"yearly","tables":["t"],"cron":"0 0 29 2 *"}`},
+		{http.MethodPost, "/v1/exports", `{"table":"t"}`},
+		{http.MethodPost, "/v1/exports/batch", `{"exports":[{"table":"t","format":"csv"}]}`},
+		{http.MethodPost, "/v1/tables/t/split", `{"keys":[{"id":5}]}`},
+	} {
+		send := func(date string) answer {
+			return api.do(request[0], request[1], request[2], "Idempotency-Key", "k", "Tidemark-Sent", date)
+		}
+		if late := send(held); !strings.Contains(late.body, "created again") || late.status != 409 {
+			t.Errorf("%s got %d %s", late.asked, late.status, late.body)
+		}
+		await(t, request[1]+" to be made with a new date", func() bool { return send(now()).status/100 == 2 })
+	}
+	api.post("/v1/exports", `{"table":"t"}`, "Idempotency-Key", "k", "Tidemark-Sent", held).is(201)
+}

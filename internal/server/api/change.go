@@ -106,14 +106,27 @@ func (s *server) date(v *meta.View) string { return v.Era.Date(s.Cluster.Now()).
 
 func (s *server) exampleDate(c *call) string { return base.SentHeader + ": " + s.date(c.view) }
 
-// tableToWrite returns a table, unless the transaction may be meant for an earlier one of that name. That one's records of outcomes went with it.
-func (s *server) tableToWrite(c *call, name string) (*meta.OpenTable, error) {
+// tableAsSent returns a table, unless the request may be meant for an earlier one of that name. That one's records of outcomes went with it.
+func (s *server) tableAsSent(c *call, name string) (*meta.OpenTable, error) {
 	t, err := s.table(c, name)
-	if err == nil && t.Succeeded > max(c.change.sent, 0) {
-		return nil, base.Errorf(base.Conflict, "table %q was created again after this request was sent: if it is meant for the new table, "+
-			"send it again, with the present time if it has %s", name, base.SentHeader)
+	if err != nil {
+		return nil, err
 	}
-	return t, err
+	if refusal := meta.Superseded(name, t.Succeeded, c.change.sent); refusal != nil {
+		return nil, refusal
+	}
+	return t, nil
+}
+
+// tableInTime is [server.tableAsSent] for a request whose age nothing else checks.
+func (s *server) tableInTime(c *call, name string) (*meta.OpenTable, error) {
+	if !c.change.dated { // partners send no date, and do not expect to be asked for one
+		return s.table(c, name)
+	}
+	if refusal := meta.Overdue(c.change.sent, s.Cluster.Now()); refusal != nil {
+		return nil, refusal
+	}
+	return s.tableAsSent(c, name)
 }
 
 // allowForRepeat returns the answer to a request that has failed. A proxy sends a DELETE to the next node if the first does not answer,
@@ -128,7 +141,7 @@ func (c *call) allowForRepeat(err error) error {
 	return unknown
 }
 
-// origin describes an admin's change. settings are all that it asks for.
+// origin describes an admin's change. settings are all that it asks for. Their encoding is part of every recorded id, and so must not change.
 func (c *call) origin(settings ...any) *meta.Origin {
 	content, _ := encode(append(settings, c.r.Pattern)) // plain values always encode
 	id := c.change.repeat(c.key, content)

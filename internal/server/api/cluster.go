@@ -99,6 +99,8 @@ type Administration interface {
 	DeleteTable(ctx context.Context, o *meta.Origin, name string) error
 	// SplitTable makes each key the start of a range, and spreads the ranges over the nodes.
 	SplitTable(ctx context.Context, keys []base.Key) error
+	// WasMade reports whether a request is on record as carried out. A refusal that is on record is its error.
+	WasMade(ctx context.Context, o *meta.Origin) (bool, error)
 	CreateKey(ctx context.Context, o *meta.Origin, key meta.Key) error // assigns the id
 	// ChangeKey and RotateKey return the key as it is afterwards, even if the change is pending.
 	ChangeKey(ctx context.Context, o *meta.Origin, change meta.KeyChange) (meta.Key, error)

@@ -26,6 +26,7 @@ type fakeCluster struct {
 	last    any        // an argument of the last Commit, CreateTable, CreateExport, SplitTable or RemoveNode
 
 	granted map[string][]meta.Export // what FindExports gives for each repeat
+	made    string                   // the id of the one request that WasMade knows
 
 	hold  func(context.Context) // if set, Commit, Read and Refresh call it
 	tried chan func()           // if set, TryRead leaves its ending there
@@ -140,6 +141,11 @@ func (f *fakeCluster) CreateExports(_ context.Context, specs []meta.ExportSpec) 
 		exports = append(exports, f.data.Export(spec.Format, spec.Owner))
 	}
 	return exports, nil
+}
+
+func (f *fakeCluster) WasMade(_ context.Context, o *meta.Origin) (made bool, _ error) {
+	f.set(func() { made = f.made == string(o.ID) })
+	return made, nil
 }
 
 func (f *fakeCluster) FindExports(_ context.Context, specs []meta.ExportSpec) (found []meta.Export, _ error) {

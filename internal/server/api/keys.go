@@ -39,6 +39,9 @@ func (s *server) createKey(c *call) error {
 		key.MaxExports = defaultPartnerExports
 	}
 	origin := c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease, req.Grants, key.ExpiresAt)
+	if err := s.refuseOldRepeat(c, key); err != nil {
+		return err
+	}
 	secret := setSecret(&key, rand.Text())
 	details := []any{"name", key.Name, "role", key.Role, "tables", key.Tables}
 	if len(req.Grants) > 0 {
@@ -52,6 +55,18 @@ func (s *server) createKey(c *call) error {
 		return err
 	}
 	return c.reply(http.StatusCreated, describeKey(key, secret))
+}
+
+// refuseOldRepeat answers the repeat of a creation that release 0.3 has recorded. Keys had fewer settings then, so the record has another id.
+func (s *server) refuseOldRepeat(c *call, key meta.Key) error {
+	if c.change.idempotencyKey == "" || len(key.Grants) > 0 || !key.ExpiresAt.IsZero() {
+		return nil
+	}
+	made, err := s.Cluster.WasMade(c.ctx(), c.origin(key.Name, key.Role, key.Tables, key.MaxExports, key.MaxLease))
+	if made {
+		return meta.ErrSecretShown(key.Name)
+	}
+	return err
 }
 
 // keyOf takes the settings of a key, which has no secret yet.

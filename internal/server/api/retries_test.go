@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -82,4 +83,25 @@ func TestAnExportThatWasMadeBeforeVersion5IsFoundByItsRepeat(t *testing.T) {
 	n.cluster.set(func() { n.cluster.granted = map[string][]meta.Export{limited: {export}} })
 	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = 5 })
 	must.Equal(t, "the export at version 5, and what was created", []any{post(`{"table":"ledger"}`), n.cluster.takeLast()}, []any{first, nil})
+}
+
+func TestAnExportOrASplitThatIsOverdueIsNotMade(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	for path, body := range map[string]string{
+		"/v1/exports": `{"table":"ledger"}`, "/v1/exports/batch": `{"exports":[{"table":"ledger"}]}`, "/v1/tables/ledger/split": `{"keys":[{"id":5}]}`,
+	} {
+		n.do("POST", path, body, idempotencyHeader, "k", base.SentHeader, fakeNow.Add(-2*base.RequestLifetime).Header()).wantError(409, base.Conflict, "too long")
+		must.Equal(t, "what "+path+" has asked for", n.cluster.takeLast(), nil)
+	}
+}
+
+func TestAKeyThatAnOldReleaseCreatedIsNotCreatedAgainByARepeat(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	admin := must.Get(n.cluster.View()).Keys[0]
+	content := must.Get(encode([]any{"ops", meta.Admin, []string(nil), 0, time.Duration(0), "POST /v1/keys"}))
+	n.cluster.set(func() { n.cluster.made = (&change{idempotencyKey: "then"}).repeat(&admin, content) })
+	n.do("POST", "/v1/keys", `{"name":"ops","role":"admin"}`, dated("then")...).wantError(409, base.AlreadyExists, "already created")
+	n.do("POST", "/v1/keys", `{"name":"ops","role":"admin"}`, dated("new")...).want(201)
 }

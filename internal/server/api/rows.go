@@ -78,7 +78,7 @@ func (s *server) commit(c *call) error {
 
 // commitBody tries a transaction on the call's view. One with an id is refused only after its tables have been asked for an earlier duplicate's outcome.
 func (s *server) commitBody(c *call, room *txnRoom, body []byte) error {
-	open := func(name string) (*meta.OpenTable, error) { return s.tableToWrite(c, name) }
+	open := func(name string) (*meta.OpenTable, error) { return s.tableAsSent(c, name) }
 	ops, err := input.ParseOps(body, open)
 	switch {
 	case err == nil:

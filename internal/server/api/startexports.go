@@ -131,7 +131,7 @@ func (s *server) findOrCreateExports(c *call, asked []askedExport, about func(in
 
 func (s *server) vetExports(c *call, asked []askedExport, about func(int, error) error) error {
 	for i, a := range asked {
-		if _, err := s.table(c, a.sent.Table); a.refusal != nil || err != nil {
+		if _, err := s.tableInTime(c, a.sent.Table); a.refusal != nil || err != nil {
 			return about(i, cmp.Or(a.refusal, err))
 		}
 	}

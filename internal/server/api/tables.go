@@ -121,7 +121,7 @@ func (s *server) splitTable(c *call) error {
 	if len(req.Keys) > maxSplitKeys {
 		return base.Errorf(base.TooLarge, "a split takes at most %d keys, not %d", maxSplitKeys, len(req.Keys))
 	}
-	t, err := s.table(c, c.r.PathValue("table"))
+	t, err := s.tableInTime(c, c.r.PathValue("table"))
 	if err != nil {
 		return err
 	}

@@ -70,3 +70,12 @@ func (c *Client) command(ctx context.Context, command meta.Command) error {
 	_, err := c.change(ctx, &control.Request{Command: &command})
 	return err
 }
+
+// WasMade implements [api.Cluster].
+func (c *Client) WasMade(ctx context.Context, o *meta.Origin) (bool, error) {
+	_, err := c.Ask(ctx, &control.Request{Command: new(meta.Recall(*o))})
+	if base.CodeOf(err) == base.Conflict {
+		return false, nil
+	}
+	return err == nil, err
+}
