@@ -14,4 +14,4 @@ Rows that are picked for one client's `--base` are not decoded again, since that
 
 **Cost.** A node decodes each block once after packing it, for all partners together. In `BenchmarkPiece`, decoding 4 MiB took 3 to 7 ms, beside 19 to 39 ms to print and pack it, on three busy cores.
 
-**Tests.** `columns.TestShortFirstWordsAndLongCommonOnes` and `render.TestRowsThatCannotBePackedAreSentAsText`.
+**Tests.** `columns.TestShortFirstWordsAndLongCommonOnes` and `render.TestRowsThatCannotBePackedAreSentAsText`. Tidy test data had hidden the bug, so every encoder now also has a `FuzzUneven` test.

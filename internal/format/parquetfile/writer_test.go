@@ -152,7 +152,7 @@ func checkStatistics(t *testing.T, file *parquet.File) {
 				if compare(least, slices.MinFunc(values, compare)) != 0 || compare(most, slices.MaxFunc(values, compare)) != 0 {
 					t.Errorf("column %s has the wrong bounds %v and %v", name, least, most)
 				}
-			} else if len(values) > 0 && name != string(schema.String) {
+			} else if len(values) > 0 && max(len(slices.MinFunc(values, compare).Bytes()), len(slices.MaxFunc(values, compare).Bytes())) <= maxBoundBytes {
 				t.Errorf("column %s has no bounds", name)
 			}
 		}

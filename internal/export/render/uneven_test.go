@@ -1,0 +1,45 @@
+package render
+
+import (
+	"bytes"
+	"log/slog"
+	"reflect"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/delta"
+	"github.com/quarrytide/tidemark/internal/format/digest"
+	"github.com/quarrytide/tidemark/internal/format/formattest"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func FuzzUnevenPieces(f *testing.F) {
+	formattest.Fuzz(f, 12, func(t *testing.T, s formattest.Sample) {
+		n, log, replica := newRenderer(t), new(bytes.Buffer), copies{rows: s.Rows}
+		n.log = slog.New(slog.NewTextHandler(log, nil))
+		for _, format := range formattest.Formats {
+			text, decoder := s.Text(format), columns.NewDecoder(s.Table, format)
+			all := piece.Tally{Rows: int64(len(s.Rows)), Size: base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}}
+			wantText := func(frames piece.Frames) {
+				must.Do(frames.Check(all.Size.Bytes))
+				formattest.Same(t, "the text", must.Get(n.codec.AppendText(nil, frames, all.Size.Bytes, decoder)), text)
+			}
+			var out piece.Buffer
+			for _, asColumns := range []bool{false, true} {
+				out.Frames, out.Index = out.Frames[:0], out.Index[:0]
+				res := must.Get(n.newJob(s.Table, piece.Request{Format: format, Span: replica.Span(), Columns: asColumns, Want: all}, &out).run(t.Context(), replica))
+				wantText(out.Frames)
+				must.Equal(t, "the tally and the digest", []any{res.Tally, must.Get(DigestOf(out.Index, int64(len(out.Index))))}, []any{all, digest.OfPiece(format, text)})
+			}
+			shape := patch.Shape{Base: int64(len(out.Index)), Total: int64(len(out.Index)), Sum: piece.IndexSum(0, out.Index)}
+			summary := must.Get(Summarize(replica.Span(), out.Index, shape, all.Rows))
+			must.Equal(t, "the index describes the text", reflect.DeepEqual(summary, must.Get(delta.Summarize(s.Table, format, text))), true)
+			wantText(must.Get(n.PackLines(t.Context(), s.Table, format, nil, s.Lines(format))))
+		}
+		must.Equal(t, "the faults of the encoder", log.String(), "")
+	})
+}

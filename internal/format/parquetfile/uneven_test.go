@@ -1,0 +1,25 @@
+package parquetfile
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/formattest"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func FuzzUnevenFilesAndParts(f *testing.F) {
+	var w PartWriter
+	formattest.Fuzz(f, 24, func(t *testing.T, s formattest.Sample) {
+		text := s.Text(base.NDJSON)
+		file, part := parquetOf(s.Table.Definition(), string(text)), w.write(partOf(s.Table.Definition(), s.Lines(base.NDJSON)))
+		formattest.Same(t, "the file's text", []byte(must.Get(unpacked(t, file))), text)
+		formattest.Same(t, "the part's text", must.Get(AppendPartText(t.Context(), nil, part)), text)
+		for _, made := range [][]byte{file, part} {
+			checkStatistics(t, must.Get(parquet.OpenFile(bytes.NewReader(made), int64(len(made)))))
+		}
+	})
+}
