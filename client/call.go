@@ -211,10 +211,14 @@ func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, *failure
 		GetConn: func(string) { sought.Store(true) },
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	}
-	resp, err := c.transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
-	switch {
+	resp, err := c.nodes.exchange(n, req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	switch other, isOther := errors.AsType[*otherClusterError](err); {
 	case err == nil:
 		return resp, nil
+	case isOther:
+		f := linkFailure(n, err)
+		f.uncertain, f.foreign = !other.refused, true
+		return nil, f
 	case connected.Load():
 		return nil, linkFailure(n, err)
 	}

@@ -37,9 +37,10 @@ type node struct {
 	room    *commitRoom
 
 	up        atomic.Bool
-	running   atomic.Bool               // a node answered its last probe, if only to say that it cannot serve
-	answered  atomic.Bool               // a node has answered here at some time, if only a probe
-	foreign   atomic.Bool               // its address leads, from here, to something other than this cluster
+	running   atomic.Bool // a node answered its last probe, if only to say that it cannot serve
+	answered  atomic.Bool // a node has answered here at some time, if only a probe
+	foreign   atomic.Bool // its address leads, from here, to something other than this cluster
+	claim     atomic.Pointer[claim]
 	heard     atomic.Pointer[time.Time] // when it last answered a probe, or sent bytes of a download
 	roundTrip atomic.Int64              // of the last probe, in nanoseconds
 	commits   atomic.Int32              // the commits under way that were routed to it
@@ -90,9 +91,10 @@ func (n *node) patience(nearby time.Duration) time.Duration {
 type nodeSet struct {
 	ctx       context.Context
 	transport http.RoundTripper
-	given     int          // how many URLs the caller named
-	plaintext bool         // some given URL is http, so learned ones may be too
-	nearest   atomic.Int64 // see [nodeSet.leastRoundTrip]
+	given     int                    // how many URLs the caller named
+	plaintext bool                   // some given URL is http, so learned ones may be too
+	cluster   atomic.Pointer[string] // see [nodeSet.ownCluster]
+	nearest   atomic.Int64           // see [nodeSet.leastRoundTrip]
 
 	// reusing has the cancel function of each probe that is on a connection which had been idle.
 	reusing sync.Map
@@ -160,7 +162,7 @@ func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 		switch {
 		case s.usable(n):
 			rank = 4
-		case n == preferred && fresh(n) && n.served.Load() > 0 && !n.foreign.Load():
+		case n == preferred && fresh(n) && n.served.Load() > 0 && !n.foreign.Load() && s.isOurs(n, n.claimed().name):
 			rank = 2
 		case n.given:
 			rank = 1
@@ -188,12 +190,12 @@ func (s *nodeSet) hasOther(failed []*node) bool {
 	return n.up.Load() && !slices.Contains(failed, n)
 }
 
-// usable reports whether n is up. If it is not, it is probed from time to time.
+// usable reports whether n is up, in the client's cluster. If it is not, it is probed from time to time.
 func (s *nodeSet) usable(n *node) bool {
 	if n.foreign.Load() {
 		return false
 	}
-	if n.up.Load() {
+	if n.up.Load() && s.isOurs(n, n.claimed().name) {
 		return true
 	}
 	s.startProbe(n)
@@ -301,7 +303,7 @@ func (s *nodeSet) healthy(n *node) bool {
 	if err != nil {
 		return false
 	}
-	resp, err := s.transport.RoundTrip(req)
+	resp, err := s.exchange(n, req)
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		return s.healthy(n)
 	} else if err != nil {

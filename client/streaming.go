@@ -55,7 +55,7 @@ func (c *Client) runStream(n *node) time.Duration {
 	req := c.request(ctx, n, &call{method: http.MethodGet, path: stream.Path})
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", stream.Protocol)
-	resp, err := c.transport.RoundTrip(req)
+	resp, err := c.nodes.exchange(n, req)
 	if err != nil {
 		return reopenAfter
 	}

@@ -17,6 +17,7 @@ paths:
         "200":
           description: It can.
           headers:
+            Tidemark-Cluster: {description: "The name of the node's cluster, which every answer has. A request that names another gets 503.", schema: {type: string}}
             Tidemark-Time: {description: "The cluster's time in microseconds, for Tidemark-Sent.", schema: {type: string}}
           content:
             application/json:

@@ -96,7 +96,8 @@ func (s *server) openStream(c *call) error {
 	}
 	sc.in = stream.NewReader(io.MultiReader(bytes.NewReader(early), conn), stream.MaxCallBytes)
 	sc.setDeadline(streamSilence)
-	accepted := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n\r\n"
+	accepted := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\n" +
+		base.ClusterHeader + ": " + c.w.Header().Get(base.ClusterHeader) + "\r\n\r\n"
 	if _, err := io.WriteString(conn, accepted); err == nil {
 		for frame := new(stream.Frame); sc.takeFrame(frame); {
 			continue

@@ -116,7 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Clock: cfg.Clock,
 	})
 	n.acceptForwarded(handler)
-	server := listener.NewServer(handler, cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)
+	server := listener.NewServer(api.InCluster(handler, n.clusterNamer()), cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)
 	go func() { _ = server.Serve(listener.WithHalfClose(public)) }() // it ends only when it is closed
 	defer server.Close()
 
