@@ -89,10 +89,7 @@ func (r *reserver) reserve(shares map[base.NodeID]int64) (Reservation, error) {
 
 // shares returns how much of a transaction each node will hold, or nil if it is too small to need room.
 func (r *reserver) shares(ops []txn.Op, rowBytes int64) map[base.NodeID]int64 {
-	var total int64
-	for i := range ops {
-		total += ops[i].Weight()
-	}
+	total := txn.Weigh(ops)
 	if max(total, rowBytes) < reserveBytes {
 		return nil
 	}

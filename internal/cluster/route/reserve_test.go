@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -35,7 +36,7 @@ func smallNodes(t *testing.T) map[base.NodeID]*Router {
 }
 
 func putOf(table base.TableID, bytes int) []txn.Op {
-	return []txn.Op{{Key: base.RowKey(table, []byte("k")), Row: make([]byte, bytes)}}
+	return []txn.Op{{Key: base.RowKey(table, []byte("k")), Table: new(schema.Table), Row: make([]byte, bytes)}}
 }
 
 func nothingStranded(base.Key) bool { return false }

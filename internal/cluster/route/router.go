@@ -219,7 +219,7 @@ func (c *call) outcome(resp response) (body []byte, final bool, err error) {
 	case resp.Status == swamped:
 		return nil, true, txn.ErrSwamped
 	case resp.Status == tooLarge:
-		return nil, true, fmt.Errorf("%w: %w", txn.ErrNotApplied, base.Errorf(base.TooLarge, "%s", resp.Body))
+		return nil, true, &txn.UnfitError{Refusal: base.Errorf(base.TooLarge, "%s", resp.Body)}
 	case resp.Status == failed && !c.harmless:
 		return nil, true, fmt.Errorf("node %d: %s", c.asked, resp.Body)
 	}

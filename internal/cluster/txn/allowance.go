@@ -10,10 +10,10 @@ import (
 // Every replica holds the stored rows that a transaction replaces, and a short operation may name a long row. So each attempt has
 // an allowance for those rows, which it divides among its ranges. One that needs more lets go of its locks, and asks its node for room.
 const (
-	// MaxRowBytes bounds the stored rows that one transaction replaces, adds to or deletes.
+	// MaxRowBytes bounds the stored rows that one transaction replaces, adds to or deletes, and likewise those that it puts.
 	MaxRowBytes = 32 << 20
-	// A transaction starts with freeBytes, with freeBytesPerWrite for each row, and with twice the bytes that it puts.
-	freeBytes, freeBytesPerWrite = 64 << 10, 2 << 10
+	// A transaction starts with freeBytes, and with twice its weight.
+	freeBytes = 64 << 10
 )
 
 var (
@@ -22,13 +22,7 @@ var (
 		"the stored rows that the transaction changes or deletes come to over %d MiB: send it as several smaller transactions", MaxRowBytes>>20)
 )
 
-func firstAllowance(writes []ranges.Write) int64 {
-	bytes := int64(freeBytes)
-	for i := range writes {
-		bytes += freeBytesPerWrite + 2*int64(len(writes[i].Row))
-	}
-	return min(bytes, MaxRowBytes)
-}
+func firstAllowance(ops []Op) int64 { return min(freeBytes+2*Weigh(ops), MaxRowBytes) }
 
 // widen raises the allowance after an attempt has passed it.
 func (t *transaction) widen() error {

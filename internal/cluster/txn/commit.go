@@ -74,7 +74,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(writes), refused: req.Refusal,
+		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(req.Ops), refused: req.Refusal,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts, t.altered = receiptKeys(req.Ops), alteredIn(req.Ops)
@@ -100,11 +100,8 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
 		}
-		if errors.Is(t.obstacle, base.ErrColumnsChanged) {
-			return 0, t.refuse(t.obstacle)
-		}
-		if purged, is := errors.AsType[*PurgedError](t.obstacle); is {
-			return 0, t.lostTable(req.Ops, purged.Table)
+		if err := t.hopeless(req.Ops); err != nil {
+			return 0, t.refuse(err)
 		}
 		if errors.Is(t.obstacle, errHeavy) {
 			if err := t.widen(); err != nil {
@@ -118,13 +115,19 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	return 0, t.giveUp()
 }
 
-// lostTable answers for a transaction that has outlasted the ranges of one of its tables.
-func (t *transaction) lostTable(ops []Op, table base.TableID) error {
-	if t.doubt {
-		return t.giveUp()
+// hopeless returns the refusal of a transaction whose last obstacle would stop every later attempt too, or else nil.
+func (t *transaction) hopeless(ops []Op) error {
+	if purged, is := errors.AsType[*PurgedError](t.obstacle); is {
+		op := ops[slices.IndexFunc(ops, func(op Op) bool { return op.Key.Table() == purged.Table })]
+		return base.Errorf(base.TableNotFound, "table %q has been deleted", op.Table.Definition().Name)
 	}
-	op := ops[slices.IndexFunc(ops, func(op Op) bool { return op.Key.Table() == table })]
-	return base.Errorf(base.TableNotFound, "table %q has been deleted", op.Table.Definition().Name)
+	if never, is := errors.AsType[*UnfitError](t.obstacle); is {
+		return never.Refusal
+	}
+	if errors.Is(t.obstacle, base.ErrColumnsChanged) {
+		return t.obstacle
+	}
+	return nil
 }
 
 func (t *transaction) giveUp() error {

@@ -22,7 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
-// ErrNotApplied means that a command certainly has not been applied, and never will be.
+// ErrNotApplied means that a command certainly has not been applied, and never will be. Another try may succeed, unless the error is a [PurgedError] or an [UnfitError].
 // After any other error it may have been, or may yet be.
 var ErrNotApplied = errors.New("no leader took the command")
 
@@ -34,6 +34,12 @@ type PurgedError struct{ Table base.TableID }
 
 func (e *PurgedError) Error() string { return "the table has been deleted" }
 func (e *PurgedError) Unwrap() error { return ErrNotApplied }
+
+// UnfitError is the [ErrNotApplied] of a command that no replica can take. No later try can succeed.
+type UnfitError struct{ Refusal *base.Error }
+
+func (e *UnfitError) Error() string   { return e.Refusal.Error() }
+func (e *UnfitError) Unwrap() []error { return []error{ErrNotApplied, e.Refusal} }
 
 func isPurged(err error) bool {
 	_, is := errors.AsType[*PurgedError](err)

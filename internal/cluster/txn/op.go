@@ -29,8 +29,27 @@ type Op struct {
 	IfVersion *base.Timestamp
 }
 
-// Weight estimates the bytes that an operation holds on each of its replicas. Its row's first allowance is twice that.
-func (o *Op) Weight() int64 { return freeBytesPerWrite/2 + int64(len(o.Row)) }
+// StoredBytes returns the length of the row that an operation puts, as it is stored. Every estimate of a transaction's size rests on it.
+func (o *Op) StoredBytes() int64 {
+	if o.Row == nil {
+		return 0
+	}
+	return int64(o.Table.StoredBytes(o.Row))
+}
+
+// OpWeight is what an operation costs beyond its bytes.
+const OpWeight = 1 << 10
+
+// Weight estimates the bytes that an operation holds on each of its replicas.
+func (o *Op) Weight() int64 { return OpWeight + o.StoredBytes() }
+
+// Weigh returns the weight of a transaction.
+func Weigh(ops []Op) (weight int64) {
+	for i := range ops {
+		weight += ops[i].Weight()
+	}
+	return weight
+}
 
 // Request is a transaction.
 type Request struct {

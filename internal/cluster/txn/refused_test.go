@@ -44,3 +44,15 @@ func TestADuplicateThatWasReadByEarlierColumnsCannotCommitAfterARefusal(t *testi
 	_, err = c.commit("r", c.ops[0])
 	must.Equal(t, "the duplicate's answer, and its row", []any{err, c.has(c.ops[0])}, []any{base.ErrColumnsChanged, false})
 }
+
+func TestACommandThatNoReplicaCanTakeIsNotTriedUntilTheDeadline(t *testing.T) {
+	for tables := 1; tables <= 2; tables++ {
+		c, sent := newThreeTables(t), 0
+		c.network = func(ranges.Command) Reply {
+			sent++
+			return Reply{Err: &UnfitError{base.Errorf(base.TooLarge, "it is too large")}}
+		}
+		_, err := c.commit("r", c.ops[:tables]...)
+		must.Equal(t, "the answer, and the commands", []any{base.CodeOf(err), sent}, []any{base.TooLarge, 2})
+	}
+}

@@ -115,6 +115,8 @@ func (l *evolution) compile(r base.Revision) (*Table, error) {
 	for i := range all.columns {
 		if l.places[i].shownAt(r) {
 			t.places = append(t.places, i)
+		} else {
+			t.fillerBytes += len(all.columns[i].appendFiller(nil))
 		}
 	}
 	return t, nil

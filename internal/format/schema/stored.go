@@ -26,13 +26,16 @@ func (t *Table) Place(column int) int {
 	return t.places[column]
 }
 
+// StoredBytes returns the length of what [Table.ToStored] makes of a row.
+func (t *Table) StoredBytes(row Row) int { return len(row) + t.fillerBytes }
+
 // ToStored returns a row of the table as it is stored.
 func (t *Table) ToStored(row Row) Row {
 	places := t.Places().columns
 	if len(places) == len(t.columns) {
 		return row
 	}
-	stored := make(Row, 0, len(row)+uuidBytes+len(places)-len(t.columns))
+	stored := make(Row, 0, t.StoredBytes(row))
 	for i := range places {
 		if c := &places[i]; t.shows(i) {
 			rest := c.skip(row)

@@ -90,10 +90,11 @@ type Table struct {
 	fixedBytes int
 
 	// These are zero unless the table comes from [Table.Alter].
-	revision  base.Revision
-	evolution *evolution
-	stored    *Table // see [Table.Places]
-	places    []int  // see [Table.Place]
+	revision    base.Revision
+	evolution   *evolution
+	stored      *Table // see [Table.Places]
+	places      []int  // see [Table.Place]
+	fillerBytes int    // in each row that is stored now
 }
 
 // Compile checks a definition and prepares it for use.

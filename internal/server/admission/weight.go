@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/server/input"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
@@ -16,8 +17,6 @@ import (
 // each other down until none ends in time. So a node runs only as many as keep it busy, by weight.
 const (
 	MaxWeightInFlight = 32 << 20 // of transactions, and as much again of reads
-	// opWeight is what an operation costs beyond its bytes.
-	opWeight = 1 << 10
 	// Lighter calls than this never wait behind heavy ones. The node's limit on calls bounds them.
 	lightWeight = 16 << 10
 )
@@ -34,9 +33,9 @@ func acquire(ctx context.Context, from *semaphore.Weighted, share int64) bool {
 	return from.Acquire(ctx, share) == nil
 }
 
-// Weigh estimates a transaction's cost before it is parsed. It counts the operations by the two JSON objects that each one opens.
+// Weigh guesses at [txn.Weigh] before a transaction is parsed. It counts the operations by the two JSON objects that each one opens.
 func Weigh(body []byte) int64 {
-	return int64(len(body) + opWeight*min(bytes.Count(body, []byte("{"))/2, input.MaxOps))
+	return int64(len(body) + txn.OpWeight*min(bytes.Count(body, []byte("{"))/2, input.MaxOps))
 }
 
 // Light reports whether work of some weight passes every gate without counting.

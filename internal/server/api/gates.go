@@ -36,8 +36,23 @@ func (r *txnRoom) enter(ctx context.Context) (err error) {
 	return err
 }
 
+// isTooSmallFor reports whether a transaction weighs far more than its body suggested, as it does if its rows are mostly nulls or dropped columns.
+func (r *txnRoom) isTooSmallFor(ops []txn.Op) bool {
+	weight := txn.Weigh(ops)
+	return !admission.Light(weight) && weight > r.weight+r.weight/2
+}
+
+// reenter gives up the transaction's room, and waits for room for another weight.
+func (r *txnRoom) reenter(ctx context.Context, weight int64) error {
+	r.leave()
+	r.weight, r.aside = weight, false
+	return r.enter(ctx)
+}
+
 func (r *txnRoom) leave() {
-	r.leaveOwn()
+	if r.leaveOwn != nil { // which it is once the gate has refused it
+		r.leaveOwn()
+	}
 	r.dropRows()
 }
 

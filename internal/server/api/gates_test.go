@@ -7,10 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -142,4 +144,35 @@ func TestDeepJSONIsRefusedBeforeItIsDecoded(t *testing.T) {
 	n, deep := startNode(t, smallTable), strings.Repeat("[", 5000)+strings.Repeat("]", 5000)
 	n.do("POST", "/v1/txn", `{"ops":[{"row":`+deep+`}]}`).wantError(400, base.BadRequest, "nested more than")
 	n.do("POST", "/v1/tables/ledger/split", `{"keys":[`+deep+`]}`).wantError(400, base.BadRequest, "nested more than")
+}
+
+func TestPutsCountAsTheyAreStored(t *testing.T) {
+	t.Parallel()
+	const dropped, uuidBytes = 1000, 16
+	n := startNode(t, smallTable)
+	first := schema.Definition{Name: "wide", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}
+	var drop schema.Change
+	for i := range dropped {
+		drop.Drop = append(drop.Drop, fmt.Sprint("c", i))
+		first.Columns = append(first.Columns, schema.Column{Name: drop.Drop[i], Type: schema.UUID})
+	}
+	n.data.Change(func(c *meta.Catalog) {
+		evolution := &meta.Evolution{First: first, Changes: []schema.Change{drop}, Ceilings: []base.Timestamp{1}}
+		c.Tables = append(c.Tables, meta.Table{ID: 77, Definition: schema.Definition{Name: "wide"}, Evolution: evolution})
+	})
+	puts := func(count int) string {
+		return opsOf(slices.Repeat([]string{`{"op":"put","table":"wide","row":{"id":1}}`}, count)...)
+	}
+	n.do("POST", "/v1/txn", puts(txn.MaxRowBytes/(dropped*uuidBytes)+1)).wantError(413, base.TooLarge, "as they are stored")
+
+	counted := make(chan bool, 1)
+	n.cluster.set(func() {
+		n.cluster.hold = func(context.Context) {
+			_, entered := n.server.writing.TryEnter(admission.MaxWeightInFlight - 1000*dropped*uuidBytes)
+			counted <- !entered
+		}
+	})
+	n.do("POST", "/v1/txn", puts(1000)).want(200)
+	must.Equal(t, "the gate has counted the dropped columns", <-counted, true)
+	eventually(t, "the gate is empty again", func() bool { _, entered := n.server.writing.TryEnter(admission.MaxWeightInFlight); return entered })
 }

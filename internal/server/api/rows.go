@@ -81,6 +81,11 @@ func (s *server) commitBody(c *call, room *txnRoom, body []byte) error {
 	open := func(name string) (*meta.OpenTable, error) { return s.tableAsSent(c, name) }
 	ops, err := input.ParseOps(body, open)
 	switch {
+	case err == nil && room.isTooSmallFor(ops):
+		if err := room.reenter(c.ctx(), txn.Weigh(ops)); err != nil {
+			return err
+		}
+		return s.commitBody(c, room, body) // it may not keep the rows while it waits without room for them
 	case err == nil:
 		return s.commitOps(c, room, body, ops, nil)
 	case c.change.idempotencyKey == "":

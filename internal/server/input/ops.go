@@ -18,6 +18,9 @@ import (
 // MaxOps is the most operations that a transaction may have.
 const MaxOps = 10_000
 
+var errPutsTooLong = base.Errorf(base.TooLarge,
+	"the rows that the transaction puts come to over %d MiB as they are stored, with the places of any dropped columns: send it as several smaller transactions", txn.MaxRowBytes>>20)
+
 // The members of an operation.
 const (
 	opField = iota
@@ -61,6 +64,7 @@ var opScanners = sync.Pool{New: func() any { return new(opScanner) }}
 func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
 	ops := make([]txn.Op, 0, 4)
 	tables := opTables{open: open}
+	var putBytes int64
 	err := eachOp(body, func(raw rawOp) error {
 		table, err := tables.of(&raw)
 		if err != nil {
@@ -68,6 +72,9 @@ func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]
 		}
 		op, err := raw.parse(table)
 		ops = append(ops, op)
+		if putBytes += op.StoredBytes(); err == nil && putBytes > txn.MaxRowBytes {
+			return errPutsTooLong
+		}
 		return err
 	})
 	if err == nil && len(ops) == 0 {
