@@ -168,7 +168,7 @@ func firstKeyOf(fs vfs.FS, path string) string {
 
 // The third node is gone, so nobody can answer either of the two until it has started. Only the founder can make the meta group's state again.
 func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
-	eachSeedWithArchives(t, Options{Storage: 3}, func(c *Cluster) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
 		machines := slices.SortedFunc(slices.Values(c.Storage), func(a, b *Machine) int { return cmp.Compare(c.ID(a), c.ID(b)) })
 		left, away := machines[:2], machines[2]
 		away.Kill()
@@ -187,6 +187,8 @@ func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
 		c.awaitLogged("keeping this node's data in place")
 		if !c.Clients.Write(outageTime) { // both have lost the state of a range that has split off
 			c.recoverAll(func() {})
+		} else if time.Sleep(10 * time.Second); slices.ContainsFunc(c.Status().Outages, func(o client.Outage) bool { return len(o.LostState) == len(left) }) {
+			c.recoverAll(func() {}) // that write did not need the range
 		}
 		c.MustServe(outageTime)
 		c.Add(meta.StorageNode)

@@ -161,3 +161,13 @@ func (f *Folder) Update(change func(*Identity)) error {
 	change(&next)
 	return f.write(next)
 }
+
+// ScrubIdentity saves the identity again if its file is missing or damaged, and reports whether it was.
+func (f *Folder) ScrubIdentity() (mended bool, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, err := f.read(); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+		return false, err
+	}
+	return true, f.write(f.identity)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/system/coldread"
@@ -40,10 +41,14 @@ func (l *Log) Scrub(e Extent, pace func(bytes int) error) error {
 		stopped = pace(bytes)
 		return stopped
 	})
-	if err != nil && f.has(e.header.id) {
-		return fmt.Errorf("open raft log segment %d: %w", e.header.id, err)
-	} else if err != nil {
+	switch {
+	case err == nil:
+	case !f.has(e.header.id):
 		return nil
+	case errors.Is(err, os.ErrNotExist):
+		return fmt.Errorf("%w: segment %d is missing: %w", ErrCorrupt, e.header.id, err)
+	default:
+		return fmt.Errorf("open raft log segment %d: %w", e.header.id, err)
 	}
 	defer file.Close()
 	if at, err := e.soundUpTo(file); at < e.end && stopped == nil && f.has(e.header.id) {

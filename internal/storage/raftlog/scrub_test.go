@@ -43,3 +43,14 @@ func TestASegmentThatIsReusedDuringAScrubPasses(t *testing.T) {
 	}))
 	must.Equal(t, "it is still in the log", l.files.has(oldest.header.id), false)
 }
+
+func TestAScrubFindsAMissingSegment(t *testing.T) {
+	fs := vfs.NewMem()
+	l := openSmall(fs)
+	defer l.Close()
+	fill(l, 10)
+	for _, e := range l.Extents() {
+		must.Do(fs.Remove(segmentPath(e.header.id)))
+		must.Equal(t, "it is damage", errors.Is(l.Scrub(e, unpaced), ErrCorrupt), true)
+	}
+}

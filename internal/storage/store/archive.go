@@ -97,10 +97,27 @@ func (s *Store) MakeArchive() error {
 		}
 	}
 	draft := archive{s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.importDir(), "keepsake")}
-	if err := errors.Join(s.cfg.FS.RemoveAll(draft.dir), s.db.Checkpoint(draft.dir), draft.setOutdated(nil)); err != nil {
+	if err := errors.Join(s.cfg.FS.RemoveAll(draft.dir), s.db.Checkpoint(draft.dir), draft.fillManifest(s.cfg.Dir), draft.setOutdated(nil)); err != nil {
 		return err
 	}
 	return renameDurably(s.cfg.FS, draft.dir, s.cfg.archive(len(all)).dir)
+}
+
+// fillManifest gives an archive the store's manifest of the same name, if its own is empty. Pebble's checkpoint copies only as many bytes as it has
+// written to a manifest since it was opened, and it writes none until its first change. The manifest that it opened has not changed since.
+func (k archive) fillManifest(storeDir string) error {
+	found, err := pebble.Peek(k.dir, k.fs)
+	if err != nil {
+		return err
+	}
+	if info, err := k.fs.Stat(found.ManifestFilename); err != nil || info.Size() > 0 {
+		return err
+	}
+	draft := k.fs.PathJoin(k.dir, "manifest.new")
+	if err := vfs.Copy(k.fs, k.fs.PathJoin(storeDir, k.fs.PathBase(found.ManifestFilename)), draft); err != nil {
+		return err
+	}
+	return renameDurably(k.fs, draft, found.ManifestFilename)
 }
 
 // NoteOwned says that a replica, which has yet to run, has all the records of some intervals in the store.
@@ -132,11 +149,18 @@ func (s *Store) editOutdated(edit func([]statemachine.Interval) []statemachine.I
 }
 
 // read opens an archive as a store that can only read its files. The caller holds s.archive, since Pebble opens a folder only once at a time.
+// It passes over one that is damaged, as over a bad block.
 func (k archive) read(s *Store, use func(*Store)) (err error) {
 	old := &Store{cfg: s.cfg, options: s.options}
 	old.cfg.Dir = k.dir
-	if old.db, err = pebble.Open(k.dir, &pebble.Options{FS: k.fs, ReadOnly: true, DisableTableStats: true, Logger: logger{s.cfg}}); err != nil {
+	if err = k.fillManifest(s.cfg.Dir); err == nil { // an earlier release may have made it
+		old.db, err = pebble.Open(k.dir, &pebble.Options{FS: k.fs, ReadOnly: true, DisableTableStats: true, Logger: logger{s.cfg}})
+	}
+	if isRefusal(err) {
 		return err
+	} else if err != nil {
+		s.cfg.Logger.Error("an archive of the store is damaged, so a recovery does without its rows", "folder", k.dir, "error", err)
+		return nil
 	}
 	use(old)
 	return old.db.Close()

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
@@ -73,8 +75,13 @@ func (s *Store) checkBlocks(file *coldread.File) error {
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
-// ScrubManifest checks that the next start could read the manifest. It calls pace before each read.
+// ScrubManifest checks that the next start could find and read the manifest. It calls pace before each read.
 func (s *Store) ScrubManifest(pace func(bytes int) error) error {
+	if s.checkMarkers() != nil { // a listing may miss both names of one that is being moved
+		if err := s.checkMarkers(); err != nil {
+			return asDamage(s.cfg.Dir, err)
+		}
+	}
 	want := s.witness.vouched()
 	if want == (synced{}) { // a store of an earlier release has no note until its first change
 		return nil
@@ -92,6 +99,15 @@ func (s *Store) ScrubManifest(pace func(bytes int) error) error {
 		return stopped
 	}
 	return asDamage(path, err)
+}
+
+// checkMarkers looks for the empty files whose names give Pebble its manifest and its format.
+func (s *Store) checkMarkers() error {
+	found, err := pebble.Peek(s.cfg.Dir, s.cfg.FS)
+	if err == nil && (!found.Exists || found.FormatMajorVersion != s.db.FormatMajorVersion()) {
+		return errors.New("a marker file is missing")
+	}
+	return err
 }
 
 func (s *Store) rereading() rereadingFS { return rereadingFS{s.cfg.FS, s.cfg.importDir()} }

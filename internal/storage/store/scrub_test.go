@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,4 +69,19 @@ func TestAManifestThatOutlastsARestartIsScrubbed(t *testing.T) {
 	must.Do(open(t, im.with("", "", nil)).ScrubManifest(func(bytes int) error { read += bytes; return nil }))
 	must.Equal(t, "bytes read", read, len(im["MANIFEST-000001"]))
 	must.Do(open(t, im.with(im.named("synced"), "", nil)).ScrubManifest(unpaced))
+}
+
+func TestAScrubFindsAMissingMarker(t *testing.T) {
+	fs := vfs.NewMem()
+	s, markers := open(t, fs), 0
+	flushRound(s, 1)
+	for _, name := range must.Get(fs.List("store")) {
+		if strings.HasPrefix(name, "marker.") {
+			must.Do(s.ScrubManifest(unpaced), fs.Rename("store/"+name, "away"))
+			must.Equal(t, "the lack of "+name+" is damage", IsCorrupt(s.ScrubManifest(unpaced)), true)
+			must.Do(fs.Rename("away", "store/"+name))
+			markers++
+		}
+	}
+	must.Equal(t, "markers", markers, 2)
 }

@@ -18,10 +18,20 @@ func (h *Handler) NewScrubber(host *replica.Host) *scrub.Scrubber {
 	db := host.Store
 	return scrub.New(scrub.Config{
 		Tables: db, Bytes: func() int64 { return int64(db.Metrics().DiskSpaceUsage()) },
-		ScrubRest: func(pace func(int) error) error { return errors.Join(db.ScrubManifest(pace), host.ScrubLog(pace)) },
-		Permit:    h.permitScrub, IsDamage: untrustworthy, BadTable: h.foundBadTable, BadRest: h.foundBadRest,
+		ScrubRest: func(pace func(int) error) error {
+			return errors.Join(h.scrubIdentity(), db.ScrubManifest(pace), host.ScrubLog(pace))
+		},
+		Permit: h.permitScrub, IsDamage: untrustworthy, BadTable: h.foundBadTable, BadRest: h.foundBadRest,
 		FS: h.cfg.FS, Path: h.cfg.Folder.Data("scrubbed"), Logger: h.cfg.Logger,
 	})
+}
+
+func (h *Handler) scrubIdentity() error {
+	mended, err := h.cfg.Folder.ScrubIdentity()
+	if mended && err == nil {
+		h.cfg.Logger.Error("the node's identity file was missing or damaged, and has been written anew")
+	}
+	return err
 }
 
 func (h *Handler) permitScrub(ctx context.Context, bytes int) error {
