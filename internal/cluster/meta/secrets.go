@@ -56,7 +56,7 @@ func (m *Machine) rotateKey(r *Rotation, o *Origin) Result {
 
 // expireSecrets ends the keys and the overlaps whose time has come.
 func (m *Machine) expireSecrets() {
-	over := func(s OldSecret) bool { return s.Deadline <= m.Now || !m.passed.Before(s.ExpiresAt) }
+	over := func(s OldSecret) bool { return s.endsBy(m.Now, m.passed) }
 	for i := range m.Catalog.Keys {
 		k := &m.Catalog.Keys[i]
 		expires := !k.Expired && k.expiresBy(m.passed)
@@ -73,6 +73,15 @@ func (m *Machine) expireSecrets() {
 }
 
 func (k *Key) expiresBy(t time.Time) bool { return !k.ExpiresAt.IsZero() && !t.Before(k.ExpiresAt) }
+
+func (s OldSecret) endsBy(now base.Time, passed time.Time) bool {
+	return s.Deadline <= now || !passed.Before(s.ExpiresAt)
+}
+
+// SecretEndsBy reports whether the secret by which a [View] found a key has ended by a time of the cluster, or a time of day.
+func (k *Key) SecretEndsBy(now base.Time, passed time.Time) bool {
+	return k.expiresBy(passed) || slices.ContainsFunc(k.OldSecrets, func(s OldSecret) bool { return s.Hash == k.Hash && s.endsBy(now, passed) })
+}
 
 // bySecret indexes the keys that have not expired. An old secret finds a copy of its key that has its own hash, so that looking that up again shows when it has ended.
 func bySecret(keys []Key) map[[32]byte]*Key {

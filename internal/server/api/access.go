@@ -41,7 +41,7 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 	}
 	var scratch [64]byte
 	hash := sha256.Sum256(append(scratch[:0], secret...))
-	if c.view.Key(hash) == nil {
+	if key := c.view.Key(hash); key == nil || s.Cluster.Doubts(key) {
 		if err := s.refresh(c); err != nil {
 			return err
 		}

@@ -28,6 +28,8 @@ func (n *node) facade() *facade { return &facade{n, n.directory, n.catalog, n.op
 // Now implements [api.Cluster].
 func (n *node) Now() base.Time { return n.clock.Now() }
 
+func (n *node) Doubts(key *meta.Key) bool { return n.clock.Doubts(key) }
+
 // Locate implements [export.Source].
 func (n *node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
 

@@ -82,6 +82,20 @@ func (c *Clock) Boot() folder.Boot {
 	return folder.Boot{ID: c.machine.Boot(), Began: r.Time.Add(-c.machine.Uptime()), Era: r.Losses}
 }
 
+// secretGrace is how long after a briefing a node takes it that no secret has ended.
+const secretGrace = time.Second
+
+// Doubts reports whether a key's secret may have ended without the node's hearing of that. It counts on from the voters' clocks, since its own may be wrong.
+func (c *Clock) Doubts(key *meta.Key) bool {
+	if key.ExpiresAt.IsZero() && len(key.OldSecrets) == 0 {
+		return false
+	}
+	s := c.setting()
+	now := s.offset.Add(c.machine.Now())
+	unbriefed := now.Sub(s.told)
+	return unbriefed > secretGrace && (s.walls.Passed().IsZero() || key.SecretEndsBy(now, s.walls.Passed().Add(unbriefed)))
+}
+
 // UpToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
 func (c *Clock) UpToNow(view *meta.View) *meta.View {
 	if s := c.setting(); s.told != 0 {
