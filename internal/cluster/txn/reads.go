@@ -58,10 +58,12 @@ type Page struct {
 
 // ReadPage answers a query of any span of one table, with no keys, at a timestamp above that of every transaction that has been acknowledged.
 func ReadPage(ctx context.Context, from Leaders, q ranges.Query) (page Page, err error) {
+	mostStale := 1
 	page.TS, err = atOneInstant(ctx, from, func(ts base.Timestamp) (err error) {
 		further := q
 		further.TS, further.Rows = ts, q.Rows+1 // one more shows whether this page is the last
-		page.Rows, page.Rest, err = walk(ctx, from, further)
+		page.Rows, page.Rest, err = walk(ctx, from, further, mostStale)
+		mostStale = min(8*mostStale, mostRangesInPage)
 		return err
 	})
 	if len(page.Rows) > q.Rows {
@@ -71,8 +73,9 @@ func ReadPage(ctx context.Context, from Leaders, q ranges.Query) (page Page, err
 	return page, err
 }
 
-// walk asks one range after another.
-func walk(ctx context.Context, from Leaders, left ranges.Query) (rows []ranges.Found, rest base.Span, _ error) {
+// walk asks one range after another. It goes on past ranges that cannot serve the timestamp, until it has met mostStale, so that those are all ready for the next.
+// That starts low, since such a range does not say whether its rows would have filled the page.
+func walk(ctx context.Context, from Leaders, left ranges.Query, mostStale int) (rows []ranges.Found, rest base.Span, stale error) {
 	for crossed := 0; crossed < mostRangesInPage && !left.Span.Empty(); {
 		part, beyond := left, left.Span
 		if left.Descending {
@@ -88,16 +91,19 @@ func walk(ctx context.Context, from Leaders, left ranges.Query) (rows []ranges.F
 		}
 		switch queryResult := queryResults[0]; {
 		case queryResult.Status == ranges.Stale:
-			return nil, rest, errStale
+			if mostStale--; mostStale == 0 {
+				return nil, rest, errStale
+			}
+			stale, left.Span, crossed = errStale, beyond, crossed+1
 		case queryResult.Full:
 			_, rest = left.Divide(queryResult.Rows[len(queryResult.Rows)-1].Key)
-			return append(rows, queryResult.Rows...), rest, nil
+			return append(rows, queryResult.Rows...), rest, stale
 		case queryResult.Status == ranges.OK:
 			rows, crossed = append(rows, queryResult.Rows...), crossed+1
 			left.Span, left.Rows, left.Bytes = beyond, left.Rows-len(queryResult.Rows), left.Bytes-bytesOf(queryResult.Rows)
 		}
 	}
-	return rows, left.Span, nil
+	return rows, left.Span, stale
 }
 
 func bytesOf(rows []ranges.Found) (bytes int) {
