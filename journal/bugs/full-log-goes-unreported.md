@@ -10,4 +10,4 @@
 
 **Cost.** One atomic store for each write of the log.
 
-**Test.** `logwriter.TestALogIsFullForJustAsLongAsItWaitsForRoom`.
+**Tests.** `TestADiskWithoutInodesIsReportedAsFull` and `logwriter.TestALogIsFullForJustAsLongAsItWaitsForRoom`.

@@ -64,7 +64,7 @@ func (r *Report) Describe(host *replica.Host) {
 	}
 }
 
-// UsageWithoutMeta describes a cluster whose meta group does not answer, from its members' own reports.
+// UsageWithoutMeta describes a cluster whose meta group this node cannot ask, from its members' own reports.
 // It cannot count a range that has no replica on a node that is up.
 func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta.Usage {
 	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}, WentBack: map[base.NodeID]bool{}}
@@ -84,7 +84,7 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 		}
 	}
 
-	u := meta.Usage{Ranges: len(newest) - 1, MetaUnderReplicated: true}
+	u := meta.Usage{Ranges: len(newest) - 1}
 	replicas, leaders := map[base.NodeID]int{}, map[base.NodeID]int{}
 	want := min(len(meta.StorageNode.Among(members)), meta.MaxReplicas)
 	var out []base.Descriptor
@@ -92,14 +92,15 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 		for _, member := range d.Replicas {
 			replicas[member.ID.Node()]++
 		}
-		serves := id != base.MetaRange && live.Serves(d)
-		if serves {
-			leaders[led[id]]++
-		} else {
+		isMeta := id == base.MetaRange
+		serves := live.Serves(d) && (!isMeta || led[id] != 0)
+		if !serves {
 			out = append(out, d)
+		} else if !isMeta {
+			leaders[led[id]]++
 		}
 		if !serves || votersOn(d, live.Up) < want {
-			u.UnderReplicated++
+			u.UnderReplicated, u.MetaUnderReplicated = u.UnderReplicated+1, u.MetaUnderReplicated || isMeta
 		}
 	}
 	u.Outages = summarize(out, live, names)
@@ -114,6 +115,7 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 	}
 	for _, n := range members {
 		node := describeMember(n, live.Up[n.ID])
+		node.Oracle = n.ID == led[base.MetaRange] && live.Serves(newest[base.MetaRange])
 		if node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]; reports[n.ID] != nil {
 			node.Load = reports[n.ID].Load
 		}

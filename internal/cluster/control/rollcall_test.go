@@ -33,3 +33,12 @@ func TestTheMembersOwnReportsSayWhatTheMetaGroupWaitsFor(t *testing.T) {
 		must.Equal(t, name, UsageWithoutMeta(c.members, c.reports).Outages, []meta.Outage{c.want})
 	}
 }
+
+func TestANodeThatWaitsAtItsStartInventsNoOutage(t *testing.T) {
+	group := []meta.Range{{Leader: 2, Descriptor: base.Descriptor{ID: base.MetaRange, Generation: 3, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}}}}}
+	u := UsageWithoutMeta([]meta.Node{{ID: 1}, {ID: 2}, {ID: 3}}, map[base.NodeID]*Report{
+		1: {Replicas: group}, 2: {Replicas: group}, 3: {Load: meta.Load{Waiting: "for its address"}},
+	})
+	must.Equal(t, "the outages", len(u.Outages), 0)
+	must.Equal(t, "the oracle, and the meta group's want of a voter", []bool{u.Nodes[0].Oracle, u.Nodes[1].Oracle, u.MetaUnderReplicated}, []bool{false, true, true})
+}

@@ -2,11 +2,27 @@ package heartbeat
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/logging"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
+
+// storedExports returns a view of the exports in the node's own replica of the meta group, or nil. Leases that ran out in an outage
+// may be ended before the node has its first view, but not before most voters have sent a heartbeat, and so have called this.
+func (s *Sender) storedExports() (stored *meta.View) {
+	if r := s.cfg.Host.Replica(base.MetaRange); r != nil {
+		r.InspectUncommitted(func(m statemachine.Machine) {
+			if m, ok := m.(*meta.Machine); ok {
+				stored = meta.NewView(meta.Catalog{Exports: slices.Clone(m.Catalog.Exports)})
+			}
+		})
+	}
+	return stored
+}
 
 // logEndings writes an audit line for each export that has ended. Every node logs every ending. If only
 // the meta leader did, the line would be lost when a leader died just after committing the ending.

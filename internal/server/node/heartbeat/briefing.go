@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -49,9 +50,10 @@ func (s *Sender) absorb(b *control.Briefing) {
 	old := s.cfg.Directory.Last()
 	s.cfg.Directory.Publish(view)
 	s.cfg.Exports.Prune(view)
-	if old != nil {
-		s.logEndings(old, view)
+	if before := cmp.Or(old, s.atStart); before != nil {
+		s.logEndings(before, view)
 	}
+	s.atStart = nil
 	if old == nil || !sameTables(old, view) {
 		s.cfg.Router.Map.Prune(b.Catalog)
 		s.news.briefed.Prune(b.Catalog)

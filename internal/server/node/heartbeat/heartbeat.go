@@ -74,6 +74,7 @@ type Sender struct {
 	// Only [Sender.Run] uses these.
 	assembly control.Assembly
 	news     mapNews
+	atStart  *meta.View // until the first view: see [Sender.storedExports]
 }
 
 // New returns a sender that runs until ctx ends.
@@ -94,6 +95,7 @@ const (
 
 // Run sends a heartbeat whenever one is due or wanted.
 func (s *Sender) Run() {
+	s.atStart = s.storedExports()
 	for {
 		answered := s.cfg.Directory.BeginHeartbeat()
 
