@@ -7,6 +7,7 @@ package formattest
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -41,9 +42,9 @@ func Fuzz(f *testing.F, seeds uint64, check func(*testing.T, Sample)) {
 	})
 }
 
-// New returns a sample of about so many bytes of NDJSON, with at least one row. Some of its strings have parts of text in them.
+// New returns a sample of about so many bytes of NDJSON, with at least one row. The text adds to the seed, and some strings have parts of it.
 func New(seed uint64, size int, text string) Sample {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), extra: strings.SplitAfter(strings.ToValidUTF8(text[:min(len(text), 1000)], "?"), " ")}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(text))))), extra: strings.SplitAfter(strings.ToValidUTF8(text[:min(len(text), 1000)], "?"), " ")}
 	def, cells := g.table()
 	wanted := size
 	s := Sample{Table: must.Get(schema.Compile(def)), Random: g.Rand}
