@@ -67,9 +67,7 @@ func TestRowsThatHaveGainedManyColumnsAreFetchedAFewAtATime(t *testing.T) {
 	memnet.Simulate(t, func(t *testing.T) {
 		o := standard
 		o.Rows, o.RowsPerPiece = 2400, 600 // so a section ends with an empty piece
-		for i := range 400 {
-			o.Added = append(o.Added, schema.Column{Name: fmt.Sprintf("added_%050d", i), Type: schema.String})
-		}
+		o.Added = manyColumns(400)
 		c := exporttest.Start(t, o)
 		c.Nodes[0].Corrupt.Store(true)
 		slice := share(0, 2)
@@ -81,6 +79,32 @@ func TestRowsThatHaveGainedManyColumnsAreFetchedAFewAtATime(t *testing.T) {
 		}
 		if short < int64(o.Rows) {
 			t.Errorf("only %d of %d rows were fetched in short scans", short, o.Rows)
+		}
+	})
+}
+
+func manyColumns(count int) (columns []schema.Column) {
+	for i := range count {
+		columns = append(columns, schema.Column{Name: fmt.Sprintf("added_%050d", i), Type: schema.String})
+	}
+	return columns
+}
+
+func TestRowsThatWereDeletedBeforeManyColumnsWereAddedAreFetchedAFewAtATime(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		o := standard
+		o.Rows, o.RowsPerPiece = 30_000, 40_000
+		c := exporttest.Start(t, o)
+		id := c.Deletions(manyColumns(1500))
+		eventually(t, "the changes have been measured", func() bool { return c.Prepared(id) })
+		var want []byte
+		for i := range o.Rows {
+			want = fmt.Appendf(want, `{"_op":"delete","id":%d}`+"\n", i)
+		}
+		f := open(t, c.Nodes[0], meta.Export{ID: id})
+		must.Equal(t, "the changes are right", bytes.Equal(must.Get(read(t, f, 0, f.Size(), false)), want), true)
+		if most := c.MostReplaced.Load(); most*1500 > 20<<20 {
+			t.Errorf("%d deleted rows were widened at once", most)
 		}
 	})
 }

@@ -8,9 +8,10 @@
 
 **Fix.** `piecesToSort` is the one source of pieces for slices, measured exports and changes. Where the added cells would make a piece half as large again, it first has a replica divide the piece by the instant's own columns. That scan is checked against the write path's totals, and everything later against its results. It uses requests that earlier releases already answer.
 
+A first version missed changes across such an addition, which widen the earlier instant's rows too. With 250,000 deleted rows those took 1,013 MiB, and now take 407. A replica therefore also ends a run every 256 rows, and the asker joins runs by their count as well as their length. An older asker joins them as before.
+
 **Options that lost.** Correcting only the weights leaves a piece as the least batch, which is the case that was seen. Keeping rows short until they are used saves the scan, but changes what peers send each other.
 
 **Cost.** One more scan of such pieces, which takes at least 33 added columns. The case now peaks at 143 MiB.
-Changes across such an addition still widen deleted rows, which only the earlier instant has, without counting that. It matters only if most of a piece was deleted as well.
 
-**Test.** `export.TestRowsThatHaveGainedManyColumnsAreFetchedAFewAtATime`.
+**Tests.** `export.TestRowsThatHaveGainedManyColumnsAreFetchedAFewAtATime` and `export.TestRowsThatWereDeletedBeforeManyColumnsWereAddedAreFetchedAFewAtATime`.

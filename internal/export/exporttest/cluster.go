@@ -66,6 +66,8 @@ type Cluster struct {
 
 	// FutileReports is how many of the next reports of a measurement or of parts have no effect.
 	FutileReports atomic.Int64
+	// MostReplaced is the most old versions that one request has taken from a replica.
+	MostReplaced atomic.Int64
 
 	keys   []base.Key
 	ranges []meta.Range
@@ -114,9 +116,7 @@ func Start(t testing.TB, o Options) *Cluster {
 		}}},
 	}
 	if o.Added != nil {
-		t, change := &catalog.Tables[0], must.Get(schema.Change{Add: o.Added}.Check())
-		t.Evolution = &meta.Evolution{First: t.Definition, Changes: []schema.Change{change}, Ceilings: []base.Timestamp{TS - 1}}
-		t.Definition = t.Schema().Definition()
+		addColumns(&catalog.Tables[0], o.Added, TS-1)
 	}
 	muxes := make([]*http.ServeMux, o.Nodes+o.ExportNodes)
 	for i := range muxes {

@@ -80,6 +80,9 @@ func (n *Node) Sections(_ context.Context, at layout.Instant) ([]base.Extent, er
 	if measured, ok := n.cluster.measured.Load(at.Recipe); ok {
 		return measured.(meta.Sections), nil
 	}
+	if at.TS == emptiedTS {
+		return noRows(), nil
+	}
 	return n.cluster.Sections, nil
 }
 
@@ -117,12 +120,15 @@ func (n *Node) Parts(_ context.Context, q meta.PartsQuery) (meta.Parts, error) {
 }
 
 // Pieces implements [export.Source].
-func (n *Node) Pieces(_ context.Context, _ base.Timestamp, section base.Span) ([]base.Extent, error) {
+func (n *Node) Pieces(_ context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
+	if ts == emptiedTS {
+		return noRows(), nil
+	}
 	return slices.DeleteFunc(slices.Clone(n.cluster.Pieces), func(e base.Extent) bool { return !section.Overlaps(e.Span) }), nil
 }
 
 // Scan implements [export.Source].
-func (n *Node) Scan(_ base.Timestamp, span base.Span, read func(render.Rows) error) error {
+func (n *Node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) error) error {
 	local, _ := n.Locate(span.Start)
 	if _, ok := local.Descriptor.On(n.id); !ok || n.Lagging.Load() {
 		return render.ErrNotHere
@@ -132,6 +138,9 @@ func (n *Node) Scan(_ base.Timestamp, span base.Span, read func(render.Rows) err
 	}
 	time.Sleep(time.Duration(n.ScanDelay.Load()))
 	span.End = min(span.End, local.Descriptor.Span.End)
+	if ts == emptiedTS {
+		return read(deletedRows{rows{n, span}})
+	}
 	return read(rows{n, span})
 }
 

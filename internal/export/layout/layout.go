@@ -55,7 +55,7 @@ func (at Instant) Whole() Instant { return Instant{TS: at.TS, Table: at.Table} }
 type part struct {
 	Instant
 	section   base.Key
-	recounted bool // see [Layouts.Recounted]
+	recounted base.Revision // see [Layouts.Recounted]
 }
 
 // Layouts remembers the sections of each instant that is being read, and the pieces of those that were used last.
@@ -91,8 +91,9 @@ func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (
 }
 
 // Recounted returns other pieces of a section, some of which list has counted by other columns than the write path did. So list must have checked their totals.
-func (l *Layouts) Recounted(ctx context.Context, at Instant, section base.Span, list func(context.Context) ([]base.Extent, error)) (*Tiling, error) {
-	return l.ofSection(ctx, part{at, section.Start, true}, func(ctx context.Context) (*Tiling, error) {
+// They suit rows that are read with the columns of some later revision than the first.
+func (l *Layouts) Recounted(ctx context.Context, at Instant, section base.Span, readAs base.Revision, list func(context.Context) ([]base.Extent, error)) (*Tiling, error) {
+	return l.ofSection(ctx, part{at, section.Start, readAs}, func(ctx context.Context) (*Tiling, error) {
 		extents, err := list(ctx)
 		if err != nil {
 			return nil, err
@@ -138,7 +139,7 @@ func (l *Layouts) Expect(ctx context.Context, at Instant, section base.Extent) {
 
 // fetch builds a tiling. Concurrent callers share one request, which continues even if a caller gives up.
 func (l *Layouts) fetch(ctx context.Context, key part, build tiler, keep func(*Tiling)) (*Tiling, error) {
-	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x %t", key.TS, key.Table, key.Recipe, key.section, key.recounted), func() (any, error) {
+	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x %d", key.TS, key.Table, key.Recipe, key.section, key.recounted), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()
 		return contain.Value(func() (*Tiling, error) {

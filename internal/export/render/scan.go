@@ -42,12 +42,16 @@ func (r *job) scan(ctx context.Context, span base.Span, had int64, yield func(ba
 	return err
 }
 
+// runRows bounds the runs of a span that is short enough for a piece. Such a one is divided because its rows are about to be widened.
+const runRows = 256
+
 // divide answers a request for the runs of rows that make pieces.
 func (r *job) divide(ctx context.Context) (piece.Result, error) {
 	var runs []base.Extent
 	var start int64 // of the last run
+	short := r.req.Want.Size.Bytes <= piece.MaxBytes
 	err := r.scan(ctx, r.rows.Span(), 0, func(_ base.Timestamp, row schema.Row) error {
-		if at := r.req.Done.Size.Bytes + r.done.Size.Bytes; len(runs) == 0 || piece.Parts(start, at) {
+		if at := r.req.Done.Size.Bytes + r.done.Size.Bytes; len(runs) == 0 || piece.Parts(start, at) || short && r.done.Rows%runRows == 0 {
 			key := base.RowKey(r.req.Span.Start.Table(), r.table.AppendKey(nil, row))
 			runs, start = append(runs, base.Extent{Span: base.Span{Start: key}}), at
 		}

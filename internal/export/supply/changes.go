@@ -22,12 +22,13 @@ func (s *Supplier) changedBatches(ctx context.Context, req piece.Request, recipe
 		return nil, err
 	}
 	var stretches []stretch
+	added := int64(recipe.tables[later].Places().Width() - recipe.tables[earlier].Places().Width())
 	for i := sections.Holding(section.Start); i < sections.Len() && sections.Extent(i).Span.Start < section.End; i++ {
-		before, err := s.piecesToSort(ctx, req, recipe.since, recipe.tables[earlier], sections.Extent(i))
+		before, err := s.piecesToSort(ctx, req, recipe, earlier, sections.Extent(i))
 		if err != nil {
 			return nil, err
 		}
-		stretches = append(stretches, stretchesOf(overlap(section, sections.Extent(i).Span), [2]*layout.Tiling{before, pieces})...)
+		stretches = append(stretches, stretchesOf(overlap(section, sections.Extent(i).Span), [2]*layout.Tiling{before, pieces}, added)...)
 	}
 	return slices.DeleteFunc(batchesOfStretches(recipe, stretches), func(b batch) bool { return !b.Span.Overlaps(req.Rest()) }), nil
 }

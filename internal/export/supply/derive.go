@@ -159,7 +159,7 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 	}
 	defer pace.Waiting(ctx)()
 	section := sections.Extent(sections.Holding(req.From))
-	pieces, err := s.piecesToSort(ctx, req, req.TS, recipe.Source(), section)
+	pieces, err := s.piecesToSort(ctx, req, recipe, later, section)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -3,12 +3,12 @@ package supply
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // scanRounds is how many choices of replicas are tried for one whose rows match their totals.
@@ -42,30 +42,34 @@ func (s *Supplier) Divide(ctx context.Context, ts base.Timestamp, whole base.Ext
 	}
 	ctx, end := s.detach(ctx, piece.Request{TS: ts, Span: whole.Span})
 	defer end()
-	return s.recount(ctx, ts, whole, whole.Revision)
+	return s.recount(ctx, ts, whole, whole.Revision, math.MaxInt64)
 }
 
-// piecesToSort returns the pieces of a section of a table at an instant, for work that a request has asked for.
+// mostAddedCells is about how many cells added columns may give the rows of a piece that has been divided for them.
+const mostAddedCells = 1 << 20
+
+// piecesToSort returns the pieces of a section at one of a recipe's instants, for work that a request has asked for.
 //
 // Their totals bound the memory that their rows take. The write path's do not, if it counted them before many columns
-// were added, since each of those adds a cell to every row. Such a piece is divided by the instant's own columns.
-func (s *Supplier) piecesToSort(ctx context.Context, req piece.Request, ts base.Timestamp, table *schema.Table, section base.Extent) (*layout.Tiling, error) {
+// were added, since each of those adds a cell to every row. That holds for the earlier rows of changes too. Such a piece is divided.
+func (s *Supplier) piecesToSort(ctx context.Context, req piece.Request, recipe *Recipe, instant int, section base.Extent) (*layout.Tiling, error) {
+	ts, table := [...]base.Timestamp{earlier: recipe.since, later: req.TS}[instant], recipe.tables[instant]
 	at := layout.Instant{TS: ts, Table: section.Span.Start.Table()}
 	listed, err := s.layouts.Pieces(ctx, at, section)
-	outgrown := func(p base.Extent) bool {
-		added := table.Places().Width() - table.At(p.Revision).Places().Width()
-		return 2*int64(added)*p.Totals.Rows > sortingWeight(p.Totals)
+	added := func(p base.Extent) int64 {
+		return int64(recipe.Source().Places().Width() - table.At(p.Revision).Places().Width())
 	}
+	outgrown := func(p base.Extent) bool { return 2*added(p)*p.Totals.Rows > sortingWeight(p.Totals) }
 	if err != nil || !slices.ContainsFunc(listed.Extents(), outgrown) {
 		return listed, err
 	}
-	return s.layouts.Recounted(ctx, at, section.Span, func(ctx context.Context) (all []base.Extent, err error) {
+	return s.layouts.Recounted(ctx, at, section.Span, recipe.Source().Revision(), func(ctx context.Context) (all []base.Extent, err error) {
 		ctx, end := s.detach(ctx, req)
 		defer end()
 		for _, p := range listed.Extents() {
 			pieces := []base.Extent{p}
 			if outgrown(p) {
-				if pieces, err = s.recount(ctx, ts, p, table.Revision()); err != nil {
+				if pieces, err = s.recount(ctx, ts, p, table.Revision(), mostAddedCells/added(p)); err != nil {
 					return nil, err
 				}
 			}
@@ -75,14 +79,14 @@ func (s *Supplier) piecesToSort(ctx context.Context, req piece.Request, ts base.
 	})
 }
 
-// recount scans an extent, checks its rows against its totals, and cuts it into pieces whose totals are of the instant's revision.
-func (s *Supplier) recount(ctx context.Context, ts base.Timestamp, whole base.Extent, revision base.Revision) ([]base.Extent, error) {
+// recount scans an extent, checks its rows against its totals, and cuts it into pieces of about mostRows at most, whose totals are of the instant's revision.
+func (s *Supplier) recount(ctx context.Context, ts base.Timestamp, whole base.Extent, revision base.Revision, mostRows int64) ([]base.Extent, error) {
 	req := piece.Request{
 		TS: ts, Format: base.NDJSON, Span: whole.Span, From: whole.Span.Start, Divide: true,
 		Want: piece.Tally{Rows: whole.Totals.Rows, Size: whole.Totals.In[base.NDJSON]}, Revision: whole.Revision, Unconverted: whole.Revision != revision,
 	}
 	for ; req.Round < scanRounds; req.Round++ {
-		pieces, got, err := s.divide(ctx, req)
+		pieces, got, err := s.divide(ctx, req, mostRows)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +102,7 @@ func (s *Supplier) recount(ctx context.Context, ts base.Timestamp, whole base.Ex
 }
 
 // divide joins the answers of the ranges that hold the keys, so that where those meet makes no difference. got is counted as req.Want is.
-func (s *Supplier) divide(ctx context.Context, req piece.Request) (_ []base.Extent, got piece.Tally, _ error) {
+func (s *Supplier) divide(ctx context.Context, req piece.Request, mostRows int64) (_ []base.Extent, got piece.Tally, _ error) {
 	pieces, start := []base.Extent{{Span: req.Span}}, int64(0) // start is the last piece's offset
 	for req.Unfinished() {
 		part, _, err := s.renderAnywhere(ctx, req, new(piece.Buffer))
@@ -107,7 +111,7 @@ func (s *Supplier) divide(ctx context.Context, req piece.Request) (_ []base.Exte
 		}
 		at := req.Done.Size.Bytes
 		for _, run := range part.Runs {
-			if piece.Parts(start, at) {
+			if piece.Parts(start, at) || pieces[len(pieces)-1].Totals.Rows >= mostRows {
 				pieces[len(pieces)-1].Span.End = run.Span.Start
 				pieces, start = append(pieces, base.Extent{Span: base.Span{Start: run.Span.Start, End: req.Span.End}}), at
 			}

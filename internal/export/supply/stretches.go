@@ -16,16 +16,21 @@ type stretch struct {
 	span   base.Span
 	pieces [2][]batch     // those with rows that overlap it at each instant, each as a batch of its own
 	totals [2]base.Totals // of its rows, once [Supplier.total] has found them
+	added  int64          // columns between the instants, each of which adds a byte to an earlier row
 }
 
 // weight bounds the memory that the stretch's rows take at either instant.
 func (s *stretch) weight() (most int64) {
-	for _, pieces := range s.pieces {
+	for instant, pieces := range s.pieces {
 		var sum base.Totals
 		for _, p := range pieces {
 			sum.Add(p.Totals)
 		}
-		most = max(most, sortingWeight(sum))
+		weight := sortingWeight(sum)
+		if instant == earlier {
+			weight += s.added * sum.Rows
+		}
+		most = max(most, weight)
 	}
 	return most
 }
@@ -36,8 +41,8 @@ func (s *stretch) isCountedAt(revision base.Revision) bool {
 }
 
 // stretchesOf tiles a span, given pieces that cover it at each instant. It leaves out the stretches that have rows at neither.
-func stretchesOf(span base.Span, pieces [2]*layout.Tiling) (all []stretch) {
-	current := stretch{span: span}
+func stretchesOf(span base.Span, pieces [2]*layout.Tiling, added int64) (all []stretch) {
+	current := stretch{span: span, added: added}
 	for at := span.Start; at < span.End; {
 		var ends [2]base.Key
 		for instant, tiling := range pieces {
@@ -53,7 +58,7 @@ func stretchesOf(span base.Span, pieces [2]*layout.Tiling) (all []stretch) {
 		if current.span.End = at; current.weight() > 0 {
 			all = append(all, current)
 		}
-		current = stretch{span: base.Span{Start: at}}
+		current = stretch{span: base.Span{Start: at}, added: added}
 	}
 	return all
 }
