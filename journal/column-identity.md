@@ -16,7 +16,7 @@ Clusters begin their timestamps at random places, so ids are compared only for e
 | Only the backup has one, and a grant names the column. | It refuses, since the grant may be on the earlier column. |
 | Only the backup has one, and no grant names the column. | It restores, and the table takes the id. This is a table that was made by hand for the backup. |
 
-A table that is restored under a free name takes the backup's ids. The cluster also takes those of tables that it lacks, since drops outlive a table.
+A table that is restored under a free name takes the backup's ids, and so does [a revived column](bugs/standby-keeps-old-drop.md) that this cluster never dropped. The cluster also takes those of tables that it lacks, since drops outlive a table.
 Shards of a backup may ask hours after its instant, so a name keeps as many of its drops as the pins need.
 
 These options lost on paper.

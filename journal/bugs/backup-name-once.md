@@ -15,3 +15,6 @@ And shards that had succeeded have lost their work, [as in a restore](restore-sh
 **Cost.** One request for each earlier attempt.
 
 **Test.** `whole.TestANamedBackupBeginsAgainOnceItsLeaseHasRunOut`.
+
+**A wrong first version.** A model-run tester saw that any shard would now delete its parts after the lease, even at another cluster, or when they made a whole backup with other machines' folders.
+So a shard that has all of its parts never begins again, and no other does until the cluster says that the instant has ended (`whole.TestANamedBackupKeepsPartsThatMayStillBeNeeded`).

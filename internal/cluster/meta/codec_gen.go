@@ -8587,8 +8587,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -8605,6 +8605,10 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Overtaken == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Revived == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8660,6 +8664,14 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Overtaken"
 			o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x74, 0x61, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendBool(o, z.Overtaken)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Revived"
+			o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Revived)))
+			for za0002 := range z.Revived {
+				o = msgp.AppendString(o, z.Revived[za0002])
+			}
 		}
 	}
 	return
@@ -8758,6 +8770,25 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Overtaken")
 				return
 			}
+		case "Revived":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revived")
+				return
+			}
+			if cap(z.Revived) >= int(zb0005) {
+				z.Revived = (z.Revived)[:zb0005]
+			} else {
+				z.Revived = make([]string, zb0005)
+			}
+			for za0002 := range z.Revived {
+				z.Revived[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revived", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8776,7 +8807,10 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0001 := range z.Missed {
 		s += z.Missed[za0001].Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize + 10 + msgp.BoolSize
+	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Revived {
+		s += msgp.StringPrefixSize + len(z.Revived[za0002])
+	}
 	return
 }
 

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -98,9 +99,14 @@ func (m *Machine) lastDrop(table, column string) DropID {
 
 // revival refuses, unless the restore asks for that, to put a column's values into another of its name.
 func (m *Machine) revival(c *BeginRestore, drops map[columnName]DropID, backup, table schema.Definition) *Result {
-	if c.ReviveColumns {
-		return nil
+	if others := m.otherColumns(c, drops, backup, table); len(others) > 0 && !c.ReviveColumns {
+		return new(failure(base.ConditionFailed, "column %q of table %q was dropped and added again, so the backup may have the dropped one's values", others[0], table.Name))
 	}
+	return nil
+}
+
+// otherColumns returns the names that may mean one column in a backup, and another in a table.
+func (m *Machine) otherColumns(c *BeginRestore, drops map[columnName]DropID, backup, table schema.Definition) (names []string) {
 	isOther := func(column string) bool {
 		// A name that was never dropped here may be that of a table made anew for the backup. Only a grant could mean another column by it.
 		own := m.lastDrop(table.Name, column)
@@ -116,10 +122,10 @@ func (m *Machine) revival(c *BeginRestore, drops map[columnName]DropID, backup, 
 	had := index(backup.Columns, func(c *schema.Column) string { return c.Name })
 	for _, now := range table.Columns {
 		if had[now.Name] != nil && isOther(now.Name) {
-			return new(failure(base.ConditionFailed, "column %q of table %q was dropped and added again, so the backup may have the dropped one's values", now.Name, table.Name))
+			names = append(names, now.Name)
 		}
 	}
-	return nil
+	return names
 }
 
 // isGranted reports whether some grant lists or tests a column.
@@ -130,33 +136,49 @@ func (m *Machine) isGranted(table, column string) bool {
 	})
 }
 
-// dropsToTake returns what the cluster learns from a backup's drops, as some of its tables are about to take their names.
-func (m *Machine) dropsToTake(backup *Drops, coming []Table) (taken []Drop) {
-	if backup == nil {
+// dropsToTake returns what the cluster learns from a backup's drops, as some of its loads are about to finish. Of two for one name, the later stands.
+func (m *Machine) dropsToTake(backup *Drops, loads []HiddenTable) (taken []Drop) {
+	if m.Format < 5 {
 		return nil
 	}
-	ids, restored := backup.byName(), index(coming, func(t *Table) string { return t.Definition.Name })
-	for _, d := range backup.All {
+	unrelated := DropID(m.Catalog.Ceiling) // no backup has it yet, so each must ask
+	ids, restored := backup.byName(), index(loads, func(l *HiddenTable) string { return l.ID.Table() })
+	for _, d := range cmp.Or(backup, new(Drops)).All {
 		if m.lastDrop(d.Table, d.Column) != 0 || m.table(d.Table) != nil && restored[d.Table] == nil {
 			continue
 		}
-		if m.isGranted(d.Table, d.Column) { // the grant is not on the backup's column, so the next such restore must ask too
-			d.ID = DropID(m.Catalog.Ceiling)
+		if m.isGranted(d.Table, d.Column) { // the grant is not on the backup's column
+			d.ID = unrelated
 		}
 		taken = append(taken, d)
 	}
-	for _, t := range coming {
-		name := t.Definition.Name
+	for _, l := range loads {
+		name := l.ID.Table()
+		for _, column := range l.Revived { // each becomes the backup's, unless that is known to be the earlier one, or this cluster added it
+			if id := ids[columnName{name, column}]; id != 0 && !m.droppedItself(name, column) {
+				taken = append(taken, Drop{name, column, id})
+			}
+		}
 		if m.table(name) != nil {
 			continue
 		}
-		for _, c := range t.Definition.Columns { // they are the backup's very columns, whatever a deleted table had
-			if id, own := ids[columnName{name, c.Name}], m.lastDrop(name, c.Name); own != 0 && own != id {
+		for _, c := range l.Table.Definition.Columns { // they are the backup's very columns, whatever a deleted table had
+			id := ids[columnName{name, c.Name}]
+			if backup == nil {
+				id = unrelated
+			}
+			if own := m.lastDrop(name, c.Name); own != 0 && own != id {
 				taken = append(taken, Drop{name, c.Name, id})
 			}
 		}
 	}
 	return taken
+}
+
+// droppedItself reports whether the last drop of a name was made in this cluster.
+func (m *Machine) droppedItself(table, column string) bool {
+	h := m.columnHistory(table, column)
+	return h.Dropped != 0 && h.Dropped <= h.Ceiling && h.dropAt(present) == DropID(h.Dropped)
 }
 
 func (m *Machine) takeDrops(drops []Drop) {

@@ -10,8 +10,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// These are the drops in two backups of table t, from before and after its column x was dropped and added again.
-var monday, tuesday = &Drops{}, &Drops{[]Drop{{"t", "x", 77}}}
+// These are the drops in three backups of table t. Between each and the next, its column x was dropped and added again.
+var monday, tuesday, wednesday = &Drops{}, &Drops{[]Drop{{"t", "x", 77}}}, &Drops{[]Drop{{"t", "x", 99}}}
 
 func (r *rig) alter(changes ...Command) {
 	r.t.Helper()
@@ -56,7 +56,9 @@ func TestAColumnKeepsItsIdentityThroughRestores(t *testing.T) {
 		"and made again":                {func(r *rig) { deleted(r); byHand(r) }, []*Drops{tuesday}},
 		"and rebuilt from before":       {func(r *rig) { deleted(r); r.restoreX(monday, false); r.grantX() }, []*Drops{monday}},
 		"rebuilt before, with a grant":  {func(r *rig) { r.restoreX(monday, false); r.grantX() }, []*Drops{nil, monday}},
-		"made by hand":                  {byHand, []*Drops{nil, monday, tuesday}},
+		"a standby":                     {func(r *rig) { r.restoreX(monday, false); r.grantX(); r.restoreX(tuesday, true) }, []*Drops{tuesday}},
+		"a standby, after two drops":    {func(r *rig) { r.restoreX(tuesday, false); r.restoreX(wednesday, true); r.grantX() }, []*Drops{wednesday}},
+		"made by hand":                  {byHand, []*Drops{nil, monday, tuesday, wednesday}},
 		"made by hand, and then filled": {func(r *rig) { byHand(r); r.restoreX(tuesday, false) }, []*Drops{tuesday}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -64,7 +66,7 @@ func TestAColumnKeepsItsIdentityThroughRestores(t *testing.T) {
 			r.expect("", Command{Format: CurrentFormat, RaiseCeiling: true})
 			c.story(r)
 			r.restart()
-			for _, backup := range []*Drops{nil, monday, tuesday} {
+			for _, backup := range []*Drops{nil, monday, tuesday, wednesday} {
 				want := base.ConditionFailed
 				if slices.Contains(c.takes, backup) {
 					want = ""

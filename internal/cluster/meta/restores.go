@@ -51,6 +51,9 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		if refusal != nil {
 			return *refusal
 		}
+		if t := m.table(def.Name); m.Format >= 5 && t != nil {
+			l.Revived = m.otherColumns(c, drops, def, t.Definition)
+		}
 		result.Loads = append(result.Loads, l)
 	}
 	result.NewCluster = m.isNew() || m.beganInNewCluster(c, result.Loads)
@@ -149,7 +152,7 @@ func (m *Machine) finishRestore(c *FinishRestore) Result {
 	for i := range loads {
 		tables = append(tables, m.published(&loads[i]))
 	}
-	drops := m.dropsToTake(c.Drops, tables) // by the cluster's own grants
+	drops := m.dropsToTake(c.Drops, loads) // by the cluster's own grants
 	if refusal := m.settle(c, loads, tables); refusal != nil {
 		return *refusal
 	}
@@ -158,7 +161,7 @@ func (m *Machine) finishRestore(c *FinishRestore) Result {
 	}
 	if m.takeDrops(drops); m.Format >= 5 && len(loads) > 0 {
 		m.setDepartures(loads, nil)
-		m.overtakeRestores()
+		m.overtakeRestores(anyRestore)
 	}
 	m.expireSecrets()
 	return Result{Created: true}

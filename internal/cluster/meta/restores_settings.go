@@ -29,10 +29,12 @@ func (m *Machine) beganInNewCluster(c *BeginRestore, loads []HiddenTable) bool {
 
 func isOfNewCluster(l HiddenTable) bool { return l.NewCluster }
 
-// overtakeRestores follows the end of a restore. No other may bring settings after it.
-func (m *Machine) overtakeRestores() {
+func anyRestore(RestoreID) bool { return true }
+
+// overtakeRestores has some restores bring settings only if the cluster is still new when they finish, or begin again.
+func (m *Machine) overtakeRestores(match func(RestoreID) bool) {
 	for i := range m.Catalog.Loads {
-		if l := &m.Catalog.Loads[i]; l.NewCluster {
+		if l := &m.Catalog.Loads[i]; l.NewCluster && match(l.Restore) {
 			l.NewCluster, l.Overtaken = false, true
 		}
 	}
@@ -51,7 +53,7 @@ func (m *Machine) settle(c *FinishRestore, loads []HiddenTable, coming []Table) 
 	case m.isNew() || slices.ContainsFunc(loads, isOfNewCluster):
 		return m.takeSettings(c, coming, began)
 	case slices.ContainsFunc(loads, func(l HiddenTable) bool { return l.Overtaken }) && m.lacksSettingsOf(c):
-		return new(failure(base.InUse, "another restore has finished since this one began, so the cluster takes no more keys or schedules: run it again to restore only its tables"))
+		return new(failure(base.InUse, "another restore has finished since this one began, or one of its loads has ended, so the cluster takes no more keys or schedules: run it again to restore only its tables"))
 	}
 	return nil
 }

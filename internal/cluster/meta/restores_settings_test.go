@@ -88,3 +88,20 @@ func TestARestoreThatMustBeginAgainInAClusterInUseBringsNoKeys(t *testing.T) {
 	r.expect("", r.filled(restoring("r", "2", true, "t")))
 	r.wantSettings("at the end", false)
 }
+
+func TestWhatIsLeftOfAFailedRestoreBringsNoKeys(t *testing.T) {
+	for name, c := range map[string]struct {
+		format base.Version
+		story  func(*rig)
+	}{
+		"a rival":     {CurrentFormat, func(r *rig) { r.expect("", restoring("tuesday", "2", false, "a")); r.createTableNamed("x") }},
+		"a deletion":  {CurrentFormat, func(r *rig) { r.createTableNamed("a"); r.expect("", Command{DeleteTable: "a"}) }},
+		"the upgrade": {4, func(r *rig) { r.expect("", withoutKeys(r.filled(atFormat(4, restoring("tuesday", "2", false, "a"))))) }},
+	} {
+		r := newCluster(t)
+		r.expect("", atFormat(c.format, restoring("monday", "1", false, "a", "b")))
+		c.story(r)
+		r.expect("", r.filled(restoring("monday", "3", false, "b")))
+		r.wantSettings(name, false)
+	}
+}

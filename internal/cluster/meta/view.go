@@ -36,7 +36,17 @@ type OpenTable struct {
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
 	Predecessors []Predecessor
 	named        bool
+	version      base.Version // the cluster's
 	evolution    *Evolution
+}
+
+// ParseRow is [schema.Table.ParseRow] for a row that is to be stored. It keeps to the limits of every release that the cluster may go back to.
+func (t *OpenTable) ParseRow(dst, object []byte) (schema.Row, error) {
+	row, err := t.Schema.ParseRow(dst, object)
+	if err == nil && t.version < 5 {
+		err = t.Schema.CheckSizeAtVersion4(row[len(dst):])
+	}
+	return row, err
 }
 
 // NewView indexes a catalog, which the caller must not change afterwards.
@@ -55,7 +65,7 @@ func NewView(c Catalog) *View {
 	}
 	v.storageNodes = len(StorageNode.Among(c.Nodes))
 	open := func(t Table) *OpenTable {
-		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: t.Schema(), evolution: t.Evolution, Succeeded: t.Succeeded, ETag: t.ETag()}
+		v.byID[t.ID] = &OpenTable{ID: t.ID, Schema: t.Schema(), version: c.ClusterVersion, evolution: t.Evolution, Succeeded: t.Succeeded, ETag: t.ETag()}
 		return v.byID[t.ID]
 	}
 	for _, t := range c.Tables {

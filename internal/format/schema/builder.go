@@ -88,32 +88,47 @@ func (b *Builder) AppendRow(dst []byte) (Row, error) {
 			return nil, badRequest("column %q is missing", t.columns[i].name)
 		}
 	}
-	// An escape makes at most six bytes of one, so nearly all rows are known to fit unrendered.
-	if row := dst[start:]; t.fixedBytes+6*len(row) > MaxRowBytes {
-		_, free := t.def.uncounted()
-		if n := len(bytes.TrimSuffix(t.appendNDJSON(nil, row), []byte("\n"))); n-free-t.addedBytes(row) > MaxRowBytes {
-			return nil, base.Errorf(base.TooLarge, "the row takes %d bytes as JSON; the limit is %d", n, MaxRowBytes)
-		}
+	if err := t.checkSize(dst[start:], false); err != nil {
+		return nil, err
 	}
 	return dst, nil
 }
 
+// CheckSizeAtVersion4 refuses a row that the release of cluster version 4 could not restore. Its limit leaves out only the nulls that end a row.
+func (t *Table) CheckSizeAtVersion4(row Row) error { return t.checkSize(row, true) }
+
+func (t *Table) checkSize(row Row, innerNullsCount bool) error {
+	// An escape makes at most six bytes of one, so nearly all rows are known to fit unrendered.
+	if t.fixedBytes+6*len(row) <= MaxRowBytes {
+		return nil
+	}
+	_, free := t.def.uncounted()
+	if n := len(bytes.TrimSuffix(t.appendNDJSON(nil, row), []byte("\n"))); n-free-t.addedBytes(row, innerNullsCount) > MaxRowBytes {
+		return base.Errorf(base.TooLarge, "the row takes %d bytes as JSON; the limit is %d", n, MaxRowBytes)
+	}
+	return nil
+}
+
 // addedBytes returns how much longer row's JSON is than if every number that can be added to were zero, and it had no nulls.
 // The limit leaves those bytes out, so that a row stays within it whatever numbers or columns are added and in any order of its columns, and can always be read and put again.
-func (t *Table) addedBytes(row Row) (n int) {
+func (t *Table) addedBytes(row Row, innerNullsCount bool) (n int) {
+	nulls := 0
 	var scratch [maxScalarBytes]byte
 	for i := range t.columns {
 		c := &t.columns[i]
 		value, ok := c.present(row)
 		if !ok {
-			n += len(c.prefix) + len("null")
-		} else if !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
+			nulls += len(c.prefix) + len("null")
+		} else if innerNullsCount {
+			nulls = 0
+		}
+		if ok && !c.inKey && (c.kind == kindInt64 || c.kind == kindDecimal) {
 			text, _ := c.appendText(scratch[:0], value)
 			n += len(text) - len(appendDecimal(scratch[:0], Number{}, c.scale))
 		}
 		row = c.skip(row)
 	}
-	return n
+	return n + nulls
 }
 
 // checkKey checks that the key is whole and within its limit.

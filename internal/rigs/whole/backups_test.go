@@ -332,10 +332,8 @@ func TestANamedBackupBeginsAgainOnceItsLeaseHasRunOut(t *testing.T) {
 		b, first, second := c.toBackUp(t), client.Shard{I: 1, N: 2}, client.Shard{I: 2, N: 2}
 		defer b.Client.Close()
 		b.LeaseSeconds = new(20.0)
-		for range 2 {
-			b.must(b.take("n", first))
-			time.Sleep(30 * time.Second)
-		}
+		b.must(b.take("n", first))
+		time.Sleep(30 * time.Second)
 		stale := b.parts()[0]
 		b.writeLater()
 		for range 2 {
@@ -350,4 +348,28 @@ func TestANamedBackupBeginsAgainOnceItsLeaseHasRunOut(t *testing.T) {
 		b.Dir += "2"
 		c.mustFail("the name of a finished backup", b.take("n", first), "finished or deleted")
 	})
+}
+
+func TestANamedBackupKeepsPartsThatMayStillBeNeeded(t *testing.T) {
+	dir, first, second := t.TempDir(), client.Shard{I: 1, N: 2}, client.Shard{I: 2, N: 2}
+	var kept []string
+	for _, story := range []func(*backedUp){
+		func(b *backedUp) {
+			b.must(b.take("n", first))
+			kept = b.parts()
+			time.Sleep(30 * time.Second)
+			b.must(b.take("n", first))
+		},
+		func(b *backedUp) { b.c.mustFail("a shard at another cluster", b.take("n", second), "another cluster") },
+	} {
+		Run(t, Options{Storage: 1}, func(c *Cluster) {
+			c.Clients.Rest(true)
+			b := c.toBackUp(t)
+			defer b.Client.Close()
+			b.Dir, b.LeaseSeconds = dir, new(20.0)
+			if story(b); !slices.Equal(b.parts(), kept) {
+				c.Fatalf("the folder has %v, and had %v", b.parts(), kept)
+			}
+		})
+	}
 }

@@ -27,6 +27,7 @@ const (
 type builder struct {
 	Part
 	table  *schema.Table
+	parse  func(dst, object []byte) (schema.Row, error)
 	files  *store.Draft
 	sizes  []int64 // of the files, once they are finished
 	state  *ranges.Rebuild
@@ -42,7 +43,7 @@ func newBuilder(view *meta.View, load meta.LoadID, p Part, files *store.Draft) *
 	hidden := view.Load(load).Table
 	table, prefix := view.TableByID(hidden.ID).Schema, statemachine.RowSpace+string(base.RowKey(hidden.ID, nil))
 	b := &builder{
-		Part: p, table: table, files: files, state: ranges.NewRebuild(base.Descriptor{Span: p.Span}, table, view.SegmentBytes), digest: xxh3.New(),
+		Part: p, table: table, parse: view.TableByID(hidden.ID).ParseRow, files: files, state: ranges.NewRebuild(base.Descriptor{Span: p.Span}, table, view.SegmentBytes), digest: xxh3.New(),
 		key: []byte(prefix), lastKey: []byte(prefix), keyStart: len(prefix), value: ranges.RecordPrefix(hidden.Loaded),
 	}
 	_, _ = b.digest.WriteString(string(load))
@@ -73,7 +74,7 @@ func (b *builder) add(text []byte, pace func(cost time.Duration) error) error {
 }
 
 func (b *builder) addRow(object []byte) error {
-	value, err := b.table.ParseRow(b.value, object)
+	value, err := b.parse(b.value, object)
 	if err != nil {
 		return err
 	}

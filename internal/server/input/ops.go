@@ -259,7 +259,7 @@ func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
 		return op, base.Errorf(base.BadRequest, "only put takes %q, as true or false", opFieldNames[yearZeroField])
 	}
 	if op.Kind == txn.Put {
-		if op.Row, err = t.Schema.ParseRow(make([]byte, 0, len(raw[rowField])), raw[rowField]); err != nil {
+		if op.Row, err = t.ParseRow(make([]byte, 0, len(raw[rowField])), raw[rowField]); err != nil {
 			return op, err
 		}
 		var scratch [64]byte

@@ -47,7 +47,7 @@ func (n *node) openData(ctx context.Context) (*store.Store, error) {
 	if err == nil {
 		db, err = store.Open(store.Config{
 			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0 && !n.emptied, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
-			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damage.Damaged(), Logger: n.Logger, Fail: n.damage.Fail,
+			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damage.Damaged(), Version: n.folder.Version, Logger: n.Logger, Fail: n.damage.Fail,
 		})
 	}
 	if err != nil {

@@ -28,7 +28,7 @@ type Buffer struct {
 
 	rowOrder rowOrder
 	released []int // the indexes of the cleared intervals that may be left to a sweep
-	shredded []statemachine.Interval
+	shredded []shred
 
 	admitted  int64   // the part of history for which room has been taken
 	claim     claim   // while it waits for room
@@ -212,7 +212,9 @@ func skipping(cleared []statemachine.Interval, yield func(key, value []byte) boo
 }
 
 // Shred implements [statemachine.Shredder].
-func (b *Buffer) Shred(in statemachine.Interval) { b.shredded = append(b.shredded, in) }
+func (b *Buffer) Shred(in statemachine.Interval) {
+	b.shredded = append(b.shredded, b.store.newShred(in))
+}
 
 // Bytes returns roughly how much is buffered.
 func (b *Buffer) Bytes() int { return b.bytes }
@@ -253,6 +255,7 @@ func (b *Buffer) Commit() {
 			s.check(batch.Set([]byte(w.key), w.value, nil))
 		}
 	}
+	s.markShreds(batch, b.shredded)
 	s.watch.commit(writes, func() { s.check(batch.Commit(pebble.NoSync)) })
 	s.committed(deleted, writes)
 	s.written.Add(int64(b.bytes))

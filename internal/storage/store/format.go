@@ -34,6 +34,7 @@ package store
 //   - s, range id (8), +: The part of a range's state that writes do not change: its ready pins, and the buckets that cannot grow.
 //     It is rewritten only when the pins change.
 //   - x, range id (8): The id of a replica that was removed.
+//   - z, random text: The length of a key (4), that key and another, between which erased values wait for a compaction. From version 5.
 //
 // A shelf is the key prefix under which buckets are stored. All ranges share the common shelf: the meta group's id (8) and zero (4).
 // Disk formats 2 and 3 put some buckets on a shelf of the range's own: zero (8), the newest pin (8), the range's id (8) and its

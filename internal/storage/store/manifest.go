@@ -179,8 +179,11 @@ func checkManifest(fs vfs.FS, dir string) (synced, error) {
 		return note, fmt.Errorf("its marker names %s, but %s shows that there was a later one", name, note.name())
 	case current == note.manifest && sound < note.bytes:
 		return note, fmt.Errorf("%s can be read only up to byte %d, but %s shows that %d were synced", name, sound, note.name(), note.bytes)
-	case sound == 0 || hasRecord(data[min(sound+1, int64(len(data))):]): // which is all that a store without a note can tell
+	case sound == 0 || hasRecord(data[min(sound+1, int64(len(data))):]):
 		return note, fmt.Errorf("%s has a bad record at byte %d", name, sound)
+	case note == (synced{}) && sound < int64(len(data)) && slices.ContainsFunc(names, isTable):
+		return note, fmt.Errorf("%s has a bad last record at byte %d, and the earlier release did not note whether that was synced: "+
+			"if the machine lost power under that release, start it once more before this one", name, sound)
 	}
 	return note, nil
 }

@@ -149,12 +149,11 @@ func TestAMarkerThatNamesAnEarlierManifestIsDamage(t *testing.T) {
 }
 
 // A store of an earlier release has no note at its first start.
-func TestABadRecordBeforeASoundOneIsDamageWithoutANote(t *testing.T) {
+func TestEveryBadRecordIsDamageWithoutANote(t *testing.T) {
 	im, records := imageAfter(1)
 	delete(im, im.named("synced"))
 	name := im.named("MANIFEST")
-	last := soundBytes(bytes.NewReader(im[name][:len(im[name])-1]))
-	for at := range last {
+	for at := range im[name] {
 		data := bytes.Clone(im[name])
 		data[at] ^= 4
 		must.Equal(t, "it starts", startsWhole(t, fmt.Sprint("flipped at ", at), im.with(name, name, data), records), false)

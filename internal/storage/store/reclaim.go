@@ -52,12 +52,12 @@ type reclaimer struct {
 
 	mu     sync.Mutex
 	fresh  []statemachine.Interval
-	shreds []statemachine.Interval // those of fresh that must be compacted, however little that frees
-	taken  []deletion              // by the loop, which is gathering or freeing them
-	left   []deletion              // not worth freeing when the loop last looked
+	shreds []shred    // those of fresh that must be compacted, however little that frees
+	taken  []deletion // by the loop, which is gathering or freeing them
+	left   []deletion // not worth freeing when the loop last looked
 
 	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
-	owed    []statemachine.Interval // the shreds among those
+	owed    []shred                 // the shreds among those
 	// mostGain has the bytes that each waiting deletion can have covered. Records that are written into its interval later are no gain.
 	mostGain map[statemachine.Interval]int64
 }
@@ -68,7 +68,7 @@ type stretch struct {
 	deleted []statemachine.Interval
 }
 
-func (s stretch) covers(in statemachine.Interval) bool { return s.Start <= in.Start && in.End <= s.End }
+func (s stretch) covers(in shred) bool { return s.Start <= in.Start && in.End <= s.End }
 
 func newReclaimer(s *Store, unit int64) *reclaimer {
 	return &reclaimer{
@@ -79,6 +79,9 @@ func newReclaimer(s *Store, unit int64) *reclaimer {
 
 func (r *reclaimer) run(ctx context.Context) {
 	r.note(r.store.storedDeletions(ctx))
+	if !r.store.cfg.Damaged {
+		r.shred(r.store.markedShreds())
+	}
 	for ctx.Err() == nil {
 		select {
 		case <-r.wake:
@@ -95,16 +98,6 @@ func (r *reclaimer) note(deleted []statemachine.Interval) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.fresh = append(r.fresh, deleted...)
-		r.nudge()
-	}
-}
-
-// shred takes intervals whose records have been overwritten, and whose former values must leave the disk.
-func (r *reclaimer) shred(overwritten []statemachine.Interval) {
-	if len(overwritten) > 0 {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.fresh, r.shreds = append(r.fresh, overwritten...), append(r.shreds, overwritten...)
 		r.nudge()
 	}
 }
@@ -184,7 +177,7 @@ func (r *reclaimer) round(ctx context.Context) {
 		} else if failed = r.compact(ctx, s.Interval) != nil; failed {
 			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		} else {
-			r.owed = slices.DeleteFunc(r.owed, s.covers)
+			r.forgetShreds(s)
 		}
 	}
 	r.publish(nil, r.waiting)

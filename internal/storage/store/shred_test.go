@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -28,4 +29,29 @@ func TestShreddedValuesLeaveAnIdleDisk(t *testing.T) {
 		}
 	}
 	must.Equal(t, "a record", string(s.load(recordKey(0))), "short")
+}
+
+func TestShreddedValuesLeaveTheDiskAfterARestart(t *testing.T) {
+	t.Parallel()
+	cfg := quietConfig(vfs.NewMem())
+	cfg.Version = func() base.Version { return 5 }
+	s := must.Get(Open(cfg))
+	storeRecords(t, s)
+	const few = records / 50
+	b, want := s.NewBuffer(), s.DiskBytes('h')-few*recordBytes*9/10
+	for i := range few {
+		b.Set(recordKey(i), []byte("short"))
+	}
+	b.Shred(statemachine.Interval{Start: recordKey(0), End: recordKey(few)})
+	b.Commit()
+	s.Flush()
+	must.Do(s.Close())
+
+	s = must.Get(Open(cfg))
+	defer s.Close()
+	for deadline := time.Now().Add(40 * time.Second); s.DiskBytes('h') > want || len(s.markedShreds()) > 0; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the store has %d bytes and the marks %q, want at most %d and none", s.DiskBytes('h'), s.markedShreds(), want)
+		}
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	// Damaged says that the store has a bad block, and must serve until it is rebuilt. It then starts no compaction by itself,
 	// because the one that met the block is still due, and [Open] would wait for it.
 	Damaged bool
+	// Version, unless it is nil, returns that of the node's folder.
+	Version func() base.Version
 	Logger  *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)

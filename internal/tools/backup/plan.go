@@ -92,8 +92,41 @@ func (t *taking) canGoOn(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) ||
-		!slices.ContainsFunc(layOut(t.plan), func(l layout) bool { _, err := t.collect(l); return err != nil }), nil // every part is there
+	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) || t.hasItsParts() {
+		return true, nil
+	}
+	if t.given == "" {
+		return false, nil
+	}
+	return false, t.checkCluster(ctx)
+}
+
+// hasItsParts reports whether the shard has no more use for the instant. With the other machines' folders, its parts may make a whole backup.
+func (t *taking) hasItsParts() bool {
+	return !slices.ContainsFunc(layOut(t.plan), func(l layout) bool {
+		return slices.ContainsFunc(l.numbers(t.Shard), func(number int) bool {
+			var r receipt
+			_, err := readJSON(t.receipt(t.plan.SnapshotTS, number), &r)
+			return err != nil || r.checkSize(t.part(t.plan.SnapshotTS, l.Definition.Name, number)) != nil
+		})
+	})
+}
+
+// checkCluster refuses to give up an instant unless this cluster says that it has ended.
+func (t *taking) checkCluster(ctx context.Context) (err error) {
+	var e client.Export
+	for _, table := range t.plan.Tables {
+		e, err = t.Client.StartExport(ctx, client.NewIdempotencyKey(), client.ExportRequest{Table: table.Definition.Name, Snapshot: t.plan.Snapshot})
+		if client.CodeOf(err) != client.TableNotFound {
+			break
+		}
+	}
+	if err == nil {
+		_ = t.Client.DeleteExport(ctx, e.ID) // otherwise it ends as idle
+	} else if client.CodeOf(err) == client.SnapshotExpired {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the unfinished backup in %s may be of another cluster, so it is left alone", t.folder), err)
 }
 
 // beginNamed passes over the attempts whose instants the cluster has ended by itself, so every shard comes to the same one.

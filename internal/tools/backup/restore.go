@@ -164,6 +164,9 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 	}
 	if status.ClusterVersion >= 5 { // a node of an earlier release refuses what it does not know
 		req.Drops, req.Shard, r.settings.Drops = r.backup.Drops, r.share(), r.backup.Drops
+		if r.backup.Drops == nil {
+			r.Notify("the backup is of an earlier release's command or cluster, and does not say which columns were dropped before it")
+		}
 	}
 	for _, t := range r.backup.Tables {
 		req.Tables = append(req.Tables, t.Definition)

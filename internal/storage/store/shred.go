@@ -1,0 +1,67 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// shred is an interval whose records have been overwritten, and whose former values must leave the disk.
+// No file shows that, so a mark is written with the last of those writes, and deleted after the compaction.
+type shred struct {
+	statemachine.Interval
+	mark string // its key, which is empty before version 5
+}
+
+func (s *Store) newShred(in statemachine.Interval) shred {
+	if s.cfg.Version == nil || s.cfg.Version() < 5 {
+		return shred{Interval: in}
+	}
+	return shred{in, statemachine.ShredSpace + rand.Text()}
+}
+
+func (s *Store) markShreds(batch *pebble.Batch, shreds []shred) {
+	for _, in := range shreds {
+		if in.mark != "" {
+			s.check(batch.Set([]byte(in.mark), append(binary.BigEndian.AppendUint32(nil, uint32(len(in.Start))), in.Start+in.End...), nil))
+		}
+	}
+}
+
+// markedShreds returns those that an earlier run did not finish, as far as they can be read.
+func (s *Store) markedShreds() (shreds []shred) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(statemachine.ShredSpace), UpperBound: []byte(statemachine.ShredSpace + "\xff")})
+	s.check(err)
+	defer it.Close()
+	for found := it.First(); found; found = it.Next() {
+		split, keys := binary.BigEndian.Uint32(it.Value()), string(it.Value()[4:])
+		shreds = append(shreds, shred{statemachine.Interval{Start: keys[:split], End: keys[split:]}, string(it.Key())})
+	}
+	return shreds
+}
+
+func (r *reclaimer) shred(shreds []shred) {
+	if len(shreds) == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, in := range shreds {
+		r.fresh, r.shreds = append(r.fresh, in.Interval), append(r.shreds, in)
+	}
+	r.nudge()
+}
+
+// forgetShreds follows the compaction of a stretch.
+func (r *reclaimer) forgetShreds(s stretch) {
+	for _, in := range r.owed {
+		if s.covers(in) && in.mark != "" {
+			r.store.check(r.store.db.Delete([]byte(in.mark), pebble.NoSync))
+		}
+	}
+	r.owed = slices.DeleteFunc(r.owed, s.covers)
+}
