@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -84,6 +85,8 @@ type Client struct {
 
 	background context.Context // ends at Close
 	stop       context.CancelFunc
+
+	keyRefused atomic.Bool // see [Client.byKeyOrURL]
 }
 
 // New returns a client. It makes no connection yet.

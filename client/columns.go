@@ -109,7 +109,7 @@ func (f *fetch) receiveColumns(answer http.Header, shape patch.Shape, body *watc
 
 // unpack waits until the writer is near, and turns whole frames into f.data. Frames that cannot be decoded leave that empty.
 func (f *fetch) unpack(ctx context.Context) {
-	f.land()
+	f.land(true)
 	defer f.packed.drop()
 	select {
 	case <-f.place.near:

@@ -270,9 +270,9 @@ func formatOf(export Export) base.Format {
 // KeepExport counts as a use of an export, so that its idle limit begins again. Downloads see to that by themselves.
 func (c *Client) KeepExport(ctx context.Context, export Export) (err error) {
 	if _, encoder, _ := base.ParseExportFormat(export.Format); encoder != "" {
-		_, err = c.PartsPage(ctx, export.ID, "")
+		_, err = c.partsPage(ctx, export, "")
 	} else {
-		_, err = c.Pieces(ctx, export.ID, export.Bytes)
+		_, err = c.piecesFrom(ctx, nil, export, export.Bytes)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
@@ -60,4 +61,24 @@ func TestAPanicInTheClientsGoroutinesEndsOnlyTheCall(t *testing.T) {
 		checker.Close()
 		wantPanic(name+" for a checker", err)
 	}
+}
+
+func TestPiecesThatGiveUpDoNotProlongADownload(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		d := newDownload(t, 64, 500)
+		d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
+			if r.URL.Query().Get("offset") != "0" {
+				w.Header().Set("Retry-After", "15") // so these give up while the first piece waits for an answer
+			} else {
+				time.Sleep(4 * time.Second)
+			}
+			w.Header().Set("Tidemark-Error", "busy")
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		began := time.Now()
+		err := d.run(client.DownloadOptions{Parallel: 16})
+		if took := time.Since(began); err == nil || !strings.Contains(err.Error(), "gave up") || took < 15*time.Second || took > 30*time.Second {
+			t.Errorf("with 20 s for retries, it gave %v after %v", err, took)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -107,8 +108,14 @@ func (c *Client) endExport(ctx context.Context, path, query string) error {
 
 // ConfirmProgress says that the bytes below offset are safely stored and will not be asked for again.
 func (c *Client) ConfirmProgress(ctx context.Context, id string, offset int64) error {
-	confirm := call{method: http.MethodPost, path: exportPath(id) + "/progress", ofDownload: true}
-	return c.send(ctx, confirm, map[string]int64{"offset": offset})
+	return c.ConfirmProgressOf(ctx, Export{ID: id}, offset)
+}
+
+// ConfirmProgressOf is [Client.ConfirmProgress], and goes on working by the export's URL once the client's key has been rotated.
+func (c *Client) ConfirmProgressOf(ctx context.Context, export Export, offset int64) error {
+	confirm := call{method: http.MethodPost, path: exportPath(export.ID) + "/progress", body: fmt.Appendf(nil, `{"offset":%d}`, offset), ofDownload: true}
+	_, err := c.byKeyOrURL(ctx, confirm, export.URL, "/progress")
+	return err
 }
 
 // ResumeToken returns the token for an offset of an export.
@@ -119,17 +126,17 @@ func (c *Client) ResumeToken(ctx context.Context, id string, offset int64) (Toke
 // Pieces lists some consecutive pieces of an export, from the one that holds offset.
 // Asking keeps the export from going idle.
 func (c *Client) Pieces(ctx context.Context, id string, offset int64) ([]Piece, error) {
-	return c.piecesFrom(ctx, nil, id, offset)
+	return c.piecesFrom(ctx, nil, Export{ID: id}, offset)
 }
 
 // piecesFrom asks a given node first, unless that is nil.
-func (c *Client) piecesFrom(ctx context.Context, n *node, id string, offset int64) ([]Piece, error) {
-	body, err := c.do(ctx, &call{
-		method: http.MethodGet, path: exportPath(id) + "/pieces", query: offsetQuery(offset), prefer: n, ofDownload: true,
+func (c *Client) piecesFrom(ctx context.Context, n *node, export Export, offset int64) ([]Piece, error) {
+	body, err := c.byKeyOrURL(ctx, call{
+		method: http.MethodGet, path: exportPath(export.ID) + "/pieces", query: offsetQuery(offset), prefer: n, ofDownload: true,
 		accept: func(body []byte) bool { return gjson.GetBytes(body, "pieces").Exists() },
 		// The list may be longer than a bad link can carry without a drop, so the part of it that arrived is used.
 		usable: func(prefix []byte) bool { return len(wholePieces(prefix)) > 0 },
-	})
+	}, export.URL, "/pieces")
 	return wholePieces(body), err
 }
 

@@ -112,9 +112,9 @@ type fetch struct {
 }
 
 // run fills f.data with the verified piece.
-func (f *fetch) run(ctx context.Context) error {
+func (f *fetch) run(ctx context.Context) (err error) {
 	defer f.packed.drop()
-	defer f.land()
+	defer func() { f.land(err == nil) }()
 	if f.packed.isWhole() { // from a batch
 		if f.unpack(ctx); len(*f.data) > 0 && f.finish() {
 			return nil
@@ -131,11 +131,14 @@ func (f *fetch) run(ctx context.Context) error {
 }
 
 // land tells the download that the piece needs no more of the network, unless it turns out to be a bad answer.
-func (f *fetch) land() {
+// A piece that was given up is no progress, or each would renew the others' time for retries.
+func (f *fetch) land(came bool) {
 	if !f.landed {
 		f.landed = true
 		f.assignment.end()
-		f.fetched.Add(1)
+		if came {
+			f.fetched.Add(1)
+		}
 		bytes := f.arrived()
 		if f.frames != nil {
 			bytes += int64(cap(*f.frames))

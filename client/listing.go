@@ -102,7 +102,7 @@ func (l *lister) askAhead(ctx context.Context) {
 	l.group.Go(func() {
 		defer close(next.done)
 		next.err = contain.Call(func() (err error) {
-			next.pieces, err = l.client.piecesFrom(ctx, home, l.export.ID, from)
+			next.pieces, err = l.client.piecesFrom(ctx, home, l.export, from)
 			return err
 		})
 		if next.took = time.Since(next.asked); next.err == nil && (len(next.pieces) == 0 || !next.pieces[0].holds(from, l.export.Bytes)) {

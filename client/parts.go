@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"iter"
+	"net/http"
 	"net/url"
 	"time"
 )
@@ -29,18 +30,37 @@ type PartsPage struct {
 
 // PartsPage lists the parts of an export that follow the one with some name, or the first if that is empty.
 func (c *Client) PartsPage(ctx context.Context, id, after string) (PartsPage, error) {
-	return get[PartsPage](ctx, c, exportPath(id)+"/parts", url.Values{"after": {after}}.Encode())
+	return c.partsPage(ctx, Export{ID: id}, after)
+}
+
+func (c *Client) partsPage(ctx context.Context, export Export, after string) (page PartsPage, err error) {
+	if export.Format != "parquet" {
+		export.URL = "" // it serves the file, and no list
+	}
+	_, err = c.byKeyOrURL(ctx, call{
+		method: http.MethodGet, path: exportPath(export.ID) + "/parts", query: url.Values{"after": {after}}.Encode(),
+		accept: func(body []byte) bool {
+			page = PartsPage{}
+			return json.Unmarshal(body, &page) == nil && page.Parts != nil
+		},
+	}, export.URL, "")
+	return page, err
 }
 
 // Parts yields all the parts of an export in key order, or ends with an error.
 // While the export is preparing it waits for each to be made, and a part can be fetched as soon as it has been yielded.
 func (c *Client) Parts(ctx context.Context, id string) iter.Seq2[Part, error] {
+	return c.partsOf(ctx, func() *Export { return &Export{ID: id} })
+}
+
+// partsOf is given the export as it was last seen, since that has a URL only once it is active.
+func (c *Client) partsOf(ctx context.Context, latest func() *Export) iter.Seq2[Part, error] {
 	return func(yield func(Part, error) bool) {
 		check := c.watchPreparing()
 		for after := ""; ; {
-			page, err := c.PartsPage(ctx, id, after)
+			page, err := c.partsPage(ctx, *latest(), after)
 			if CodeOf(err) == Unavailable { // the next part may take longer than a call is retried for
-				if export, failed := c.Export(ctx, id); failed == nil && export.Preparing() {
+				if export, failed := c.Export(ctx, latest().ID); failed == nil && export.Preparing() {
 					if err = check(export); err == nil {
 						continue
 					}

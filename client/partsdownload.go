@@ -43,6 +43,18 @@ type PartsOptions struct {
 // The bytes are valid only during that call. It begins while the export is preparing, and is otherwise like [Client.Download].
 func (c *Client) DownloadParts(ctx context.Context, export Export, opts PartsOptions, take func(p Part, data []byte) error) error {
 	all := &partsDownload{client: c, export: export, PartsOptions: opts, take: take}
+	all.latest.Store(&export)
+	waiting, cancel := context.WithCancelCause(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel(nil)
+	group.Go(func() {
+		orCancel(cancel, func() {
+			if active, err := c.AwaitExport(waiting, export, nil); err == nil { // the listing reports what is wrong
+				all.latest.Store(&active)
+			}
+		})
+	})
 	for failures := 1; ; failures++ {
 		before := all.takenTo
 		err := all.pass(ctx)
@@ -63,6 +75,7 @@ type partsDownload struct {
 	PartsOptions
 	client  *Client
 	export  Export
+	latest  atomic.Pointer[Export]
 	take    func(Part, []byte) error
 	takenTo int64 // the end of the last part that was taken
 }
@@ -105,7 +118,7 @@ func (all *partsDownload) list(ctx context.Context, d *download, from int64, sta
 	probed := nodes.pick(nil, nil)
 	nodes.startProbe(probed)
 	index, queued := -1, int64(0)
-	for p, err := range all.client.Parts(ctx, all.export.ID) {
+	for p, err := range all.client.partsOf(ctx, all.latest.Load) {
 		if err != nil {
 			return err
 		}

@@ -27,6 +27,14 @@ func (c *Client) Table(ctx context.Context, name string) (Table, error) {
 	return get[Table](ctx, c, tablePath(name), "")
 }
 
+// TableIn describes a table with the columns that it has in a snapshot. If no live snapshot of that name has the table, it is [Client.Table].
+func (c *Client) TableIn(ctx context.Context, name, snapshot string) (Table, error) {
+	if snapshot == "" {
+		return c.Table(ctx, name)
+	}
+	return get[Table](ctx, c, tablePath(name), url.Values{"snapshot": {snapshot}}.Encode())
+}
+
 // DeleteTable deletes a table and its rows. It fails with [InUse] while exports, snapshots or schedules need it.
 func (c *Client) DeleteTable(ctx context.Context, name string) error {
 	defer c.routes.Delete(name)

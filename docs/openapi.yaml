@@ -78,6 +78,11 @@ paths:
     get:
       operationId: getTable
       summary: Describe a table (admin, writer, reader, partner)
+      parameters:
+        - name: snapshot
+          in: query
+          description: For an admin or a partner, gives the columns that the table has in this live snapshot. If there is none, it gives the present ones.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
@@ -694,25 +699,7 @@ paths:
       operationId: listPieces
       summary: List pieces, from the one that holds an offset (admin, partner)
       responses:
-        "200":
-          description: Consecutive pieces. There are none only at the end of the file.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [pieces]
-                properties:
-                  pieces:
-                    type: array
-                    items:
-                      type: object
-                      additionalProperties: false
-                      required: [offset, bytes, checksum, node]
-                      properties:
-                        offset: {$ref: "#/components/schemas/Count"}
-                        bytes: {$ref: "#/components/schemas/Count"}
-                        checksum: {$ref: "#/components/schemas/Checksum"}
-                        node: {type: string, description: The URL of the node that caches it.}
+        "200": {$ref: "#/components/responses/Pieces"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/exports/{id}/parts:
@@ -728,6 +715,38 @@ paths:
         "200":
           description: At most 1,000 consecutive parts. There are none only after the last.
           content: {application/json: {schema: {$ref: "#/components/schemas/Parts"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /download/{id}/{signature}/{name}/pieces:
+    parameters:
+      - {$ref: "#/components/parameters/ExportID"}
+      - {name: signature, in: path, required: true, schema: {type: string}}
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {$ref: "#/components/parameters/Offset"}
+    get:
+      operationId: listPiecesByURL
+      summary: As listPieces, by the export's own url, which outlasts a rotation of its key
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Pieces"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /download/{id}/{signature}/{name}/progress:
+    parameters:
+      - {$ref: "#/components/parameters/ExportID"}
+      - {name: signature, in: path, required: true, schema: {type: string}}
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: confirmProgressByURL
+      summary: As confirmProgress, by the export's own url
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [offset], properties: {offset: {$ref: "#/components/schemas/Count"}}}
+      responses:
+        "204": {description: Recorded.}
         default: {$ref: "#/components/responses/Error"}
 
   /download/{id}/{signature}/{name}:
@@ -1223,6 +1242,25 @@ components:
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
+    Pieces:
+      description: Consecutive pieces. There are none only at the end of the file.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [pieces]
+            properties:
+              pieces:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [offset, bytes, checksum, node]
+                  properties:
+                    offset: {$ref: "#/components/schemas/Count"}
+                    bytes: {$ref: "#/components/schemas/Count"}
+                    checksum: {$ref: "#/components/schemas/Checksum"}
+                    node: {type: string, description: The URL of the node that caches it.}
     LoadPart:
       description: The state of a part of a load.
       content:

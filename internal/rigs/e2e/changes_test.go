@@ -41,6 +41,9 @@ func TestAPartnersChangesAreTheSameEitherWayAndShowNothingHidden(t *testing.T) {
 			tidemark verify local.$form --checksum $sum
 		done
 		cmp since.csv local.csv
+		tidemark pull entries -o flagged --format ndjson --zstd --snapshot monday
+		tidemark pull entries -o flagged --format ndjson --zstd --snapshot tuesday --base flagged --changes named.csv
+		cmp since.csv named.csv
 		cp since.csv `+dir)
 	const want = "_op,id,amount,memo\nupsert,2,-2.00,\"\"\ndelete,3,,\nupsert,4,4.00,\"a\nb\"\ndelete,1999,,\n"
 	wantFile(t, filepath.Join(dir, "since.csv"), []byte(want))

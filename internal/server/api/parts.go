@@ -79,7 +79,7 @@ func (s *server) replyParts(c *call, e *meta.Export, file *export.File) error {
 		}
 	}
 	if name := c.r.PathValue("name"); name != "" { // at a download URL
-		c.key = &meta.Key{ID: e.Owner, Name: e.OwnerName, Role: meta.Partner} // which a long answer counts against
+		c.key = ownerOf(e)
 		setDownloadHeaders(c.w.Header(), object{name: name, contentType: "application/json", etag: `W/"` + string(e.ID) + `-parts"`})
 		c.w.Header().Set("Accept-Ranges", "none")
 		c.w.Header().Set("Tidemark-Checksum", checksumText(e.Size))

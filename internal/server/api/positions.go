@@ -21,7 +21,7 @@ func (s *server) confirmProgress(c *call) error {
 	if req.Offset == nil || *req.Offset < 0 {
 		return base.Errorf(base.BadRequest, `progress needs an "offset" that is not negative`)
 	}
-	e, err := s.ownExport(c)
+	e, err := s.ownOrSignedExport(c)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (s *server) getToken(c *call) error {
 }
 
 func (s *server) listPieces(c *call) error {
-	_, file, offset, err := s.openAtOffset(c)
+	e, file, offset, err := s.openAtOffset(c)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,25 @@ func (s *server) listPieces(c *call) error {
 		node := cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self()))
 		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
 	}
+	c.key = cmp.Or(c.key, ownerOf(&e))
 	return replyList(s, c, "pieces", list)
+}
+
+// ownOrSignedExport is for the calls that a download makes as it goes. The export's own URL allows those too, so that they outlast a rotation of its key.
+func (s *server) ownOrSignedExport(c *call) (meta.Export, error) {
+	if c.key != nil {
+		return s.ownExport(c)
+	}
+	e, err := s.signedExport(c)
+	if _, isPart := e.PartNumber(c.r.PathValue("name")); err == nil && isPart {
+		err = base.Errorf(base.Forbidden, "a part's URL opens only that part: use the export's own url")
+	}
+	return e, err
+}
+
+// ownerOf returns a stand-in for an export's key, against which a long answer at its URL counts.
+func ownerOf(e *meta.Export) *meta.Key {
+	return &meta.Key{ID: e.Owner, Name: e.OwnerName, Role: meta.Partner}
 }
 
 // openAtOffset opens the export that the path names, and reads the parameter "offset".
@@ -78,7 +96,7 @@ func (s *server) openAtOffset(c *call) (e meta.Export, file *export.File, offset
 		offset, err = input.CountIn(query, "offset", 0)
 	}
 	if err == nil {
-		e, err = s.ownExport(c)
+		e, err = s.ownOrSignedExport(c)
 	}
 	if err == nil {
 		err = onlyOfText(&e)

@@ -21,6 +21,8 @@ const (
 	scanPattern     = "GET /v1/tables/{table}/rows"
 	readKeysPattern = "POST /v1/read"
 	profilesPath    = "/debug/pprof/"
+
+	signedPiecesPattern = "GET " + downloadPattern + "/pieces"
 )
 
 type route struct {
@@ -102,6 +104,8 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/deliveries", roles: partners, handle: s.refreshed(s.listDeliveries)},
 		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
 		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},
+		{pattern: signedPiecesPattern, handle: s.listPieces, signed: true},
+		{pattern: "POST " + downloadPattern + "/progress", handle: s.confirmProgress, signed: true},
 		{pattern: "DELETE " + downloadPattern, handle: s.deleteByURL, signed: true},
 
 		{pattern: "POST /v1/snapshots", roles: admins, handle: s.createSnapshot},

@@ -48,6 +48,9 @@ func (s *server) getTable(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
+	if then, ok := c.view.SeenInSnapshot(c.key, c.r.PathValue("table"), c.r.URL.Query().Get("snapshot")); ok {
+		return s.replyTagged(c, client.TaggedTable{Table: then.Definition, ETag: string(meta.SeenETag(then.ID, then.Definition))})
+	}
 	return s.replyTable(c)
 }
 

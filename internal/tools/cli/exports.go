@@ -50,7 +50,7 @@ func newExportsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if req.Where, err = wanted.conditions(cmd.Context(), c, req.Table); err != nil {
+			if req.Where, err = wanted.conditionsIn(cmd.Context(), c, req.Table, req.Snapshot); err != nil {
 				return err
 			}
 			export, err := c.StartExport(cmd.Context(), client.NewIdempotencyKey(), req)

@@ -130,7 +130,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer job.Client.Close()
-	job.Where = func(ctx context.Context) ([]client.Condition, error) { return p.conditions(ctx, job.Client, args[0]) }
+	job.Where = p.whereOf(job.Client, args[0])
 
 	start := time.Now()
 	var result pull.Result
@@ -164,6 +164,12 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 			result.Table, display.Count(result.Rows), display.Size(result.Bytes), result.SnapshotTS, took.Round(100*time.Millisecond)))
 	}
 	return nil
+}
+
+func (p *pullCommand) whereOf(c *client.Client, table string) pull.Where {
+	return pull.Where{Typed: p.where, Read: func(ctx context.Context, snapshot string) ([]client.Condition, error) {
+		return p.conditionsIn(ctx, c, table, snapshot)
+	}}
 }
 
 // formOf returns the format, if anything names one, and whether it is compressed.

@@ -37,9 +37,10 @@ func (p *pullCommand) changesFile(cmd *cobra.Command) (*pull.ChangesFile, error)
 	case samePlace(to.path, output.path) || samePlace(to.path, p.base):
 		return nil, usageErrorf("--changes must name another file than -o and --base")
 	}
-	format, container := formOf(p.changes, p.format, p.zstd)
+	format, container := formOf(p.changes, "", false)
 	if name := strings.TrimSuffix(strings.ToLower(p.changes), ".zst"); format == "" && !strings.Contains(filepath.Ext(name), "json") {
-		format, _ = formOf(p.output, "", false)
+		format, _ = formOf(p.output, p.format, false)
+		_, container = formOf(p.changes, "", p.zstd)
 	}
 	file := &pull.ChangesFile{Path: pull.Followed(to.path), Container: container}
 	switch {

@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 	"github.com/spf13/cobra"
@@ -41,7 +39,7 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 	for _, table := range tables {
 		job := model
 		job.Request.Table = table
-		job.Where = func(ctx context.Context) ([]client.Condition, error) { return p.conditions(ctx, job.Client, table) }
+		job.Where = p.whereOf(job.Client, table)
 		job.Progress = func(done, total int64) { bar.TurnTo(table); bar.Set(done, total) }
 		job.Preparing = func(done float64) { bar.TurnTo(table); bar.Preparing(done) }
 		if job.Base != "" {

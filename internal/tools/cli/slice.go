@@ -35,11 +35,16 @@ func (f *sliceFlags) check(cmd *cobra.Command) error {
 }
 
 // conditions asks for a table's definition, since the type of a column says how its values are written in JSON.
-func (f *sliceFlags) conditions(ctx context.Context, c *client.Client, name string) (all []client.Condition, _ error) {
+func (f *sliceFlags) conditions(ctx context.Context, c *client.Client, name string) ([]client.Condition, error) {
+	return f.conditionsIn(ctx, c, name, "")
+}
+
+// conditionsIn reads them by the columns that the table has in a snapshot, if one is named.
+func (f *sliceFlags) conditionsIn(ctx context.Context, c *client.Client, name, snapshot string) (all []client.Condition, _ error) {
 	if len(f.where) == 0 {
 		return nil, nil
 	}
-	def, err := c.Table(ctx, name)
+	def, err := c.TableIn(ctx, name, snapshot)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func (r *run) checkComparable(ctx context.Context) error {
 
 // stageChanges writes the changes that lead to the finished part file to a part file of their own, and has the state describe them.
 func (r *run) stageChanges(ctx context.Context) (stagedFile, error) {
-	defer r.attend(ctx, r.state.Export.ID, nil)()
+	defer r.attend(ctx, *r.state.Export, nil)()
 	out, text := r.changes, &changesText{format: r.Changes.Format, export: *r.state.Export}
 	file, err := out.storeChanges(ctx, text, func() error { return text.compare(ctx, r.Base, r.paths.part) })
 	if err != nil {

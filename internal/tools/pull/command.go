@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,7 +29,7 @@ type Command struct {
 
 // ToCommand is [Job.ToWriter] into a command, which it starts only once there is an export.
 // It succeeds only if the command has read all of that and exited with 0. It waits for the command, unless it is interrupted.
-func (j Job) ToCommand(ctx context.Context, c Command) (Result, error) {
+func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 	export, err := j.createForStream(ctx)
 	if err != nil {
 		if export.ID != "" {
@@ -43,6 +44,7 @@ func (j Job) ToCommand(ctx context.Context, c Command) (Result, error) {
 	}
 	defer ours.Close()
 	s := j.newStream(ours)
+	defer func() { s.end(ctx, export, err) }()
 	process := exec.Command("/bin/sh", "-c", c.Script)
 	process.Stdin, process.Stdout, process.Stderr = theirs, c.Stdout, c.Stderr
 	err = process.Start()
@@ -60,6 +62,9 @@ func (j Job) ToCommand(ctx context.Context, c Command) (Result, error) {
 	if err != nil {
 		_ = ours.Close()
 	}
+	var sent atomic.Bool
+	sent.Store(err == nil)
+	defer j.keep(ctx, export, &sent)() // however long the command takes
 	select {
 	case failure := <-exited:
 		return result, verdict(err, failure, ours)

@@ -61,17 +61,15 @@ func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err erro
 	if err := cmp.Or(f.manifest.finishPublishing(ctx, dir), f.checkManifestReplaceable()); err != nil {
 		return Manifest{}, err
 	}
+	saved, _ := loadState(f.manifest.paths.state) // resume reports what is wrong with it
 	for _, j := range jobs {
-		if j.Request, err = j.request(ctx); err != nil {
-			return Manifest{}, err
-		}
 		r, err := j.newFileRun(ctx, f.path(j.FileName()))
 		if err != nil {
 			return Manifest{}, err
 		}
 		defer r.claim.release()
 		f.tables = append(f.tables, r)
-		if err := f.checkTarget(ctx, r); err != nil {
+		if err := cmp.Or(f.checkTarget(ctx, r), r.readWhere(ctx, saved)); err != nil {
 			return Manifest{}, err
 		}
 	}
@@ -168,7 +166,16 @@ func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
 	}) {
 		return Manifest{}, unusable("the unfinished download is of other tables, or of another slice, format or snapshot")
 	}
-	manifest, err := f.complete(ctx)
+	exports, err := f.ask(ctx)
+	if code := client.CodeOf(err); code == client.BadRequest || code == client.Forbidden {
+		return Manifest{}, unusable(fmt.Sprintf("the last run's request is refused (%v)", err))
+	} else if err == nil {
+		err = m.checkStillMeant(ctx, exports[0])
+	}
+	var manifest Manifest
+	if err == nil {
+		manifest, err = f.complete(ctx, exports)
+	}
 	if client.CodeOf(err) == client.SnapshotExpired && !slices.ContainsFunc(f.tables, func(r *run) bool { return r.gained }) {
 		return Manifest{}, unusable(fmt.Sprintf("an export of the last run has ended (%v)", err))
 	}
@@ -177,14 +184,22 @@ func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
 
 func (f *folderRun) begin(ctx context.Context) (Manifest, error) {
 	m := f.manifest
-	if err := m.reset(state{Batch: f.requests(), Container: m.Container, IdempotencyKey: client.NewIdempotencyKey()}); err != nil {
+	for _, r := range f.tables {
+		if err := r.readWhere(ctx, state{}); err != nil {
+			return Manifest{}, err
+		}
+	}
+	if err := m.reset(state{Batch: f.requests(), Typed: m.Where.Typed, Container: m.Container, IdempotencyKey: client.NewIdempotencyKey()}); err != nil {
 		return Manifest{}, err
 	}
-	manifest, err := f.complete(ctx)
-	if err != nil && f.tables[0].state.Export == nil && client.CodeOf(err) != client.OutcomeUnknown && m.claim.check() == nil {
+	exports, err := f.ask(ctx)
+	if err == nil {
+		return f.complete(ctx, exports)
+	}
+	if f.tables[0].state.Export == nil && client.CodeOf(err) != client.OutcomeUnknown && m.claim.check() == nil {
 		err = errors.Join(err, os.Remove(m.paths.state)) // no export exists, so leave nothing behind
 	}
-	return manifest, err
+	return Manifest{}, err
 }
 
 // discard ends the exports that the manifest's state asked for, and removes their working files.
@@ -212,22 +227,28 @@ func (f *folderRun) discard(ctx context.Context) error {
 	return removeIfThere(m.paths.state)
 }
 
-// complete asks for the exports, which finds those of an earlier run, and does whatever is left to do.
-func (f *folderRun) complete(ctx context.Context) (Manifest, error) {
+// ask asks for the exports, which finds those of an earlier run.
+func (f *folderRun) ask(ctx context.Context) ([]client.Export, error) {
 	m := f.manifest
 	m.state.Batch[0].Wait = m.Request.Wait
 	exports, err := m.Client.StartExports(ctx, m.state.IdempotencyKey, m.state.Batch...)
 	if err != nil {
-		return Manifest{}, err
+		return nil, err
 	}
 	for i, r := range f.tables {
 		if err := r.join(state{Request: m.state.Batch[i], Container: r.Container, IdempotencyKey: m.state.IdempotencyKey, Export: &exports[i]}); err != nil {
-			return Manifest{}, err
+			return nil, err
 		}
 	}
 	if i := slices.IndexFunc(exports, func(e client.Export) bool { return e.Reason != "" }); i >= 0 {
-		return Manifest{}, base.Expired(base.EndReason(exports[i].Reason))
+		return nil, base.Expired(base.EndReason(exports[i].Reason))
 	}
+	return exports, nil
+}
+
+// complete does whatever is left to do.
+func (f *folderRun) complete(ctx context.Context, exports []client.Export) (Manifest, error) {
+	m := f.manifest
 	tables, err := f.fetch(ctx, exports)
 	if err == nil {
 		err = f.publish(ctx, tables)
@@ -266,7 +287,7 @@ func (r *run) join(fresh state) (err error) {
 func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]ready, error) {
 	stored := make([]atomic.Bool, len(exports))
 	for i, r := range f.tables {
-		defer r.attend(ctx, exports[i].ID, &stored[i])()
+		defer r.attend(ctx, exports[i], &stored[i])()
 	}
 	tables, fetchOne := make([]ready, len(exports)), f.fetchFile
 	if f.manifest.Container == Parts {
@@ -314,14 +335,23 @@ func (f *folderRun) fetchFile(ctx context.Context, r *run, export client.Export)
 
 // attend keeps an export from going idle while others are downloaded, and lets the cluster free its history once it is stored.
 // Its failures are left for the download to find.
-func (r *run) attend(ctx context.Context, id string, stored *atomic.Bool) (stop func()) {
-	return every(ctx, idleLimit(r.state.Request)/3, func(ctx context.Context) {
-		e, err := r.Client.Export(ctx, id)
-		if err != nil || e.State != "active" {
+func (r *run) attend(ctx context.Context, e client.Export, stored *atomic.Bool) (stop func()) {
+	return Job{Client: r.Client, Request: r.state.Request}.keep(ctx, e, stored)
+}
+
+// keep is [run.attend] for an export that the job's own request made.
+func (j Job) keep(ctx context.Context, e client.Export, stored *atomic.Bool) (stop func()) {
+	return every(ctx, idleLimit(j.Request)/3, func(ctx context.Context) {
+		if e.Preparing() {
+			if now, err := j.Client.Export(ctx, e.ID); err == nil {
+				e = now
+			}
+		}
+		if e.State != "active" || j.Client.KeepExport(ctx, e) != nil {
 			return
 		}
-		if r.Client.KeepExport(ctx, e) == nil && stored != nil && stored.Load() && e.ConfirmedBytes < e.Bytes {
-			_ = r.Client.ConfirmProgress(ctx, id, e.Bytes)
+		if stored != nil && stored.Load() && e.ConfirmedBytes < e.Bytes && j.Client.ConfirmProgressOf(ctx, e, e.Bytes) == nil {
+			e.ConfirmedBytes = e.Bytes
 		}
 	})
 }

@@ -64,8 +64,7 @@ type Job struct {
 	Progress func(done, total int64)
 	// Preparing, if set, is told what share of a slice has been measured, before any of its bytes can arrive.
 	Preparing func(done float64)
-	// Where, if set, gives the request its conditions. It may ask the cluster, and its failure is handled like any other of the pull's.
-	Where func(context.Context) ([]client.Condition, error)
+	Where     Where
 
 	wire     *atomic.Int64                             // counts for one run
 	openFile func(path string, flag int) (file, error) // nil but in tests
@@ -93,20 +92,9 @@ func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
 	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load(), nil}
 }
 
-// request returns the request with its conditions.
-func (j Job) request(ctx context.Context) (_ client.ExportRequest, err error) {
-	if j.Where != nil {
-		j.Request.Where, err = j.Where(ctx)
-	}
-	return j.Request, err
-}
-
 // ToFile pulls into the file at path. It goes on from wherever an earlier run stopped.
 func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 	if err := j.checkBase(); err != nil {
-		return Result{}, err
-	}
-	if j.Request, err = j.request(ctx); err != nil {
 		return Result{}, err
 	}
 	r, err := j.newFileRun(ctx, path)
@@ -114,6 +102,10 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 		return Result{}, err
 	}
 	defer r.claim.release()
+	saved, _ := loadState(r.paths.state) // resume reports what is wrong with it
+	if err := r.readWhere(ctx, saved); err != nil {
+		return Result{}, err
+	}
 	if j.Changes != nil {
 		if r.changes, err = (Job{Container: j.Changes.Container, Notify: j.Notify}).newFileRun(ctx, j.Changes.Path); err != nil {
 			return Result{}, err
@@ -213,6 +205,9 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		if err := r.create(ctx); err != nil {
 			return Result{}, err
 		}
+		if err := r.checkStillMeant(ctx, *r.state.Export); err != nil {
+			return Result{}, err
+		}
 		return r.complete(ctx)
 	}
 
@@ -228,6 +223,10 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		r.state.Export = nil // not ours to release
 		return Result{}, unusable("the unfinished download is from another cluster or key")
 	} else if err != nil {
+		return Result{}, err
+	}
+
+	if err := r.checkStillMeant(ctx, saved); err != nil {
 		return Result{}, err
 	}
 
@@ -269,7 +268,10 @@ func (r *run) delivered(ctx context.Context) (bool, error) {
 
 // begin starts from nothing.
 func (r *run) begin(ctx context.Context) (Result, error) {
-	if err := r.reset(state{Request: r.Request, Container: r.Container, IdempotencyKey: client.NewIdempotencyKey()}); err != nil {
+	if err := r.readWhere(ctx, state{}); err != nil {
+		return Result{}, err
+	}
+	if err := r.reset(state{Request: r.Request, Typed: r.Where.Typed, Container: r.Container, IdempotencyKey: client.NewIdempotencyKey()}); err != nil {
 		return Result{}, err
 	}
 	if err := r.create(ctx); err != nil {
@@ -304,6 +306,9 @@ func (r *run) create(ctx context.Context) error {
 
 // adopt makes an export the run's own, and waits until that is active. The state names it meanwhile, so that a later run can go on with it or delete it.
 func (r *run) adopt(ctx context.Context, export client.Export) (err error) {
+	if err := r.checkWhere(ctx, r.state.Request, export); err != nil {
+		return err
+	}
 	if export.Preparing() {
 		r.state.Export = new(export)
 		if err := r.save(); err != nil {

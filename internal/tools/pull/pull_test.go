@@ -247,6 +247,10 @@ func TestAPullWhoseSecretStopsWorkingKeepsItsExportForTheNewOne(t *testing.T) {
 		if r.Method == http.MethodDelete {
 			t.Error("the pull tried to end its export")
 		}
+		if strings.HasPrefix(r.URL.Path, "/download/") && strings.HasSuffix(r.URL.Path, "/pieces") {
+			fake.Refuse(w, base.Errorf(base.NotFound, "an earlier release lists pieces only for a key"))
+			return
+		}
 		if strings.HasPrefix(r.URL.Path, "/v1/") && len(p.cluster.Exports()) > 0 {
 			fake.Refuse(w, base.Errorf(base.Unauthorized, "the key has been rotated"))
 			return

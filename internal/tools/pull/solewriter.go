@@ -76,7 +76,7 @@ func lockOf(f file) string {
 
 // copyPart replaces the part file with a copy of the bytes that the state counts, and returns that open.
 func (r *run) copyPart(ctx context.Context) (file, error) {
-	defer r.attend(ctx, r.state.Export.ID, nil)()
+	defer r.attend(ctx, *r.state.Export, nil)()
 	old, err := os.Open(r.paths.part)
 	if err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ type state struct {
 	Export         *client.Export       `json:"export,omitempty"`
 	Mark           mark                 `json:"mark"`
 	Writers        writers              `json:"writers,omitzero"`
+	// Typed is the text from which the conditions were read.
+	Typed []string `json:"typed_where,omitempty"`
 	// Batch takes the place of Request in the state of a folder's manifest.
 	Batch []client.ExportRequest `json:"batch,omitempty"`
 	// These describe the file that becomes the target, once it is complete.

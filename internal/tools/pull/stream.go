@@ -32,7 +32,18 @@ func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
 	if err == nil {
 		export, err = j.createForStream(ctx)
 	}
-	return s.deliver(ctx, w, export, err)
+	result, err := s.deliver(ctx, w, export, err)
+	s.end(ctx, export, err)
+	return result, err
+}
+
+// end deletes the stream's export, if it has one. It reports a verified copy only if the whole pull has succeeded.
+func (s *stream) end(ctx context.Context, export client.Export, failure error) {
+	if failure == nil {
+		s.release(ctx, &export, new(s.hashes.sums()))
+	} else if export.ID != "" {
+		s.release(ctx, &export, nil)
+	}
 }
 
 // createForStream returns an active export. With an error it may return one that must be released.
@@ -45,6 +56,9 @@ func (j Job) createForStream(ctx context.Context) (client.Export, error) {
 	defer cancel()
 	export, err := j.Client.StartExport(patient, client.NewIdempotencyKey(), req)
 	if err != nil {
+		return export, err
+	}
+	if err := j.checkWhere(ctx, req, export); err != nil {
 		return export, err
 	}
 	return j.Client.AwaitExport(ctx, export, j.Preparing)
@@ -64,14 +78,10 @@ func (j Job) newStream(w io.Writer) *stream {
 	return &stream{Job: j, hashes: j.newHashes(), marker: marker, guard: startGuard(w, marker.stored)}
 }
 
-// deliver writes the stream and deletes its export. failure is why the stream cannot begin, if it cannot.
+// deliver writes the stream. failure is why the stream cannot begin, if it cannot.
 func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export, failure error) (Result, error) {
 	done := make(chan error, 1)
 	go func() { done <- s.write(ctx, w, export, failure) }()
-	var sums *Sums
-	if export.ID != "" {
-		defer func() { s.release(ctx, &export, sums) }()
-	}
 
 	var outcome error
 	select {
@@ -86,8 +96,7 @@ func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export,
 	if s.guard.dismiss(); outcome != nil {
 		return Result{}, outcome
 	}
-	sums = new(s.hashes.sums())
-	return s.resultOf(export, 0, *sums), nil
+	return s.resultOf(export, 0, s.hashes.sums()), nil
 }
 
 // open puts a zstd stream inside a frame, so that the guard's marker reaches the text's reader even if there is no export yet.

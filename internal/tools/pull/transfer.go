@@ -99,7 +99,7 @@ func (j Job) confirm(ctx context.Context, export client.Export, safe *atomic.Int
 		offset := safe.Load()
 		due := offset-confirmed >= export.Bytes/confirmPart || time.Since(confirmedAt) >= confirmAtLeastEvery || export.StorageBudgetBytes > 0
 		// A confirmation only frees storage sooner. If one fails, the next makes up for it.
-		if offset > confirmed && due && j.Client.ConfirmProgress(ctx, export.ID, offset) == nil {
+		if offset > confirmed && due && j.Client.ConfirmProgressOf(ctx, export, offset) == nil {
 			confirmed, confirmedAt = offset, time.Now()
 		}
 	})

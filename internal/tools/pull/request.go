@@ -1,0 +1,64 @@
+package pull
+
+// The same arguments may mean another request later: columns change, and a schedule's name moves on to its next snapshot.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// Where is a request's conditions as a user typed them. The zero value leaves the request as it is.
+type Where struct {
+	Typed []string
+	// Read reads them by the columns of a snapshot, or else by the present ones. It may ask the cluster.
+	Read func(ctx context.Context, snapshot string) ([]client.Condition, error)
+}
+
+// request returns the request with its conditions.
+func (j Job) request(ctx context.Context) (_ client.ExportRequest, err error) {
+	if len(j.Where.Typed) > 0 {
+		j.Request.Where, err = j.Where.Read(ctx, j.Request.Snapshot)
+	}
+	return j.Request, err
+}
+
+// readWhere gives the run's request its conditions. If an earlier run read the same text, they are that run's, since its export has the columns of that time.
+func (r *run) readWhere(ctx context.Context, earlier state) (err error) {
+	for _, req := range slices.Concat(earlier.Batch, []client.ExportRequest{earlier.Request}) {
+		if len(earlier.Typed) > 0 && slices.Equal(earlier.Typed, r.Where.Typed) && req.Table == r.Request.Table {
+			r.Request.Where = req.Where
+			return nil
+		}
+	}
+	r.Request, err = r.request(ctx)
+	return err
+}
+
+// checkWhere ends an export whose conditions were read before its snapshot was taken, by other columns than that has.
+func (j Job) checkWhere(ctx context.Context, sent client.ExportRequest, export client.Export) error {
+	if len(j.Where.Typed) == 0 || j.Request.Wait == 0 || export.Reason != "" {
+		return nil
+	}
+	meant, err := j.Where.Read(ctx, export.Snapshot)
+	if err != nil || sameJSON(meant, sent.Where) {
+		return err
+	}
+	j.release(ctx, &export, nil)
+	return fmt.Errorf("the columns of table %q changed during the wait for snapshot %q: run the command again", export.Table, export.Snapshot)
+}
+
+// checkStillMeant refuses an earlier run's export if the request names a schedule that has taken a later snapshot since.
+func (j Job) checkStillMeant(ctx context.Context, export client.Export) error {
+	name := j.Request.Snapshot
+	if export.Snapshot == "" || name == export.Snapshot {
+		return nil
+	}
+	live, err := j.Client.Snapshots(ctx)
+	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Schedule == name && s.SnapshotTS > export.SnapshotTS }) {
+		return unusable(fmt.Sprintf("the unfinished download is of the snapshot %q, and %q now means a later one", export.Snapshot, name))
+	}
+	return err
+}
