@@ -44,11 +44,20 @@ func (j *job) areExports(ctx context.Context) (bool, error) {
 
 // isExport reports whether the input is known to be one export, with nothing joined to it.
 func (j *job) isExport(ctx context.Context, in *input) (bool, error) {
-	if head := in.fileHead(); head.Table != "" {
-		size, err := in.measure(ctx)
-		return err == nil && size.Bytes == head.TextBytes, err
+	if in.fileHead().Table != "" {
+		return in.isFromPull(ctx)
 	}
 	return j.isListed(ctx, in)
+}
+
+// isFromPull reports whether the input is zstd that pull wrote, and has just the text that it states.
+func (in *input) isFromPull(ctx context.Context) (bool, error) {
+	head := in.fileHead()
+	if head.Table == "" {
+		return false, nil
+	}
+	size, err := in.measure(ctx)
+	return err == nil && size.Bytes == head.TextBytes, err
 }
 
 // measure reads all of a file's text.

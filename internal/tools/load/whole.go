@@ -4,10 +4,11 @@ package load
 // the two makes a sound archive of either. So a table is replaced only by input that is known to be whole.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 var (
@@ -58,7 +59,7 @@ func (j *job) doubtOf(ctx context.Context, p *part) error {
 	case p.fromPipe:
 		doubt = errUnvouchedPipe
 	}
-	if is, err := j.isExport(ctx, p.input); !is {
+	if is, err := p.input.isFromPull(ctx); !is {
 		return cmp.Or(err, doubt)
 	}
 	return nil
@@ -67,6 +68,7 @@ func (j *job) doubtOf(ctx context.Context, p *part) error {
 // count takes note of the file's next block. A JSON object shows its own end.
 func (p *part) count(b block) {
 	if p.rows += int64(len(b.rows)); len(b.rows) > 0 && p.reading.layout.csv != nil {
-		p.unended = !bytes.ContainsAny(b.text.text[len(b.text.text)-1:], "\r\n")
+		last := b.text.text[len(b.text.text)-1]
+		p.unended = last != '\n' && (last != '\r' || p.input.ends == schema.LF)
 	}
 }

@@ -36,6 +36,8 @@ func TestOnlyInputThatIsKnownToBeWholeReplacesATable(t *testing.T) {
 		"too few rows":                        {pipes: []string{first}, opts: expecting(2), refusal: "has 1 rows"},
 		"a last value that is cut":            {pipes: []string{"id,n\n1,10"}, opts: expecting(1), refusal: "may be cut short"},
 		"a cut value in the first gzip pipe":  {pipes: []string{gzipped("id,n\n1,10"), second}, opts: expecting(2), refusal: "may be cut short"},
+		"a value that is cut after a CR":      {pipes: []string{"id,n\n1,10\r"}, opts: expecting(1), refusal: "may be cut short"},
+		"lines that end in CR":                {pipes: []string{"id,n\r1,100\r"}, opts: expecting(1), table: first},
 		"an empty file":                       {files: []string{""}, refusal: noRows},
 		"an empty gzip file":                  {files: []string{gzipped("")}, refusal: noRows},
 		"a bare header beside a file":         {files: []string{first, header}, refusal: noRows},
@@ -57,7 +59,7 @@ func TestOnlyInputThatIsKnownToBeWholeReplacesATable(t *testing.T) {
 			for _, text := range tc.pipes {
 				files = append(files, File{"a pipe", pipe(t, text)})
 			}
-			c := laterBalances(t)
+			c := laterBalances(t).listing("t", first) // a slice may be the start of a longer text
 			tc.opts.Replace = true
 			_, err := Load(t.Context(), c, "t", tc.opts, files...)
 			if tc.refusal == "" {
