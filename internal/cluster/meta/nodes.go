@@ -80,7 +80,7 @@ func (m *Machine) drain(id base.NodeID, isDown bool) Result {
 	switch {
 	case n == nil:
 		return failure(base.NotFound, "there is no node %d", id)
-	case n.Role == StorageNode && n.Staying() && isDown && m.isThirdOfPair(id):
+	case n.Role == StorageNode && n.Staying() && isDown && m.isThirdOfPair(id) && m.keepsLearnerWithout(id):
 		m.Catalog.Replicas = m.staying() - 1
 	case n.Role == StorageNode && n.Staying() && m.staying() <= m.Catalog.Replicas:
 		return failure(base.InUse, "the cluster keeps %d replicas, so add a node before removing this one", m.Catalog.Replicas)
@@ -91,13 +91,16 @@ func (m *Machine) drain(id base.NodeID, isDown bool) Result {
 }
 
 // isThirdOfPair reports whether a node only makes a cluster of two look like one of three, as a dead partner does beside its successor.
-// Such a cluster still has a lone voter, and keeps a learner without that node. The map may lack a promotion that has begun, so this is sure only of a node that is down.
+// Such a cluster still has a lone voter. The map may lack a promotion that has begun, so this is sure only of a node that is down.
 func (m *Machine) isThirdOfPair(id base.NodeID) bool {
 	votes := func(d base.Descriptor) bool { member, on := d.On(id); return on && !member.Learner }
 	d := m.State.Descriptor
-	keepsLearner := !m.Holds(id) || slices.ContainsFunc(d.Replicas, func(r base.Replica) bool { return r.Learner && r.ID.Node() != id })
-	return m.staying() == MaxReplicas && d.Voters() == 1 && keepsLearner && !votes(d) &&
+	return m.staying() == MaxReplicas && d.Voters() == 1 && !votes(d) &&
 		!slices.ContainsFunc(m.Ranges, func(r Range) bool { return votes(r.Descriptor) })
+}
+
+func (m *Machine) keepsLearnerWithout(id base.NodeID) bool {
+	return !m.Holds(id) || slices.ContainsFunc(m.State.Descriptor.Replicas, func(r base.Replica) bool { return r.Learner && r.ID.Node() != id })
 }
 
 // Holds reports whether any range that is not deserted is known to have a replica on a node, or a recovery needs a replica there.
