@@ -1,0 +1,159 @@
+package whole
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// These stories show the faults that the cluster does not outlast yet.
+
+// shownBy returns a check that tells a story only up to its verdict, since the cluster may never heal from it.
+// The rig's clients are checked and ended before the story begins.
+func shownBy(t *testing.T, o Options, story func(*Cluster) error, withClients ...func(*Cluster)) func() error {
+	needLongStories(t)
+	return func() error {
+		var verdict *error
+		outcome := Try(t, o, func(c *Cluster) {
+			for _, prepare := range withClients {
+				prepare(c)
+			}
+			record, err := c.Clients.Finish()
+			c.Clients = nil
+			c.check(Outcome{Verdict: record, Err: err}.Failure())
+			c.addCounter("counter")
+			c.check(c.WholeWithin(2 * time.Minute))
+			verdict = new(story(c))
+			c.Fatalf("the story has its verdict")
+		})
+		if verdict == nil {
+			return errors.Join(errors.New("the story broke off"), outcome.Err)
+		}
+		return *verdict
+	}
+}
+
+// countAndGoBack counts to 1 on some machines, and then starts them from images that were made before that.
+func (c *Cluster) countAndGoBack(machines ...*Machine) {
+	var images []Image
+	for _, m := range machines {
+		images = append(images, m.Image())
+	}
+	must.Get(commitOnce(machines, "one", addOne("counter")))
+	time.Sleep(4 * time.Second)
+	for i, m := range machines {
+		m.PowerOff()
+		m.PutBack(images[i])
+	}
+	c.Mend()
+}
+
+// servesNoOldCount is kept if the counter cannot be read, or has counted.
+func (c *Cluster) servesNoOldCount() error {
+	var read struct{ Row struct{ N int } }
+	if Await(time.Minute, func() bool { return c.Storage[0].Call(http.MethodGet, counterRow, "", &read) == nil }) && read.Row.N == 0 {
+		return known.Broken("the count is 0, after 1 was acknowledged and an export node had seen that")
+	}
+	return nil
+}
+
+// serves is kept if a row can be read within two minutes.
+func serves(m *Machine, row string) error {
+	var err error
+	if !Await(2*time.Minute, func() bool { err = m.Call(http.MethodGet, row, "", nil); return err == nil }) {
+		return known.Broken("%v", err)
+	}
+	return nil
+}
+
+func TestAnExportNodeShowsThatTwoDisksWentBack(t *testing.T) {
+	known.Bug(t, "two-old-disks", shownBy(t, Options{Storage: 3, Export: 1}, func(c *Cluster) error {
+		c.Storage[2].PowerOff()
+		c.countAndGoBack(c.Storage[:2]...)
+		return c.servesNoOldCount()
+	}))
+}
+
+func TestAnExportNodeShowsThatALoneVoterWentBack(t *testing.T) {
+	known.Bug(t, "lone-voter-rollback", shownBy(t, Options{Storage: 1, Export: 1}, func(c *Cluster) error {
+		c.countAndGoBack(c.Storage...)
+		return c.servesNoOldCount()
+	}))
+}
+
+func TestTheMetaGroupIsRecoveredFromItsLastDisk(t *testing.T) {
+	known.Bug(t, "meta-group-lost", shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
+		last, lost := c.Storage[0], c.Storage[1:]
+		ids := []uint32{c.ID(lost[0]), c.ID(lost[1])}
+		for _, m := range lost {
+			m.PowerOff()
+		}
+		last.Stop()
+		must.Equal(t, "the rows that can be read out of its folder", c.rescued(last, "counter"), countRow(1, 0))
+		last.Start()
+		time.Sleep(2 * c.DeadAfter)
+		for _, id := range ids {
+			c.GiveUp(id)
+		}
+		c.Vouch()
+		return serves(last, counterRow)
+	}))
+}
+
+func TestARestartJustAfterAnotherNodesDeathNeedsNoOperator(t *testing.T) {
+	known.Bug(t, "waits-for-operator", shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
+		c.Storage[2].PowerOff()
+		time.Sleep(5 * time.Second)
+		c.Storage[1].Restart()
+		time.Sleep(5 * time.Second)
+		return serves(c.Storage[0], counterRow)
+	}))
+}
+
+func TestAMendedPairOutlastsItsSecondNode(t *testing.T) {
+	known.Bug(t, "mended-pair-needs-both", shownBy(t, Options{Storage: 2}, func(c *Cluster) error {
+		first, table := c.Oracle(), newMemos(c, 30)
+		c.check(c.WholeWithin(2 * time.Minute))
+		first.Stop()
+		table.spoil(first, 15)
+		first.Start()
+		c.check(serves(first, "/v1/tables/memos/row?id=15"))
+		time.Sleep(time.Minute)
+		c.check(c.WholeWithin(2 * time.Minute))
+		Without(c.Storage, first)[0].Stop()
+		time.Sleep(5 * time.Second)
+		return serves(first, counterRow)
+	}))
+}
+
+func TestARangeWhoseRowsAreIntactOutlastsItsSavedState(t *testing.T) {
+	var mark string
+	prepare := func(c *Cluster) {
+		mark = c.wideTable("wide")
+		c.commit(putOp("wide", 1, 1))
+		c.AwaitWhole()
+		c.CutLogs(outageTime)
+	}
+	known.Bug(t, "lost-state-needs-recovery", shownBy(t, Options{Storage: 2}, func(c *Cluster) error {
+		for _, m := range c.Storage {
+			m.Stop()
+		}
+		for _, m := range c.Storage {
+			for _, b := range blocksOf(m) {
+				if slices.ContainsFunc(b.records, func(r storedRecord) bool {
+					return strings.Contains(r.value, mark) && !strings.HasPrefix(r.key, metaStateKey)
+				}) {
+					b.spoil()
+				}
+			}
+			m.Start()
+		}
+		return serves(c.Storage[0], "/v1/tables/wide/row?id=1")
+	}, prepare))
+}
