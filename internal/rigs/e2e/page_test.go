@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -206,4 +207,21 @@ func TestStatusPageShowsZonesCordonsAndRepair(t *testing.T) {
 	tidemark(t, cluster, "nodes", "uncordon", "1")
 	other.Kill()
 	b.awaitText("#upkeep", "zone "+other.Zone+": 0 of 1 up", "zone "+oracle.Zone+": 1 of 1 up", "repair: 1 replicas", "cluster version")
+}
+
+func TestStatusPageInAnOutageOfTheMetaGroup(t *testing.T) {
+	t.Parallel()
+	needTool(t, "chromium")
+	cluster := startCluster(t, 3)
+	b := openBrowser(t, cluster.Nodes()[0].URL)
+	b.signIn(cluster.AdminKey())
+	b.awaitText("#totals", "3 of 3")
+	killNodes(cluster.Nodes()[1:]...)
+	b.awaitText("#problem", "tidemark status --secret-file")
+	known.Bug(t, "status-page-hides-outage", func() error {
+		if outages := evaluate[string](b, `document.querySelector("#outages").innerText`); !strings.Contains(outages, "meta group") {
+			return known.Broken("the page's outages are %q", outages)
+		}
+		return nil
+	})
 }

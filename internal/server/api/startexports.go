@@ -120,6 +120,9 @@ func (s *server) findOrCreateExports(c *call, asked []askedExport, about func(in
 	if refusal != nil {
 		return nil, refusal
 	}
+	for _, a := range asked { // the node may die before it can log what was created
+		s.audit(c, "export requested", "table", a.sent.Table, "format", a.sent.Encoder.FormatName(a.sent.Format), "snapshot", a.sent.Snapshot)
+	}
 	exports, err := s.Cluster.CreateExports(c.ctx(), specsUnder(repeat))
 	if err != nil {
 		for _, a := range asked {

@@ -6,7 +6,7 @@
  *   disk_free_bytes: number, disk_pressure: number, read_p99_ms: number, baseline_p99_ms: number,
  *   export_bytes_per_s: number, sync_p99_ms: number, ranges_behind: number, observer_lag_ms?: number, yielding?: string,
  *   release_version?: number, certificate_expires_at?: string}} ClusterNode
- * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean, lost_state?: number[]}} Outage
+ * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean, lost_state?: number[], went_back?: number[]}} Outage
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
  *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number,
  *   cluster_version: number, repair: {replicas: number, bytes: number, left_s?: number}}} Status
@@ -116,6 +116,9 @@ function showProblem(error) {
   byId("status").classList.toggle("stale", Boolean(error));
   byId("problem").hidden = !error;
   byId("problem").textContent = error instanceof Error ? error.message : "";
+  if (error instanceof Refusal && error.status === 503) {
+    byId("problem").append(". The cluster may be down. 'tidemark status --secret-file FILE' says what it waits for, and what would end the wait.");
+  }
 }
 
 /** @param {Status} status */
@@ -173,6 +176,9 @@ function upkeepBadges({ nodes, repair, cluster_version }) {
 /** @param {Outage} o */
 function outageItem(o) {
   const ranges = `${o.ranges} ${o.ranges === 1 ? "range" : "ranges"} of the table ${o.table}`;
+  if (o.went_back) {
+    return element("li", "", `${ranges} cannot serve: the disks of nodes ${o.went_back.join(", ")} have gone back, so acknowledged writes may be missing. See 'tidemark status'.`);
+  }
   const cause = o.waiting_for.length ? `waiting for ${o.waiting_for.length === 1 ? "node" : "nodes"} ${o.waiting_for.join(", ")}` : "no leader";
   const word = o.vouch ? ", or for 'tidemark nodes vouch' if no running node's disk was put back from an image" : "";
   const remedy = o.lost_state ? " A bad block has taken a saved state: see 'tidemark ranges recover'." : "";
@@ -286,7 +292,7 @@ function activeCells(e, { sent, rates }) {
   const late = secondsLeft !== null && secondsLeft > e.lease_left_s;
   let state = badge("good", "downloading");
   if (late) state = badge("bad", "will miss its lease");
-  else if (rate === 0) state = badge("faint", done < e.bytes ? "waiting" : "sent");
+  else if (rate === 0 || done === e.bytes) state = badge("faint", done < e.bytes ? "waiting" : "sent");
 
   const bar = Object.assign(document.createElement("progress"), { value: e.bytes ? done / e.bytes : 1 });
   return [late ? "late" : "", [

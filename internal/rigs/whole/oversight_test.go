@@ -1,0 +1,75 @@
+package whole
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+)
+
+func TestStatusCountsEveryRangeWhileTheMetaGroupIsDown(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 5}, func(c *Cluster) {
+		c.addCounter("counter")
+		c.AwaitWhole()
+		before := c.Status()
+		emptiest := slices.MinFunc(before.Nodes, func(a, b client.Node) int { return a.Replicas - b.Replicas })
+		var left *Machine
+		for _, m := range c.Storage {
+			if m.advertises(emptiest) {
+				left = m
+			} else {
+				m.Kill()
+			}
+		}
+		time.Sleep(5 * time.Second)
+		var during client.Status
+		c.check(left.callWithSecret(http.MethodGet, "/v1/status", "", &during))
+		known.Bug(t, "status-misses-range", func() error {
+			if during.Ranges < before.Ranges {
+				return known.Broken("status counts %d of %d ranges", during.Ranges, before.Ranges)
+			}
+			return nil
+		})
+		c.Mend()
+	})
+}
+
+func TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		var e client.Export
+		c.check(c.Storage[0].Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":20}`, &e))
+		for range 4 {
+			c.Oracle().Restart()
+			time.Sleep(12 * time.Second)
+		}
+		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/exports/"+e.ID, "", &e) })
+		known.Bug(t, "soft-budget", func() error {
+			if e.State == "active" {
+				return known.Broken("an export with an idle limit of 20 s is active after 48 s without use")
+			}
+			return nil
+		})
+		c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+e.ID, "", nil) })
+	})
+}
+
+func TestANodeBehindASlowLinkIsMarkedAsSlow(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		slow := c.Storage[2]
+		slow.SetDelay(40 * time.Millisecond)
+		marked := Await(30*time.Second, func() bool {
+			return slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return slow.advertises(n) && n.Yielding == "slow" })
+		})
+		known.Bug(t, "slow-mark-errs", func() error {
+			if !marked {
+				return known.Broken("after 30 s, a node whose messages take 40 ms may still lead")
+			}
+			return nil
+		})
+		slow.SetDelay(0)
+	})
+}
