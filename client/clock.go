@@ -35,26 +35,26 @@ func (c *clusterClock) note(resp *http.Response) {
 	}
 }
 
-// date returns what to send as [base.SentHeader], or "" if the call needs no date or no node has given the time lately.
+// date returns what to send as [base.SentHeader], or "" if the call needs no date or no reading can give one.
 // A commit that a stall has held up is dated when it began, so that its node serves no later ones first. That is as safe as any late duplicate.
 func (c *clusterClock) date(call *call) string {
-	if !call.admin && call.repeatFor == 0 {
+	if last := c.last.Load(); last == nil || !call.admin && (call.repeatFor == 0 || !last.canDateCommit()) {
 		return ""
 	}
 	now := c.now()
-	if now == 0 {
-		return ""
-	}
 	if call.began = cmp.Or(call.began, now); !call.stalled {
 		return now.Header()
 	}
-	return max(call.began, now.Add(-oldestDate)).Header()
+	return min(now, max(call.began, now.Add(-oldestDate))).Header()
 }
 
-// now returns zero if no node has given the time lately. The cluster's time stands still while its machines are frozen,
-// so a date that was counted on for longer could be one at which the outcome of an attempt that is sent now has been dropped.
+// canDateCommit is false once a date from the reading could outlast the outcome of a commit that is made now, as it would
+// if the cluster has been frozen since. A node then asks for the date. An admin's change is remembered for good, and would be taken without one.
+func (r *reading) canDateCommit() bool { return boottime.Now()-r.at <= base.RepeatWindow }
+
+// now returns zero if no node has given the time.
 func (c *clusterClock) now() base.Time {
-	if last := c.last.Load(); last != nil && boottime.Now()-last.at <= base.RepeatWindow {
+	if last := c.last.Load(); last != nil {
 		return last.time.Add(boottime.Now() - last.at)
 	}
 	return 0

@@ -27,3 +27,11 @@ func TestNoDateIsLaterThanAnOutcomeIsSureToBeKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdminsChangeIsDatedHoweverLongItHasBeenTried(t *testing.T) {
+	var clock clusterClock
+	clock.last.Store(&reading{base.Time(time.Hour), boottime.Now() - time.Hour})
+	if date, _ := base.ParseTime(clock.date(&call{admin: true})); date < base.Time(2*time.Hour) {
+		t.Errorf("two hours into the cluster's life, its date is %v", time.Duration(date))
+	}
+}
