@@ -13,3 +13,5 @@ The answer to a change of columns was not recorded either: its retry described t
 **Cost.** A refused request with an id leaves a small record for good, and may take one more Raft round. The record of a change of columns holds the table's definition. A request that was refused needs a new id once its cause is mended.
 
 **Tests.** `TestAnAdminsRetryGetsItsFirstAnswerEvenIfThatChangedNothing`, `TestARefusalOfAChangeThatHasOnlyATagIsNotRemembered` and `meta.TestARefusalOfTheDateIsNoOutcome`.
+
+A later check found two more answers that differed. A split is made by its node, which now looks for its outcome first and logs it afterwards. A repeat of a snapshot's creation left out tables that had been deleted since, and now lists those that it asked for.

@@ -146,11 +146,14 @@ func TestAnAdminsRetryGetsItsFirstAnswerEvenIfThatChangedNothing(t *testing.T) {
 	send(http.MethodPost, "/v1/snapshots", `{"name":"early","tables":["later"]}`).fails(404, "table_not_found")
 	send(http.MethodPost, "/v1/loads", `{"table":"spare","replace":true}`).is(201)
 	send(http.MethodPost, "/v1/loads", `{"table":"later","replace":true}`).fails(404, "table_not_found")
+	send(http.MethodPost, "/v1/snapshots", `{"name":"of-spare","tables":["spare"]}`).is(201)
+	send(http.MethodPost, "/v1/tables/spare/split", `{"keys":[{"id":5}]}`).is(204)
+	send(http.MethodPost, "/v1/tables/later/split", `{"keys":[{"id":5}]}`).fails(404, "table_not_found")
 	send(http.MethodDelete, "/v1/tables/later", "").fails(404, "table_not_found")
 	send(http.MethodDelete, "/v1/tables/t", "").fails(409, "in_use")
 	send(http.MethodDelete, "/v1/tables/spare", "", "If-Match", "other").fails(412, "precondition_failed")
 
-	for _, path := range []string{"/v1/tables/spare", "/v1/schedules/yearly", "/v1/snapshots/s"} {
+	for _, path := range []string{"/v1/snapshots/of-spare", "/v1/tables/spare", "/v1/schedules/yearly", "/v1/snapshots/s"} {
 		api.delete(path).is(204)
 	}
 	api.createTable("later", "id")

@@ -156,6 +156,20 @@ func (c *call) mayBeRetried() bool {
 	return c.change.idempotencyKey != "" && c.view.ClusterVersion >= 5
 }
 
+// once gives a change that the meta group does not make itself the same record of its outcome. Two duplicates may both do the work if they overlap.
+func (s *server) once(c *call, work func() error, settings ...any) error {
+	if !c.mayBeRetried() {
+		return work()
+	}
+	o := c.origin(settings...)
+	if made, err := s.Cluster.WasMade(c.ctx(), o); made || err != nil {
+		return err
+	}
+	refusal := base.AsError(work())
+	o.Sent = s.Cluster.Now() // the work may have outlasted the date
+	return s.Cluster.Record(c.ctx(), o, refusal)
+}
+
 // deleteNamed makes and answers a deletion. Its audit line has the message what, and the name in the given field.
 func (s *server) deleteNamed(c *call, what, field, name string, remove func(context.Context, *meta.Origin, string) error) error {
 	origin, err := s.deletion(c, name)

@@ -103,6 +103,8 @@ type Administration interface {
 	SplitTable(ctx context.Context, keys []base.Key) error
 	// WasMade reports whether a request is on record as carried out. A refusal that is on record is its error.
 	WasMade(ctx context.Context, o *meta.Origin) (bool, error)
+	// Record keeps an outcome, which is a success if refusal is nil. It returns the outcome that stands.
+	Record(ctx context.Context, o *meta.Origin, refusal *base.Error) error
 	CreateKey(ctx context.Context, o *meta.Origin, key meta.Key) error // assigns the id
 	// ChangeKey and RotateKey return the key as it is afterwards, even if the change is pending.
 	ChangeKey(ctx context.Context, o *meta.Origin, change meta.KeyChange) (meta.Key, error)

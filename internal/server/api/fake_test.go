@@ -150,6 +150,13 @@ func (f *fakeCluster) WasMade(_ context.Context, o *meta.Origin) (made bool, _ e
 	return made, nil
 }
 
+func (f *fakeCluster) Record(_ context.Context, _ *meta.Origin, refusal *base.Error) error {
+	if refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
 func (f *fakeCluster) FindExports(_ context.Context, specs []meta.ExportSpec) (found []meta.Export, _ error) {
 	f.set(func() { found = f.granted[specs[0].Repeat] })
 	return found, nil

@@ -19,7 +19,11 @@ func (s *server) createSnapshot(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(createdOrOK(created), describeSnapshot(c, snapshot))
+	described := describeSnapshot(c, snapshot)
+	if tables := distinct(req.Tables); len(described.Tables) < len(tables) { // a repeat has come after the deletion of one
+		described.Tables = tables
+	}
+	return c.reply(createdOrOK(created), described)
 }
 
 func (s *server) takeSnapshot(c *call, req client.SnapshotRequest, ofAll bool) (snapshot meta.Snapshot, created bool, _ error) {

@@ -124,12 +124,17 @@ func (s *server) splitTable(c *call) error {
 	if len(req.Keys) > maxSplitKeys {
 		return base.Errorf(base.TooLarge, "a split takes at most %d keys, not %d", maxSplitKeys, len(req.Keys))
 	}
-	t, err := s.tableInTime(c, c.r.PathValue("table"))
+	name := c.r.PathValue("table")
+	return c.replyDone(s.once(c, func() error { return s.split(c, name, req.Keys) }, name, req.Keys))
+}
+
+func (s *server) split(c *call, table string, at []json.RawMessage) error {
+	t, err := s.tableInTime(c, table)
 	if err != nil {
 		return err
 	}
-	keys := make([]base.Key, len(req.Keys))
-	for i, object := range req.Keys {
+	keys := make([]base.Key, len(at))
+	for i, object := range at {
 		primaryKey, err := t.Schema.ParseKey(object)
 		if err != nil {
 			return input.At("keys", i, err)
@@ -137,11 +142,11 @@ func (s *server) splitTable(c *call) error {
 		keys[i] = base.RowKey(t.ID, primaryKey)
 	}
 	if len(keys) == 0 {
-		return c.replyDone(nil)
+		return nil
 	}
 	ctx, cancel := s.untilRevoked(c)
 	defer cancel()
-	return c.replyDone(s.Cluster.SplitTable(ctx, keys))
+	return s.Cluster.SplitTable(ctx, keys)
 }
 
 // nodeURL returns a node's own URL, or "" if the view does not have that node.

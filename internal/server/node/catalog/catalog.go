@@ -79,3 +79,8 @@ func (c *Client) WasMade(ctx context.Context, o *meta.Origin) (bool, error) {
 	}
 	return err == nil, err
 }
+
+// Record implements [api.Cluster].
+func (c *Client) Record(ctx context.Context, o *meta.Origin, refusal *base.Error) error {
+	return c.command(ctx, meta.Command{Origin: o, Outcome: &meta.Outcome{Err: refusal}})
+}
