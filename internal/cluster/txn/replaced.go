@@ -34,6 +34,9 @@ func (r *Request) FormerReceipts() (former []base.Key) {
 
 // recallFromReplaced returns the outcome that a duplicate had before one of its tables was replaced, or errNoOutcome.
 func (t *transaction) recallFromReplaced(ctx context.Context, receipts []base.Key) (base.Timestamp, error) {
+	if len(receipts) > 1 {
+		receipts = t.barAtOnce(ctx, receipts)
+	}
 	for _, former := range receipts {
 		if ts, err := t.recallAt(ctx, former); !errors.Is(err, errNoOutcome) {
 			return ts, err
@@ -42,13 +45,36 @@ func (t *transaction) recallFromReplaced(ctx context.Context, receipts []base.Ke
 	return 0, errNoOutcome
 }
 
+// barAtOnce asks at all the receipts in one round. It returns, in order, those that may have an outcome.
+func (t *transaction) barAtOnce(ctx context.Context, receipts []base.Key) (left []base.Key) {
+	id, commands := t.begin(), make([]ranges.Command, len(receipts))
+	defer t.end(id)
+	for i, former := range receipts {
+		commands[i] = t.bar(id, former)
+	}
+	for i, reply := range t.cluster.Send(ctx, lockedPatience, commands...) {
+		if !isBarred(reply) {
+			left = append(left, receipts[i])
+		}
+	}
+	return left
+}
+
+func (t *transaction) bar(id ranges.TxnID, former base.Key) ranges.Command {
+	return ranges.Command{Key: former, Decide: &ranges.Decide{Txn: id, Repeat: t.repeat, Failure: errReplaced}}
+}
+
+func isBarred(reply Reply) bool {
+	return isPurged(reply.Err) || reply.Err == nil && reply.Status == ranges.Failed && reply.Failure.Code == base.TableNotFound
+}
+
 func (t *transaction) recallAt(ctx context.Context, former base.Key) (base.Timestamp, error) {
 	a := &attempt{transaction: t, id: t.begin()}
 	defer t.end(a.id)
 	for t.obstacle = errContended; ; {
-		reply := t.insist(ctx, ranges.Command{Key: former, Decide: &ranges.Decide{Txn: a.id, Repeat: t.repeat, Failure: errReplaced}})
+		reply := t.insist(ctx, t.bar(a.id, former))
 		switch {
-		case isPurged(reply.Err), reply.Err == nil && reply.Status == ranges.Failed && reply.Failure.Code == base.TableNotFound:
+		case isBarred(reply):
 			return 0, errNoOutcome
 		case reply.Err != nil:
 			return 0, ErrOldRangeDown

@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -66,4 +68,29 @@ func TestATransactionWaitsForTheOldRangeThatMayKnowIt(t *testing.T) {
 	c.drop = inFirstTable
 	_, err := c.commitAfterSwap(c.ops[2])
 	must.Equal(t, "its answer, and its row", []any{base.CodeOf(err), c.has(c.ops[2])}, []any{base.Unavailable, false})
+}
+
+// countedRounds counts how often a coordinator waits for ranges.
+type countedRounds struct {
+	*threeTables
+	rounds int
+}
+
+func (c *countedRounds) Send(ctx context.Context, patience time.Duration, commands ...ranges.Command) []Reply {
+	c.rounds++
+	return c.threeTables.Send(ctx, patience, commands...)
+}
+
+// Here the second table has replaced the first, and the third the second.
+func TestAllReplacedTablesAreAskedInOneRound(t *testing.T) {
+	c := &countedRounds{threeTables: newThreeTables(t)}
+	first := must.Get(c.commit("repeat", c.ops[1]))
+	commit := func(repeat string) base.Timestamp {
+		former := func(base.Key) []base.Key { return []base.Key{c.ops[0].Key, c.ops[1].Key} }
+		return must.Get(NewCoordinator(1, c).Commit(t.Context(), Request{Ops: c.ops[2:], Repeat: repeat, FormerKeys: former}))
+	}
+	must.Equal(t, "a repeat's timestamp, and its row", []any{commit("repeat"), c.has(c.ops[2])}, []any{first, false})
+	c.rounds = 0
+	commit("new")
+	must.Equal(t, "a new transaction's rounds", c.rounds, 2)
 }
