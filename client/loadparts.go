@@ -29,6 +29,8 @@ const (
 	partTries = 10
 	// renewalsPerLease leaves time for a renewal to be tried again.
 	renewalsPerLease = 6
+	// longestRenewalPause allows for the cluster's shortening a lease, as it does when a part keeps a node from leaving.
+	longestRenewalPause = 10 * time.Second
 )
 
 // LoadPart is a span of a table's keys, with all of its rows. It becomes one range.
@@ -79,7 +81,7 @@ func (c *Client) SendParts(ctx context.Context, load Load, parts []LoadPart, onS
 
 // KeepLoad renews a load's lease until ctx ends.
 func (c *Client) KeepLoad(ctx context.Context, load Load) {
-	for wait.For(ctx, time.Duration(max(load.LeaseSeconds, 1)*float64(time.Second))/renewalsPerLease) == nil {
+	for wait.For(ctx, min(time.Duration(max(load.LeaseSeconds, 1)*float64(time.Second))/renewalsPerLease, longestRenewalPause)) == nil {
 		_ = c.RenewLoad(ctx, load.ID) // if the load has ended, its parts fail
 	}
 }

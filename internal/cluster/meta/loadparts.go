@@ -2,6 +2,7 @@ package meta
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
@@ -50,8 +51,24 @@ func (m *Machine) AnswerToPart(c *AddPart) *Result {
 func (m *Machine) addPart(c *AddPart) Result {
 	if m.AnswerToPart(c) == nil {
 		m.updateRanges(Range{Descriptor: c.Range})
+		if m.Format >= 5 { // a client of an earlier release renews too seldom for a hurried lease
+			m.renewLoad(c.Load)
+		}
 	}
 	return *m.AnswerToPart(c)
+}
+
+// hurriedLease is several times the longest pause between a running client's renewals.
+const hurriedLease = 45 * time.Second
+
+// hurryLoadsOn goes with a node's leaving. A part that has yet to begin cannot be moved, so its load must either go on or end.
+func (m *Machine) hurryLoadsOn(node base.NodeID) {
+	holdsNode := func(r Range) bool { _, on := r.Descriptor.On(node); return on && !r.HasBegun() }
+	for i := range m.Catalog.Loads {
+		if l := &m.Catalog.Loads[i]; m.Format >= 5 && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(l.Table.ID)), holdsNode) {
+			l.Deadline = min(l.Deadline, m.Now.Add(hurriedLease))
+		}
+	}
 }
 
 // gapIn returns why a load's parts do not make a table, or nil.

@@ -176,3 +176,28 @@ func TestALoadWithNoDefinitionTakesTheColumnsOfItsStart(t *testing.T) {
 	r.expect("", late)
 	must.Equal(t, "the load's columns", len(r.Catalog.Load("t~1").Table.Definition.Columns), len(definition.Columns)+1)
 }
+
+func TestALoadThatKeepsANodeFromLeavingMustGoOnOrEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		begun, lasts bool
+		then         func(*rig) Command
+	}{
+		"left":         {false, false, func(*rig) Command { return Command{} }},
+		"movable":      {true, true, func(*rig) Command { return Command{} }},
+		"renewed":      {false, true, func(*rig) Command { return Command{RenewLoad: "t~1"} }},
+		"another part": {false, true, func(r *rig) Command { return r.part("t~1", 10, "b", "") }},
+	} {
+		r := newRig(t)
+		r.expect("", Command{Join: &Node{Addr: "b:1", Token: "b"}})
+		r.Catalog.Replicas = 1
+		r.expect("", beginning("t~1", "t", false, true))
+		part := r.part("t~1", 9, "", "b")
+		if r.expect("", part); c.begun {
+			r.storePart(part)
+		}
+		r.expect("", Command{Drain: 1})
+		r.expect("", c.then(r))
+		r.elapse(hurriedLease + time.Second)
+		must.Equal(t, name+": the load lasts", r.Catalog.Load("t~1") != nil, c.lasts)
+	}
+}

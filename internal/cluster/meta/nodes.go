@@ -86,6 +86,7 @@ func (m *Machine) drain(id base.NodeID, isDown bool) Result {
 		return failure(base.InUse, "the cluster keeps %d replicas, so add a node before removing this one", m.Catalog.Replicas)
 	}
 	n.Draining = true
+	m.hurryLoadsOn(id)
 	m.changed()
 	return Result{}
 }
