@@ -24,7 +24,7 @@ A recovery from before cluster version 5 has no such list, so every node but its
 
 ## What it costs
 
-Each such replica takes its size as NDJSON on the disk until an operator deletes the file. If that does not fit, the replica stays, and the node tries again every minute.
+Each such replica takes its size as NDJSON on the disk until an operator deletes the file. While the disk is short of room, the replica stays, and the node tries again every minute.
 
 ## Tests
 

@@ -46,7 +46,9 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	s, members := recovery.Situation{Nodes: map[base.NodeID]recovery.Node{}}, l.members()
 	l.inspect(func(m *meta.Machine) {
 		for _, r := range m.Ranges.Overlapping(base.TableSpan(table)) {
-			s.Ranges = append(s.Ranges, r.Descriptor)
+			if s.Ranges = append(s.Ranges, r.Descriptor); !r.Remnant && m.Catalog.ClusterVersion >= meta.RollsSince {
+				s.Terms = append(s.Terms, meta.RangeTerm{Range: r.Descriptor.ID, Term: r.Term})
+			}
 		}
 		s.Begun = slices.DeleteFunc(slices.Clone(m.Catalog.Recoveries), func(r meta.Recovery) bool { return r.Table() != table })
 	})
@@ -69,7 +71,7 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 
 // planRecoveries has every node that is up describe its replicas of the ranges that may be lost.
 func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Error) {
-	var question recovery.Question
+	question := recovery.Question{Terms: s.Terms}
 	for _, d := range s.Suspects() {
 		question.Examine = append(question.Examine, d.Span)
 	}
@@ -95,28 +97,33 @@ func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Er
 		return nil, base.AsError(err)
 	}
 	if awaited := s.Awaited(replicas); len(awaited) > 0 {
-		return nil, base.Errorf(base.InUse, "the nodes %v are down, and may have replicas of the ranges that cannot serve. Start them, and nothing is lost. "+
-			"If one will never run again, say so with 'tidemark nodes give-up %d'", awaited, awaited[0])
+		advice := "Start them, so that a recovery can use what they have. It may lose writes even then, so keep the disks of the nodes that are gone"
+		if s.Heals() {
+			advice = "Start them with their data, and nothing is lost"
+		}
+		return nil, base.Errorf(base.InUse, "the nodes %v are down, and may have replicas of the ranges that cannot serve. %s. "+
+			"If one will never run again, say so with 'tidemark nodes give-up %d'", awaited, advice, awaited[0])
 	}
 	return s.Plan(replicas), nil
 }
 
 // survey is one run of [Leader.planRecoveries].
 type survey struct {
+	of      recovery.Situation
 	done    chan struct{}
 	ended   time.Time
 	plan    []meta.Recovery
 	refusal *base.Error
 }
 
-// lostRanges returns what a table needs. A survey may outlast the request that began it, and then serves the next.
+// lostRanges returns what a table needs. A survey may outlast the request that began it, and then serves the next, unless a node or a range has changed meanwhile.
 func (l *Leader) lostRanges(table base.TableID) ([]meta.Recovery, *base.Error) {
 	situation := l.tableSituation(table)
 	if len(situation.Suspects()) == 0 {
 		l.surveys.Delete(table)
 		return nil, nil
 	}
-	found, running := l.surveys.LoadOrStore(table, &survey{done: make(chan struct{})})
+	found, running := l.surveys.LoadOrStore(table, &survey{of: situation, done: make(chan struct{})})
 	s := found.(*survey)
 	if !running {
 		go func() {
@@ -127,7 +134,7 @@ func (l *Leader) lostRanges(table base.TableID) ([]meta.Recovery, *base.Error) {
 	}
 	select {
 	case <-s.done:
-		if l.surveys.CompareAndDelete(table, s); time.Since(s.ended) < surveyLife {
+		if l.surveys.CompareAndDelete(table, s); time.Since(s.ended) < surveyLife && s.of.IsLike(l.tableSituation(table)) {
 			return slices.Clone(s.plan), s.refusal
 		}
 	case <-time.After(surveyWait):

@@ -12570,6 +12570,71 @@ func (z RangeMap) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RangeTerm) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Range"
+	o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RangeTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RangeTerm) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Recipe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -12737,16 +12802,10 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Roll == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
-				// string "Absent"
-				o = append(o, 0x81, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Roll.Absent)))
-				for za0003 := range z.Roll.Absent {
-					o, err = z.Roll.Absent[za0003].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Roll", "Absent", za0003)
-						return
-					}
+				o, err = z.Roll.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Roll")
+					return
 				}
 			}
 		}
@@ -12845,46 +12904,10 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Roll == nil {
 					z.Roll = new(Roll)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Roll.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Roll")
 					return
-				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Roll")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Absent":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Roll", "Absent")
-							return
-						}
-						if cap(z.Roll.Absent) >= int(zb0005) {
-							z.Roll.Absent = (z.Roll.Absent)[:zb0005]
-						} else {
-							z.Roll.Absent = make([]base.NodeID, zb0005)
-						}
-						for za0003 := range z.Roll.Absent {
-							bts, err = z.Roll.Absent[za0003].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Roll", "Absent", za0003)
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Roll")
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -12913,10 +12936,7 @@ func (z *Recovery) Msgsize() (s int) {
 	if z.Roll == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0003 := range z.Roll.Absent {
-			s += z.Roll.Absent[za0003].Msgsize()
-		}
+		s += z.Roll.Msgsize()
 	}
 	return
 }
@@ -13939,9 +13959,9 @@ func (z Role) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Absent"
-	o = append(o, 0x81, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+	o = append(o, 0x82, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
 	for za0001 := range z.Absent {
 		o, err = z.Absent[za0001].MarshalMsg(o)
@@ -13949,6 +13969,22 @@ func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Absent", za0001)
 			return
 		}
+	}
+	// string "Terms"
+	o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
+	for za0002 := range z.Terms {
+		// map header, size 2
+		// string "Range"
+		o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Terms[za0002].Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Terms", za0002, "Range")
+			return
+		}
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Terms[za0002].Term)
 	}
 	return
 }
@@ -13990,6 +14026,54 @@ func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Terms":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Terms")
+				return
+			}
+			if cap(z.Terms) >= int(zb0003) {
+				z.Terms = (z.Terms)[:zb0003]
+			} else {
+				z.Terms = make(Terms, zb0003)
+			}
+			for za0002 := range z.Terms {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Terms", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Terms[za0002].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Terms", za0002, "Range")
+							return
+						}
+					case "Term":
+						z.Terms[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Terms", za0002, "Term")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Terms", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14007,6 +14091,10 @@ func (z *Roll) Msgsize() (s int) {
 	s = 1 + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Absent {
 		s += z.Absent[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Terms {
+		s += 1 + 6 + z.Terms[za0002].Range.Msgsize() + 5 + msgp.Uint64Size
 	}
 	return
 }
@@ -15753,6 +15841,90 @@ func (z *Table) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Evolution.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Terms) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// map header, size 2
+		// string "Range"
+		o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z[za0001].Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Range")
+			return
+		}
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z[za0001].Term)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Terms, zb0002)
+	}
+	for zb0001 := range *z {
+		var field []byte
+		_ = field
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			zb0003--
+			field, bts, err = msgp.ReadMapKeyZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			switch msgp.UnsafeString(field) {
+			case "Range":
+				bts, err = (*z)[zb0001].Range.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Range")
+					return
+				}
+			case "Term":
+				(*z)[zb0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Term")
+					return
+				}
+			default:
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Terms) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0004 := range z {
+		s += 1 + 6 + z[zb0004].Range.Msgsize() + 5 + msgp.Uint64Size
 	}
 	return
 }

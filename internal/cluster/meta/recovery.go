@@ -20,9 +20,35 @@ type Recovery struct {
 // RollsSince is the first version whose recoveries have a [Roll].
 const RollsSince base.Version = 5
 
-// Roll says who was missing when a recovery was planned.
+// Roll says who was missing when a recovery was planned, and how far its ranges were known to have come.
 type Roll struct {
 	Absent []base.NodeID // their replicas may have writes that the recovered range lacks
+	Terms  Terms
+}
+
+// Terms has the last terms in which the map saw some ranges led.
+type Terms []RangeTerm
+
+// RangeTerm is one of those.
+type RangeTerm struct {
+	Range base.RangeID
+	Term  uint64
+}
+
+// Of returns a range's term, or zero.
+func (all Terms) Of(id base.RangeID) uint64 {
+	if t := find(all, func(t RangeTerm) bool { return t.Range == id }); t != nil {
+		return t.Term
+	}
+	return 0
+}
+
+// Terms returns those of its roll, if it has one.
+func (r Recovery) Terms() Terms {
+	if r.Roll == nil {
+		return nil
+	}
+	return r.Roll.Terms
 }
 
 // Missed reports whether the recovery may have been planned without a node's replicas.

@@ -265,8 +265,8 @@ func (z *Page) Msgsize() (s int) {
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Examine == nil {
 		zb0001Len--
@@ -279,6 +279,10 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Found == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Terms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -321,6 +325,18 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Found"
 			o = append(o, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
 			o = msgp.AppendBool(o, z.Found)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Terms"
+			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
+			for za0002 := range z.Terms {
+				o, err = z.Terms[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -392,6 +408,25 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Found")
 				return
 			}
+		case "Terms":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Terms")
+				return
+			}
+			if cap(z.Terms) >= int(zb0003) {
+				z.Terms = (z.Terms)[:zb0003]
+			} else {
+				z.Terms = make([]meta.RangeTerm, zb0003)
+			}
+			for za0002 := range z.Terms {
+				bts, err = z.Terms[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -416,7 +451,10 @@ func (z *Question) Msgsize() (s int) {
 	} else {
 		s += z.Read.Msgsize()
 	}
-	s += 6 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Terms {
+		s += z.Terms[za0002].Msgsize()
+	}
 	return
 }
 

@@ -29,6 +29,7 @@ type Situation struct {
 	Begun  []meta.Recovery
 	Nodes  map[base.NodeID]Node
 	Gone   []base.NodeID // the other members
+	Terms  meta.Terms
 }
 
 func (s Situation) isUp(id base.NodeID) bool { return s.Nodes[id].Up }
@@ -68,6 +69,26 @@ func (s Situation) Suspects() []base.Descriptor {
 // Awaited returns the nodes that may have a replica of a suspect, and are neither up nor gone. Nothing is known to be lost until there are none.
 func (s Situation) Awaited(replicas []Replica) []base.NodeID {
 	return slices.DeleteFunc(s.absent(replicas), func(id base.NodeID) bool { return !s.remains(id) })
+}
+
+// Heals reports whether every suspect would have a majority of sound voters, once the nodes that are down had started.
+func (s Situation) Heals() bool {
+	return !slices.ContainsFunc(s.Suspects(), func(d base.Descriptor) bool {
+		return s.unfinished(d) != nil || !d.HasQuorum(func(id base.NodeID) bool {
+			return s.remains(id) && !s.Nodes[id].Damaged && !slices.Contains(s.Nodes[id].Stateless, d.ID)
+		})
+	})
+}
+
+// IsLike reports whether a plan for another situation holds for this one too, but for the choice of founders.
+func (s Situation) IsLike(o Situation) bool {
+	sameRange := func(a, b base.Descriptor) bool {
+		return a.ID == b.ID && a.Generation == b.Generation && s.Terms.Of(a.ID) == o.Terms.Of(a.ID)
+	}
+	sameNode := func(a, b Node) bool {
+		return a.Up == b.Up && a.Damaged == b.Damaged && slices.Equal(a.Stateless, b.Stateless)
+	}
+	return slices.EqualFunc(s.Suspects(), o.Suspects(), sameRange) && maps.EqualFunc(s.Nodes, o.Nodes, sameNode)
 }
 
 // absent returns the nodes that may have a replica of a suspect, and are not up.
@@ -147,7 +168,9 @@ func (s Situation) Plan(replicas []Replica) (plan []meta.Recovery) {
 				}
 			}
 		}
-		r.Roll = &meta.Roll{Absent: s.absent(replicas)}
+		r.Roll = &meta.Roll{Absent: s.absent(replicas), Terms: slices.DeleteFunc(slices.Clone(s.Terms), func(t meta.RangeTerm) bool {
+			return !slices.ContainsFunc(own, func(c Replica) bool { return c.Descriptor.ID == t.Range })
+		})}
 		founder := s.chooseFounder(r, own, founded)
 		if !s.Nodes[founder].Damaged {
 			founded[founder]++

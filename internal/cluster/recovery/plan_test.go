@@ -129,3 +129,28 @@ func TestAPlanAwaitsEveryNodeThatMayHaveAReplica(t *testing.T) {
 	s.Nodes[2], s.Nodes[5], s.Nodes[6], s.Nodes[9] = Node{}, Node{}, Node{}, Node{}
 	must.Equal(t, "the nodes", s.Awaited([]Replica{copyOf(rangeOn("az", 2, 1, 2, 3, 5), 3, 1, 1)}), []base.NodeID{2, 5, 9})
 }
+
+func TestNothingIsLostOnlyIfTheNodesThatAreDownWouldMakeAMajority(t *testing.T) {
+	for name, tc := range map[string]struct {
+		up, down []base.NodeID
+		heals    bool
+	}{
+		"one voter is up, and one is down":  {[]base.NodeID{3}, []base.NodeID{2}, true},
+		"the only voter left is down":       {[]base.NodeID{4}, []base.NodeID{2}, false},
+		"only the observer would come back": {[]base.NodeID{3}, []base.NodeID{9}, false},
+	} {
+		s := Situation{Ranges: []base.Descriptor{rangeOn("az", 1, 1, 2, 3)}, Nodes: nodes(tc.up)}
+		for _, id := range tc.down {
+			s.Nodes[id] = Node{}
+		}
+		must.Equal(t, name, s.Heals(), tc.heals)
+	}
+}
+
+func TestASurveyIsOutOfDateOnceANodeHasReturnedOrARangeHasChanged(t *testing.T) {
+	situation := func(generation uint32, up ...base.NodeID) Situation {
+		return Situation{Ranges: []base.Descriptor{rangeOn("az", generation, 1, 2, 3)}, Nodes: nodes(up)}
+	}
+	then := situation(1, 4)
+	must.Equal(t, "whether it holds", []bool{then.IsLike(situation(1, 4)), then.IsLike(situation(1, 3, 4)), then.IsLike(situation(2, 4))}, []bool{true, false, false})
+}

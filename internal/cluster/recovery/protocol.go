@@ -31,6 +31,9 @@ type Question struct {
 	Examine []base.Span `msg:",omitempty"` // asks for the replicas that have some of these keys
 	Read    *Read       `msg:",omitempty"`
 	Found   bool        `msg:",omitempty"` // has the node make that range's first replica
+
+	// Terms goes with Examine, if there is no recovery yet to have them.
+	Terms []meta.RangeTerm `msg:",omitempty" since:"5"`
 }
 
 // Read asks for the first records of an interval of a replica, which must not have changed.

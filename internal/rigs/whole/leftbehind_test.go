@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
 )
 
 // rescued returns the rows of a table that an operator can get from what a machine has kept, besides its present data.
-func (c *Cluster) rescued(m *Machine, table string) (rows string) {
+func (c *Cluster) rescued(m *Machine, table string) (rows string) { //nolint:unparam // stories name their own tables
 	files, out := newDisk(m.Image()), Dir+"/rescued"
 	must.Do(files.MkdirAll(out, 0o700))
 	for _, name := range must.Get(files.List(Dir)) {
@@ -282,5 +283,38 @@ func TestAMemberThatMissedARecoveryKeepsItsWritesThoughItIsDamagedOrGivenUp(t *t
 		for _, m := range pair {
 			c.mustHaveKeptFive(m)
 		}
+	})
+}
+
+// The witness stops before it has saved any mark that the image lacks, unless some other write happens to come in between.
+func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
+	needLongStories(t)
+	known.Bug(t, "witness-lacks-mark", func() (lost error) {
+		for seed := uint64(1); seed <= 8 && lost == nil; seed++ {
+			outcome := Try(t, Options{Seed: seed, Storage: 3}, func(c *Cluster) {
+				c.Clients.Rest(true)
+				c.addCounter("counter")
+				c.AwaitWhole()
+				time.Sleep(30 * time.Second)
+				witness, forgetful := c.Storage[0], c.Storage[1]
+				c.Storage[2].PowerOff()
+				c.count(c.Storage[:2], "kept", 4)
+				image := forgetful.Image()
+				c.count(c.Storage[:2], "lost", 1)
+				witness.PowerOff()
+				forgetful.PutBack(image)
+				witness.Harmed = true
+				c.goOnByAVouch(c.Storage[1:])
+				c.count(c.Storage[1:], "later", 2)
+				c.Mend()
+				if c.AwaitWhole(); c.rescued(witness, "counter") == "" {
+					lost = known.Broken("the witness has overwritten the count of 5")
+				}
+			})
+			if err := outcome.Failure(); err != nil {
+				return err
+			}
+		}
+		return lost
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,28 +29,41 @@ type Replica struct {
 
 // Write durably puts a replica's files in a folder, which it makes if need be. A file has its name only once it is whole.
 func Write(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
-	out := Replica{Damaged: m.Stuck}
-	var parts []*ranges.Range // the replica, and the ranges that its log splits off
-	var pending []byte
+	out, parts, err := writePending(files, dir, m)
+	if err != nil {
+		return out, err
+	}
+	out.Path = strings.TrimSuffix(out.Path, pendingSuffix) + ".ndjson"
+	err = writeFile(files, out.Path, func(w io.Writer) error { return out.copyRows(w, m, parts) })
+	return out, err
+}
+
+// WritePending is [Write] for the pending writes alone. If there are none, it writes no file.
+func WritePending(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
+	out, _, err := writePending(files, dir, m)
+	return out, err
+}
+
+const pendingSuffix = ".pending"
+
+// writePending also returns the replica, and the ranges that its log splits off.
+func writePending(files vfs.FS, dir string, m *replay.Result) (out Replica, parts []*ranges.Range, _ error) {
+	out.Damaged = m.Stuck
+	var lines []byte
 	for _, state := range m.States {
 		part, err := ranges.Open(state, m.Store(func(error) { out.Damaged = true }))
 		if err != nil {
-			return out, err
+			return out, nil, err
 		}
-		parts, pending = append(parts, part), part.AppendPendingLines(pending)
+		parts, lines = append(parts, part), part.AppendPendingLines(lines)
 	}
-	out.Table, out.Pending = parts[0].TableName(), bytes.Count(pending, []byte{'\n'})
+	out.Table, out.Pending = parts[0].TableName(), bytes.Count(lines, []byte{'\n'})
 	// Two replicas of a range that have come equally far are the same, and no others may share a name.
-	stem := files.PathJoin(dir, fmt.Sprintf("%s.%d-%d-%d", url.PathEscape(out.Table), m.Descriptor.ID, m.Reached.Term, m.Reached.Index))
-	out.Path = stem + ".ndjson"
-	err := raftlog.MakeDir(files, dir)
-	if err == nil && len(pending) > 0 {
-		err = writeFile(files, stem+".pending", func(w io.Writer) error { _, err := w.Write(pending); return err })
+	out.Path = files.PathJoin(dir, fmt.Sprintf("%s.%d-%d-%d%s", url.PathEscape(out.Table), m.Descriptor.ID, m.Reached.Term, m.Reached.Index, pendingSuffix))
+	if out.Pending == 0 {
+		return out, parts, nil
 	}
-	if err == nil {
-		err = writeFile(files, out.Path, func(w io.Writer) error { return out.copyRows(w, m, parts) })
-	}
-	return out, err
+	return out, parts, writeFile(files, out.Path, func(w io.Writer) error { _, err := w.Write(lines); return err })
 }
 
 func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Range) error {
@@ -70,6 +84,9 @@ func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Rang
 }
 
 func writeFile(files vfs.FS, path string, write func(io.Writer) error) error {
+	if err := raftlog.MakeDir(files, files.PathDir(path)); err != nil {
+		return err
+	}
 	draft := path + ".new"
 	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {

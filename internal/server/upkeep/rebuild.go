@@ -36,6 +36,11 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 	if err := f.gather(ctx, view); err != nil {
 		return nil, err
 	}
+	for _, r := range retired {
+		if err := k.rescue(r, plan); err != nil {
+			return nil, err
+		}
+	}
 	err = k.Host.Found(plan.Range, retired, func(set func(string, []byte) error) ([]byte, error) {
 		if err := f.copyRecords(ctx, set); err != nil {
 			return nil, err

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
@@ -30,26 +32,49 @@ var (
 	errAltered = errors.New("the replica has changed")
 )
 
-// retire stops a replica that a recovery replaces, and deletes it once that has finished. If the recovery did not see it, it first writes its rows out.
+// retire stops a replica that a recovery replaces, and deletes it once that has finished.
 func (k *Keeper) retire(r *replica.Replica, by *meta.Recovery) {
 	if !k.Host.Retire(r) || !by.Done {
 		return
 	}
-	if by.Missed(k.Host.Node) {
-		m := k.replayOf(r)
-		if m == nil {
-			return
-		}
-		written, err := rescue.Write(k.FS, k.FS.PathJoin(k.Dir, "rescued"), m)
-		if err != nil {
-			k.Logger.Error("a replica of a recovered range stays until its rows can be written out", "range", m.Descriptor.ID, "error", err)
-			_ = wait.For(k.ctx, rescuePause) // the task ends either way
-			return
-		}
-		k.Logger.Error("a range was recovered without this node, whose replica may have had acknowledged writes that the cluster lacks: its rows are kept in a file until you delete it",
-			"table", written.Table, "file", written.Path, "rows", written.Rows, "pending", written.Pending)
+	if err := k.rescue(r, by); err != nil {
+		k.Logger.Error("a replica of a recovered range stays until its rows can be written out", "range", r.Descriptor().ID, "error", err)
+		_ = wait.For(k.ctx, rescuePause) // the task ends either way
+		return
 	}
 	k.Host.Remove(r)
+}
+
+// rescue writes a retired replica's rows out, if it may have writes that the recovered range lacks. That is so if the recovery did not see it,
+// or has left out the end of its log. And a write that is prepared here is aborted there, if its verdict has been forgotten.
+func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
+	missed, source := by.Missed(k.Host.Node), slices.Contains(by.Sources, k.Host.Node)
+	cut := r.Overtaken(by.Terms().Of(r.Descriptor().ID)) != math.MaxUint64
+	write := rescue.Write
+	switch {
+	case missed && control.PressureOf(k.diskLoad()) >= control.NoNewPins:
+		return errors.New("the disk is short of room")
+	case missed || cut:
+	case source:
+		write = rescue.WritePending
+	default:
+		return nil
+	}
+	m := r.ReplayAround(math.MaxUint64, ranges.Touches)
+	if m == nil {
+		return nil
+	}
+	written, err := write(k.FS, k.FS.PathJoin(k.Dir, "rescued"), m)
+	if err == nil && (missed || cut || written.Pending > 0) {
+		k.Logger.Error("this node's old replica may have acknowledged writes that the recovered range lacks: its rows are kept in a file until you delete it",
+			"table", written.Table, "file", written.Path, "rows", written.Rows, "pending", written.Pending)
+	}
+	return err
+}
+
+// replayIn returns a replica as a recovery takes it, given the terms that the map knew of, or nil.
+func replayIn(terms meta.Terms, r *replica.Replica) *replay.Result {
+	return r.ReplayAround(r.Overtaken(terms.Of(r.Descriptor().ID)), ranges.Touches)
 }
 
 // tidyRecoveries frees what is left of the replicas that have gone.
@@ -86,7 +111,7 @@ func (k *Keeper) ServeRecovery(ctx context.Context, body []byte) ([]byte, error)
 func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recovery.Answer, err error) {
 	if q.For == 0 {
 		held := slices.DeleteFunc(k.Host.Replicas(), func(r *replica.Replica) bool { return !slices.ContainsFunc(q.Examine, r.Descriptor().Span.Overlaps) })
-		answer.Replicas, err = k.examine(ctx, held, (*replica.Replica).Replay)
+		answer.Replicas, err = k.examine(ctx, held, func(r *replica.Replica) *replay.Result { return replayIn(q.Terms, r) })
 		for i := range answer.Replicas {
 			answer.Replicas[i].States = nil
 		}
@@ -108,9 +133,9 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 	switch {
 	case err != nil:
 	case q.Read != nil:
-		answer.Page, err = k.read(ctx, retired, q.Read)
+		answer.Page, err = k.read(ctx, plan, retired, q.Read)
 	default:
-		answer.Replicas, err = k.examine(ctx, retired, k.replayOf)
+		answer.Replicas, err = k.examine(ctx, retired, func(r *replica.Replica) *replay.Result { return k.replayOf(plan, r) })
 		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine), k.addLeftoverEpochs(answer.Replicas))
 	}
 	return answer, err
@@ -131,10 +156,10 @@ func (k *Keeper) retireFor(d base.Descriptor) ([]*replica.Replica, error) {
 }
 
 // replayOf returns those of a retired replica, or nil.
-func (k *Keeper) replayOf(r *replica.Replica) *replay.Result {
+func (k *Keeper) replayOf(plan *meta.Recovery, r *replica.Replica) *replay.Result {
 	m, known := k.replays.Load(r)
 	if !known {
-		m, _ = k.replays.LoadOrStore(r, r.Replay())
+		m, _ = k.replays.LoadOrStore(r, replayIn(plan.Terms(), r))
 	}
 	return m.(*replay.Result)
 }
@@ -229,14 +254,14 @@ func filedUnder(prefix string, span base.Span) statemachine.Interval {
 	return statemachine.Interval{Start: prefix + string(span.Start), End: prefix + string(span.End)}
 }
 
-func (k *Keeper) read(ctx context.Context, retired []*replica.Replica, q *recovery.Read) (recovery.Page, error) {
+func (k *Keeper) read(ctx context.Context, plan *meta.Recovery, retired []*replica.Replica, q *recovery.Read) (recovery.Page, error) {
 	in := statemachine.Interval{Start: q.Start, End: q.End}
 	if q.Range == 0 {
 		page, err := k.Host.ArchivePage(in)
 		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}, err
 	}
 	for _, r := range retired {
-		if m := k.replayOf(r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
+		if m := k.replayOf(plan, r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
 			page, err := k.page(ctx, m, in)
 			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
 				break

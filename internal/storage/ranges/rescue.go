@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // This file shows an operator what a replica has that will never serve again.
@@ -42,4 +43,21 @@ func (r *Range) AppendPendingLines(dst []byte) []byte {
 		}
 	}
 	return dst
+}
+
+// Touches returns the records of the rows that an encoded command writes, and whether what it does depends on what they were.
+func Touches(command []byte) (keys []string, depends bool) {
+	var c Command
+	var writes []Write
+	switch {
+	case len(command) == 0 || c.decode(command) != nil:
+	case c.OnePhase != nil:
+		writes = c.OnePhase.Writes
+	case c.Prepare != nil:
+		writes = c.Prepare.Writes
+	}
+	for _, w := range writes {
+		keys, depends = append(keys, statemachine.RowSpace+string(w.Key)), depends || w.IfVersion != nil || len(w.Adds) > 0
+	}
+	return keys, depends
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 )
@@ -333,6 +334,7 @@ func (g *group) noteLeader() {
 	if g.leading = status.RaftState == raft.StateLeader; g.leading {
 		// A new leader's first act is to append an empty entry.
 		first := g.lastIndex
+		g.led.Store(&raftlog.Position{Index: first, Term: status.Term})
 		g.readBarrier = readBarrier{termStart: first, structural: first}
 		g.openBallot(ballotOf(status))
 		g.deposed, g.ticksWithoutQuorum = 0, 0

@@ -97,6 +97,7 @@ func sameLoss(a, b client.LostRange) bool {
 func printPlan(w io.Writer, table string, plan client.Recovery) error {
 	fmt.Fprintf(w, "%s has lost %s. The last writes to these keys may be lost too:\n", table, rangeCount(len(plan.Lost)))
 	err := printLosses(w, plan.Lost)
+	fmt.Fprintln(w, "A transaction that loses its writes there keeps those to other keys and tables, and is not listed.")
 	if len(plan.EndsExports) > 0 {
 		fmt.Fprintln(w, "These exports will end:", strings.Join(plan.EndsExports, ", "))
 	}

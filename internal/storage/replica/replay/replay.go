@@ -36,16 +36,25 @@ type Replayer struct {
 type Result struct {
 	Descriptor base.Descriptor // from before those entries
 	Reached    raftlog.Position
-	// Stuck says that the next entry needs a record in a bad block. Those after it may depend on it, so they are left out too.
+	// Stuck says that an entry needs a record in a bad block, so that the replica itself can go no further.
 	Stuck bool
 	// States has the replica's, and those of the ranges that it splits off.
 	States [][]byte
 
 	unsaved *store.Buffer
+	doubts  []statemachine.Interval // see [Replayer.Around]
 }
 
 // Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
-func (m *Result) Page(in statemachine.Interval) store.Page { return m.unsaved.Page(in, wire.PageBytes) }
+func (m *Result) Page(in statemachine.Interval) store.Page {
+	page := m.unsaved.Page(in, wire.PageBytes)
+	for _, doubt := range m.doubts {
+		if doubt = (statemachine.Interval{Start: max(doubt.Start, in.Start), End: min(doubt.End, page.Next)}); doubt.Start < doubt.End {
+			page.Doubtful = append(page.Doubtful, doubt)
+		}
+	}
+	return page
+}
 
 // Store returns the records, for opening the states. It tells onBadBlock of each that cannot be read.
 func (m *Result) Store(onBadBlock func(error)) statemachine.Store {
@@ -53,8 +62,10 @@ func (m *Result) Store(onBadBlock func(error)) statemachine.Store {
 }
 
 // All applies the log to a record, to its end or to the first entry that needs a bad block.
-func (r Replayer) All(rec record.Record) *Result {
-	m, blocked := r.until(rec, math.MaxUint64)
+func (r Replayer) All(rec record.Record) *Result { return r.before(rec, math.MaxUint64) }
+
+func (r Replayer) before(rec record.Record, end uint64) *Result {
+	m, blocked := r.until(rec, end)
 	if blocked != 0 { // half of that entry has been applied
 		m, _ = r.until(rec, blocked)
 		m.Stuck = true
