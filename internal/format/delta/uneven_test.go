@@ -9,6 +9,21 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
+// collides reports whether a row came from the base by a hash, its own or its group's, that other rows share. The client's digest then has the piece fetched whole.
+func collides(p *Plan, s Summary, row int, taken uint32) bool {
+	size := p.outline.GroupRows
+	from := p.found[row/size]
+	if from < 0 {
+		return shortHash(taken) == shortHash(s.Hashes[row])
+	}
+	theirs, ours := p.old.hashes[from:][:size], s.Hashes[groupStart(row/size, len(s.Hashes), size):][:size]
+	var difference uint32
+	for i := range size {
+		difference += theirs[i] - ours[i]
+	}
+	return difference == 0 && !slices.Equal(theirs, ours)
+}
+
 func FuzzUnevenComparisons(f *testing.F) {
 	formattest.Fuzz(f, 24, func(t *testing.T, s formattest.Sample) {
 		was, _ := s.Some()
@@ -30,8 +45,7 @@ func FuzzUnevenComparisons(f *testing.F) {
 				got := split(format, must.Get(plan.AppendPiece(nil, answer)))
 				must.Equal(t, "rows", got.len(), len(lines))
 				for i, want := range lines {
-					// Short hashes now and then collide, and the client's digest then has the piece fetched whole.
-					if collides := got.hashes[i] != summary.Hashes[i] && shortHash(got.hashes[i]) == shortHash(summary.Hashes[i]); !collides {
+					if !bytes.Equal(got.at(i), want) && !collides(plan, summary, i, got.hashes[i]) {
 						formattest.Same(t, "a row", got.at(i), want)
 					}
 				}
