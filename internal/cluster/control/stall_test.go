@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -227,4 +228,21 @@ func TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASlowTablesExportDoesNotWaitForAStuckOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		known.Bug(t, "stuck-range-delays-others", func() error {
+			r, tried := rigWithStuckTables(t, 1, func(r *leaderRig) { r.pinner.slow = []base.TableID{1, 2} })
+			stuck := <-tried
+			if refusal := r.ask(exportOf("b", "live", "")).Err; refusal != nil {
+				return refusal
+			}
+			if stuck.Err() != nil {
+				return known.Broken("the export was made only once the attempt on the stuck table had ended")
+			}
+			return nil
+		})
+	})
 }

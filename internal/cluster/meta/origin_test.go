@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -244,4 +245,21 @@ func TestAnOverdueCommandThatAsksForNothingOnlyRecallsAnOutcome(t *testing.T) {
 	r.expect(base.Conflict, Recall(Origin{ID: []byte("1"), Key: 1, Doubted: true}))
 	r.expect("", r.from("1", Command{CreateKey: &Key{Name: "k", Role: Admin}}))
 	r.expect("", Recall(Origin{ID: []byte("1"), Key: 1}))
+}
+
+func TestNoOutcomeIsKeptOnceItsKeyCanRepeatNothing(t *testing.T) {
+	known.Bug(t, "records-grow", func() error {
+		r := newRig(t)
+		r.expect("", Command{Format: base.LatestVersion, CreateKey: &Key{Name: "heir", Role: Admin}})
+		for i := range 10 {
+			r.expect("", r.from(fmt.Sprint("create ", i), Command{CreateSchedule: &Schedule{Name: "s", Tables: []string{"t"}}}))
+			r.expect("", r.from(fmt.Sprint("delete ", i), Command{DeleteSchedule: "s"}))
+		}
+		r.expect("", Command{DeleteKey: "admin"})
+		r.pass(365 * 24 * time.Hour)
+		if r.expect("", Command{}); r.records(doneSpace) > 0 {
+			return known.Broken("%d outcomes are kept a year after their key's deletion", r.records(doneSpace))
+		}
+		return nil
+	})
 }
