@@ -24,6 +24,9 @@ Where there are three zones or more, the planner chooses the meta group's voters
 
 The four live voters of the third row are a quorum even if all have restarted, and any one of them may fail.
 
+**A mistake.** The silent one was at first taken only from the voters. A model-run tester rebooted one node beside a lost zone, which left a pair for as long as the zone was down.
+A demoted member now gets its vote back although it is silent, once four others work.
+
 | Option that lost | Against |
 |---|---|
 | Demote nobody | With three of five up, any restart needs an operator. |
@@ -33,6 +36,7 @@ The four live voters of the third row are a quorum even if all have restarted, a
 ## What it costs
 
 If a zone is down, and one of the other two has only one live node, the meta group is a pair. The cluster then stops while either of the two does, until it returns or is given up. Three voters outlasted that.
+It is also a pair if it has no member left in the zone that is down, as when release 0.4 had removed those before an upgrade.
 A change from one row to another takes several steps, and for the moment between two of them a zone can hold two voters of four.
 
 ## Tests

@@ -14,7 +14,7 @@ A finished recovery made every older replica of its keys unwanted, whether or no
 
 A recovery now records the nodes that were absent when it was planned. Such a node writes its replica's rows, with its whole log applied, to `rescued/` in its folder, and deletes the replica only once that file is durable.
 The writes that were prepared there go in a second file, since a transaction is acknowledged before its ranges log the commit. Data that such a node sets aside becomes `outgrown-*`, which is never swept.
-A recovery from before cluster version 5 has no such list, so every node but its sources writes its rows out.
+A recovery from before cluster version 5 has no such list, so every node but its sources writes its rows out. A damaged node that missed such a recovery is still swept.
 
 | Option that lost | Against |
 |---|---|

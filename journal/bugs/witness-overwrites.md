@@ -40,6 +40,7 @@ if only the node that was vouched for refuses the witness, or if an export node 
 ## Mistakes on the way
 
 - A node that struck itself from more than 128 waivers dropped the oldest before its peers had heard, and was never admitted. A test that vouches in a loop showed that.
+- A witness that had lost `identity.json` did not know its id, so no waiver seemed to await it, and its data was swept. A model-run tester found that. It now also goes by the id that the meta leader names.
 - The rescue at first read only the replicas that the store had. Ranges that had split off since the last flush exist only in the log, and their rows were left out.
 
 ## What it costs

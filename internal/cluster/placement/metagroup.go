@@ -25,7 +25,7 @@ func (p *planner) metaVoters(r Range) []base.NodeID {
 	case len(narrow) < 2:
 		return nil
 	}
-	for _, node := range r.voters() { // four can confirm each other without a fifth, which then decides between their zones if it returns
+	for _, node := range append(r.voters(), r.demoted()...) { // four can confirm each other without a fifth, which then decides between their zones if it returns
 		if len(wide) == wideMeta-1 && !p.nodes[node].Removed && p.zones.beside(node, wide) == 0 {
 			return append(wide, node)
 		}
@@ -55,6 +55,10 @@ func (r Range) voters() []base.NodeID {
 	return slices.DeleteFunc(r.nodes(), func(node base.NodeID) bool { member, _ := r.Descriptor.On(node); return member.Learner })
 }
 
+func (r Range) demoted() []base.NodeID {
+	return slices.DeleteFunc(r.nodes(), func(node base.NodeID) bool { member, _ := r.Descriptor.On(node); return !member.Demoted })
+}
+
 // moveTowards returns the next step that brings a range to some voters.
 func (p *planner) moveTowards(r Range, wanted []base.NodeID) (Move, bool) {
 	voters := r.voters()
@@ -68,7 +72,9 @@ func (p *planner) moveTowards(r Range, wanted []base.NodeID) (Move, bool) {
 		}
 	}
 	if len(in) > 0 {
-		m := Move{Add: slices.MinFunc(in, func(a, b base.NodeID) int { return p.zones.beside(a, voters) - p.zones.beside(b, voters) })}
+		m := Move{Add: slices.MinFunc(in, func(a, b base.NodeID) int {
+			return cmp.Or(trueFirst(p.nodes[a].Up, p.nodes[b].Up), p.zones.beside(a, voters)-p.zones.beside(b, voters))
+		})}
 		if len(voters) >= len(wanted) {
 			m.Remove = p.firstToGo(out, append(voters, m.Add))
 		}

@@ -42,10 +42,12 @@ func (c *cluster) settleMeta(d base.Descriptor) base.Descriptor {
 
 // faultOfMeta says what is wrong with the voters that a meta group has settled on.
 func (c *cluster) faultOfMeta(d base.Descriptor) string {
-	zonesUp := map[string]bool{}
+	zonesUp, places := map[string]int{}, 0
 	for _, n := range c.nodes {
 		if n.Up {
-			zonesUp[n.Zone] = true
+			if zonesUp[n.Zone]++; zonesUp[n.Zone] <= 2 {
+				places++
+			}
 		}
 	}
 	for _, n := range c.nodes {
@@ -67,6 +69,8 @@ func (c *cluster) faultOfMeta(d base.Descriptor) string {
 	switch want := MetaReplicas(c.nodes, setSize); {
 	case !quorum.Reached(d, restarted):
 		return "a restart would need an operator"
+	case places >= 4 && d.Voters() == 2:
+		return "it is a pair, which one crash would stop"
 	case !awaits && len(zonesUp) > 2 && d.Voters() < want:
 		return "it stays under-replicated"
 	}

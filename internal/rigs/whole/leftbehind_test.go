@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -143,6 +145,9 @@ func TestAWitnessKeepsItsWritesHoweverFarTheClusterHasGone(t *testing.T) {
 			c.Add(meta.StorageNode).Start()
 			time.Sleep(c.DeadAfter + outageTime)
 			c.Storage[1].PowerOff()
+		},
+		"it has lost its identity": func(_ *Cluster, witness *Machine) {
+			witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/data/identity.json")) })
 		},
 		"it has a bad block": func(_ *Cluster, witness *Machine) { witness.EditDisk(markBadBlock) },
 	} {

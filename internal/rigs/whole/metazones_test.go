@@ -57,3 +57,33 @@ func TestTheMetaGroupOutlastsAnyNodeBesideALostZone(t *testing.T) {
 		c.MustServe(HealTime)
 	})
 }
+
+// The reboot takes the meta group down to a pair.
+func TestTheMetaGroupGrowsBackAfterARebootBesideALostZone(t *testing.T) {
+	needLongStories(t)
+	for name, then := range map[string]func(c *Cluster){
+		"a node crashes": func(c *Cluster) { c.Oracle().PowerOff() },
+		"a zone's disks are lost": func(c *Cluster) {
+			lost := c.zone(1)
+			ids := []uint32{c.ID(lost[0]), c.ID(lost[1])}
+			c.Retire(lost[0])
+			c.Retire(lost[1])
+			c.goOnByAVouch(c.zone(2))
+			c.giveUpNode(ids[0])
+			c.giveUpNode(ids[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, Options{Storage: 6, Zones: 3}, func(c *Cluster) {
+				for _, m := range c.zone(2) {
+					m.PowerOff()
+				}
+				time.Sleep(outageTime)
+				cutPower(25*time.Second, c.zone(0)[c.Rand.IntN(2)])
+				time.Sleep(outageTime)
+				then(c)
+				c.MustServe(HealTime)
+			})
+		})
+	}
+}

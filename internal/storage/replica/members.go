@@ -53,6 +53,8 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			err = r.change(ctx, d, raftpb.ConfChangeAddLearnerNode, base.NewReplicaID(d.Generation+1, node))
 		case !member.Learner:
 			return nil
+		case !r.host.Network.Alive(node) && member.Demoted && working >= 4: // four are a quorum of five even if all restart, and its vote may decide between their zones
+			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID))
 		case !r.host.Network.Alive(node):
 			return fmt.Errorf("node %d is not answering", node)
 		case !slices.Contains(caughtUp, member.ID) && r.uncopyable.Load(): // snapshots are still tried, but other ranges wait for this move to end

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -100,13 +102,25 @@ func (h *Handler) retireVia(ctx context.Context, via peers.Sponsor) (meta.Result
 		return meta.Result{}, errUnreached
 	}
 	id := h.cfg.Folder.Identity()
-	if via.Waivers.Awaits(id.Node) { // it has not shown that the cluster has all of its writes
-		if err := h.cfg.Folder.Preserve(); err != nil {
-			return meta.Result{}, err
-		}
+	if err := h.preserveIfAwaited(via, id.Node); err != nil {
+		return meta.Result{}, err
 	}
 	resp, err := h.cfg.Peers.AskVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: h.cfg.Addr, Running: h.cfg.Log() != nil, Readable: h.cfg.Folder.HasBadBlock()}})
+	if err == nil { // a store that has lost its identity learns its node only now
+		err = h.preserveIfAwaited(via, resp.Result.Node)
+	}
+	if err == nil && resp.Result.Node == 0 && slices.ContainsFunc(via.Waivers, func(w identity.Waiver) bool { return len(w.Unheard) > 0 }) {
+		err = h.cfg.Folder.Preserve() // it may have been any of those
+	}
 	return resp.Result, err
+}
+
+// preserveIfAwaited keeps the data of a node that has not shown that the cluster has all of its writes.
+func (h *Handler) preserveIfAwaited(via peers.Sponsor, node base.NodeID) error {
+	if !via.Waivers.Awaits(node) {
+		return nil
+	}
+	return h.cfg.Folder.Preserve()
 }
 
 // AskAboutDismissal returns an error if the cluster has given this store up, or now does. A decision only says whom to ask:
