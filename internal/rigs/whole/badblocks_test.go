@@ -187,7 +187,9 @@ func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
 		c.awaitLogged("keeping this node's data in place")
 		if !c.Clients.Write(outageTime) { // both have lost the state of a range that has split off
 			c.recoverAll(func() {})
-		} else if time.Sleep(10 * time.Second); slices.ContainsFunc(c.Status().Outages, func(o client.Outage) bool { return len(o.LostState) == len(left) }) {
+		} else if time.Sleep(10 * time.Second); !Await(outageTime, func() bool {
+			return !slices.ContainsFunc(c.Status().Outages, func(o client.Outage) bool { return len(o.LostState) == len(left) })
+		}) {
 			c.recoverAll(func() {}) // that write did not need the range
 		}
 		c.MustServe(outageTime)
