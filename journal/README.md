@@ -46,6 +46,7 @@ Some entries keep words that the code and the manual no longer use.
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and one-off checks | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
+| [cost-of-the-fixes-after-0.4](cost-of-the-fixes-after-0.4.md) | What the fixes after release 0.4 cost a night | |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
 | [big-table](big-table.md) | A night with a table of 100 GB, and the two faults that it found | |
@@ -114,6 +115,7 @@ Some entries keep words that the code and the manual no longer use.
 | [lease-timers](lease-timers.md) | Using the count of a node that ran through an outage, and a clock that leaps | |
 | [leases](leases.md) | Leader leases, and suspended machines | Leases, by [a confirmation for each read](confirming-reads.md) |
 | [at-most-once](at-most-once.md) | Changes that are repeated, or come late | Its guesses about requests with no id or no date, by [callers-declare](callers-declare.md) |
+| [first-outcomes](first-outcomes.md) | Giving a retry its first outcome before anything judges it | |
 | [abandoned-requests](abandoned-requests.md) | An admin's request that a paused node runs late | Its check of the socket was not enough: see [at-most-once](at-most-once.md). |
 | [callers-declare](callers-declare.md) | Requiring an etag, a date and the secret, in place of guesses | |
 
@@ -194,8 +196,10 @@ Some entries keep words that the code and the manual no longer use.
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | Its window was [replaced](download-window.md). |
 | [download-window](download-window.md) | What a download asks for at once, and links that lose packets | |
 | [pulling-parts](pulling-parts.md) | Fetching Parquet parts in spans, and shards | |
+| [publishing](publishing.md) | Putting a file, a folder or parts in place, in one way | |
 | [column-types](column-types.md) | The forms of `date`, `uuid`, `json` and `bytes` | |
 | [backups](backups.md) | Backing up a whole cluster in parts, and restoring it in one step | |
+| [column-identity](column-identity.md) | Telling a backup's column from another of its name | |
 | [load-declarations](load-declarations.md) | What the user declares to `load`, and why no rule can tell it | |
 | [load-order](load-order.md), [load-guessing](load-guessing.md) | The order in which `load` writes a file, and how much it guesses | |
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -43,6 +45,26 @@ func TestARebuiltClusterKnowsWhichColumnsWereDropped(t *testing.T) {
 	}
 	tidemark(t, cluster, "restore", monday, "--replace", "--revive-columns")
 	must.Equal(t, "the rows", tidemark(t, cluster, "pull", "t", "-o", "-"), privateMemo)
+}
+
+func TestAClusterThatIsRebuiltFromAnEarlierCommandsBackupKnowsWhichColumnsWereDropped(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	known.Bug(t, "old-command-forgets-drops", func() error {
+		earlier := filepath.Join(newRelease("cc3de3c1", "").programs(t), "tidemark")
+		cluster, monday, tuesday := startWithMemo(t, schema.String), t.TempDir(), t.TempDir()
+		tidemark(t, cluster, "backup", monday)
+		tidemark(t, cluster, "tables", "alter", "t", "--drop", "memo", "--add", "memo:string")
+		backup := command(t, cluster, "backup", tuesday)
+		backup.Path = earlier
+		noError(t, backup.Run())
+		rebuilt := startCluster(t, 1)
+		tidemark(t, rebuilt, "restore", tuesday, "--no-keys")
+		if command(t, rebuilt, "restore", monday, "--replace").Run() == nil && tidemark(t, rebuilt, "pull", "t", "-o", "-") == privateMemo {
+			return known.Broken("the dropped column's values came back unasked")
+		}
+		return nil
+	})
 }
 
 func TestAKeyHasADroppedColumnJustWhileItsListingShowsThat(t *testing.T) {

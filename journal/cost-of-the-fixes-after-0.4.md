@@ -1,0 +1,22 @@
+# What the fixes after release 0.4 cost
+
+Four of them touch a hot path. A node decodes each block of columns once after packing it. Each plain request and answer names its cluster. A transaction's puts are counted as they are stored. And each call asks whether its key may have expired.
+
+We timed release 0.4 (`cc3de3c1`) and `6c600dda` in turn, on a guest with 32 AMD EPYC cores that ran nothing else. Each night has 40 copies of 770 MB. The baselines are shorter than [the method](../docs/benchmark.md) asks.
+
+    tidemark bench --dev 5 --export-nodes 2 --rows 3000000 --warmup 3s --baseline 10s --after 5s \
+        --storage-cpus 0-15 --export-cpus 16-18 --load-cpus 19-21 --partner-cpus 22-27
+
+| | Release 0.4 | With the fixes |
+|---|---|---|
+| Longest wait, s | 11.6, 9.3, 8.4 | 9.7, 9.5, 9.3 |
+| Storage nodes' cores before the night | 10.6, 10.1, 9.1 | 9.8, 10.0, 9.5 |
+| Export nodes' cores in the night | 2.3, 1.8, 1.6 | 1.9, 1.9, 1.8 |
+| Read p99 before the night, ms | 3.5, 1.8, 1.8 | 1.8, 1.9, 1.7 |
+| Read p99 in the night, against that | 1.47, 1.11, 1.08 | 1.15, 1.06, 1.17 |
+| Write p99 before the night, ms | 15.9, 11.1, 9.7 | 10.4, 10.6, 9.6 |
+
+Every copy was right. The host took up to 4.5% of the CPU in the first night of release 0.4, which was void, and the other five passed.
+The median wait is 2% longer, which is well within the spread of the old build. Without the void night it is 7% longer, so a cost of a few percent is possible. We did not time the fixes one by one.
+
+Costs in availability are in the entries of their bugs, above all [meta-three-in-two-zones](bugs/meta-three-in-two-zones.md) and [retry-across-replace](bugs/retry-across-replace.md).
