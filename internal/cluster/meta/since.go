@@ -77,6 +77,7 @@ func (m *Machine) vetSince(spec *ExportSpec, later *Snapshot, table base.TableID
 
 // copiedUnderOtherGrant reports whether a spec's owner took an instant under another grant than it has now.
 // Its last export of the same slice decides, or else any other of that instant. A key that was made again under its name counts as the same.
+// An export under the present grant counts only if it was verified, since the partner may otherwise still have its earlier copy.
 func (m *Machine) copiedUnderOtherGrant(spec *ExportSpec, table base.TableID, ts base.Timestamp) (other bool) {
 	owner := m.key(spec.Owner)
 	if owner == nil || owner.Role != Partner {
@@ -95,7 +96,7 @@ func (m *Machine) copiedUnderOtherGrant(spec *ExportSpec, table base.TableID, ts
 		set(&r, e.Recipe)
 		then, err := m.pinnedTable(table).SchemaAt(ts).Select(r.Granted)
 		differs := err != nil || !then.Within(granted) || !granted.Within(then)
-		if bytes.Equal(statemachine.Encode(nil, &r.Asked), asked) {
+		if (differs || e.Verified) && bytes.Equal(statemachine.Encode(nil, &r.Asked), asked) {
 			return differs
 		}
 		other = other || differs

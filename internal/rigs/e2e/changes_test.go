@@ -211,8 +211,13 @@ func TestNoChangesLeadFromACopyUnderAnotherGrant(t *testing.T) {
 	const whole, since = "--snapshot monday", "--snapshot tuesday --since monday"
 	needsAWholeCopy := func(after any) {
 		t.Helper()
-		if said := pull(since); !strings.Contains(said, `has changed since it exported snapshot "monday"`) {
+		const refusal = `has changed since it exported snapshot "monday"`
+		if said := pull(since); !strings.Contains(said, refusal) {
 			t.Errorf("after %+v, pull said %q", after, said)
+		}
+		shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, "! tidemark pull entries --exec false "+whole+" 2>&1")
+		if said := pull(since); !strings.Contains(said, refusal) {
+			t.Errorf("after %+v and a failed pull, pull said %q", after, said)
 		}
 		must.Equal(t, "with a new copy, pull says", pull(whole)+pull(since), "")
 	}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -52,6 +53,43 @@ func TestAFolderPullFollowsLinksAndAFilePullRemovesItsManifest(t *testing.T) {
 	}
 }
 
+func TestAFolderPullRemovesTheManifestsThatItsLinksMakeFalse(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	for format, name := range map[string]string{"csv": "ledger.csv", "parquet": "ledger/"} {
+		t.Run(format, func(t *testing.T) {
+			dir, pull := t.TempDir(), "tidemark pull ledger --format "+format
+			mustRun(t, f.shell(t, dir, pull+" -o monday/; mkdir latest; ln -s ../monday/"+name+" latest/"))
+			f.change(t)
+			mustRun(t, f.shell(t, dir, pull+" -o latest/; test ! -e monday/manifest.json; test -e latest/manifest.json"))
+			mustRun(t, f.shell(t, dir, pull+" -o latest/ 2> said; test ! -s said"))
+		})
+	}
+}
+
+func TestChangesInAFolderReplaceEarlierChangesAndNoCopy(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	for _, night := range []string{"monday", "tuesday", "wednesday"} {
+		takeSnapshotOf(t, f.client, "ledger", night)
+		f.change(t)
+	}
+	const functions = `pull() { tidemark pull ledger -o lake/ --snapshot "$@"; }
+		first() { pull tuesday --since monday "$@"; }
+		second() { pull wednesday --since tuesday "$@" && grep -q wednesday lake/manifest.json; }
+		refused() { if second "$@" 2> said; then exit 1; fi; grep 'changes must not replace' said; }
+		`
+	for name, script := range map[string]string{ // a pull of another table replaces the manifest, and 0.4 kept no records
+		"unlisted parts":    `first --format parquet; rm lake/manifest.json; second --format parquet`,
+		"an unlisted copy":  `first --format parquet; pull tuesday --format parquet; rm lake/manifest.json; refused --format parquet`,
+		"no hash":           `first --no-sha256; rm lake/.*.changes; second`,
+		"no hash, and zstd": `first --no-sha256 --zstd; rm lake/.*.changes; second --zstd`,
+		"a copy, no hash":   `first --no-sha256; rm lake/.*.changes; cp want lake/ledger.ndjson; refused`,
+	} {
+		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
+	}
+}
+
 func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 	t.Parallel()
 	f := newPullFixture(t, smallParts)
@@ -71,10 +109,39 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 		"late on the first night": `shard tuesday 1/2; shard monday 2/2; shard tuesday 2/2; holds tuesday`,
 		"a copy of one part": `for i in 1 2; do shard monday $i/2 '--where=id<-5'; done
 			shard tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
+		"the only part comes last": `for night in monday tuesday; do for i in 2 1; do shard $night $i/2 '--where=id<-5'; done; done
+			shard wednesday 2/2 '--where=id<-5'; holds tuesday`,
+		"a folder for two of the shards": `for night in monday tuesday; do shard $night 1/999; shard $night 2/999; done
+			holds tuesday --shard=1/999; holds tuesday --shard=2/999`,
 		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
 		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
 	} {
 		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
+	}
+}
+
+func TestAShardKnowsWhichOthersWriteToItsFolder(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t, smallParts)
+	for _, night := range []string{"monday", "tuesday"} {
+		takeSnapshotOf(t, f.client, "ledger", night)
+		f.change(t)
+	}
+	const functions = "shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3; }\n"
+	for name, c := range map[string]struct{ script, want string }{
+		"a table outgrows two shards": {`for i in 1 2; do shard monday $i/3 '--where=id<-5'; done; shard tuesday 1/3; shard tuesday 2/3`, "tuesday"},
+		"the first shard had it all":  {`shard monday 1/2 '--where=id<-5'; shard tuesday 2/2 '--where=id<-5'`, "monday"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			mustRun(t, f.shell(t, dir, functions+c.script))
+			known.Bug(t, "shards-misjudge-folder", func() error {
+				if !strings.Contains(readText(t, dir+"/lake/manifest.json"), c.want) {
+					return known.Broken("the folder's copy is not of %s", c.want)
+				}
+				return nil
+			})
+		})
 	}
 }
 

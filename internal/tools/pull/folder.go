@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -368,23 +369,43 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) error {
 	}
 	manifest := manifestOf(tables, m.Shard, func(t ready) any { return t.entry })
 	old, _ := readManifest(m.paths.target) // without one, the parts' names decide
-	whole, displaces := true, false
+	whole, displaces := true, p.displacesOthers(f.dir, old, m.Shard, manifest.SnapshotTS)
 	shared := old.SnapshotTS == manifest.SnapshotTS && old.Shard != m.Shard
 	for _, s := range p.Parts {
 		whole, shared = whole && s.missing == 0, shared || s.ofOthers > 0
-		displaces = displaces || s.displacesOthers(old, m.Shard, manifest.SnapshotTS)
 	}
 	if !whole && displaces {
 		m.Notify(fmt.Sprintf("shard %s has come, and stays hidden: %s keeps the copy that it has until the other shards have been pulled into it", m.Shard, f.dir))
 		return nil
 	}
-	if whole && shared {
+	if whole && (shared || displaces && m.Shard.N > 1) { // a shard that had no part, and waited, has left no trace
 		manifest.Shard = noShard
 	}
 	if p.Manifest, err = encodeManifest(manifest); err != nil {
 		return err
 	}
+	if err := f.withdrawLinkedManifests(p); err != nil {
+		return err
+	}
 	return m.publish(ctx, f.dir, p)
+}
+
+// withdrawLinkedManifests removes the manifests of other folders whose files a plan replaces by way of links.
+func (f *folderRun) withdrawLinkedManifests(p plan) error {
+	for i, r := range f.tables {
+		var listings map[string]listing
+		named := r.named
+		if r.Container != Parts {
+			listings = listingsOf(named)
+		} else if len(p.Parts[i].Stale) > 0 {
+			named, listings = string(f.partsOf(r.Request)), f.partsOf(r.Request).listings()
+		}
+		maps.DeleteFunc(listings, func(path string, _ listing) bool { return samePlace(path, f.manifest.paths.target) })
+		if err := r.withdrawManifests(named, listings); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // plan lacks only the manifest. It checks again what would be replaced, since a download can take hours.
@@ -401,6 +422,11 @@ func (f *folderRun) plan(ctx context.Context, tables []ready) (p plan, _ error) 
 		swap, err := swapTo(f.dir, r.Request.Table, t.parts.Parts, r.Shard)
 		if err = cmp.Or(err, f.checkPartsReplaceable(swap.Table, swap.Stale)); err != nil {
 			return p, err
+		}
+		if r.Request.Since != "" {
+			for _, part := range t.parts.Parts {
+				swap.Changes = append(swap.Changes, part.Name)
+			}
 		}
 		p.Parts = append(p.Parts, swap)
 	}

@@ -5,9 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
+
+	"github.com/quarrytide/tidemark/client"
 )
 
 // Changes replace only earlier changes. They are of no use without the copy that they apply to, and its instant may be gone from the cluster.
@@ -85,11 +89,25 @@ func (r *run) checkReplaceable(ctx context.Context, byChanges bool) error {
 		return nil
 	}
 	for _, listed := range listingsOf(r.named) {
-		if listed.Since != "" && checkSHA256(ctx, r.paths.target, listed.SHA256) == nil {
+		if listed.Since != "" && listed.describes(ctx, r.paths.target) {
 			return nil
 		}
 	}
 	return errNotChanges(r.named)
+}
+
+// describes reports whether a file is the one that is listed. A pull with --no-sha256 lists only the length and checksum of its text.
+func (l listing) describes(ctx context.Context, path string) bool {
+	if l.SHA256 != "" {
+		return checkSHA256(ctx, path, l.SHA256) == nil
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	m, err := Measure(ctx, f, io.Discard, Wanted{})
+	return err == nil && m.Bytes == l.Bytes && client.FormatChecksum(m.Checksum) == l.Checksum
 }
 
 // checkManifestReplaceable refuses changes for a folder whose manifest is not one of changes. A copy's manifest is part of it.
@@ -106,17 +124,36 @@ func (f *folderRun) checkManifestReplaceable() error {
 	return nil
 }
 
-// checkPartsReplaceable refuses changes that would take the place of parts which the manifest does not list as changes.
+// partsRecord names a table's parts if they are changes. The manifest will not do alone, since it lists only the last pull's tables.
+const partsRecord = ".changes"
+
+// recordChanges writes the folder's record, or removes it if there are no names. It is a step of a plan.
+func (f partsFolder) recordChanges(names []string) error {
+	if err := removeIfThere(f.placed(partsRecord)); err != nil || len(names) == 0 {
+		return err
+	}
+	return writeSynced(f.placed(partsRecord), []byte(strings.Join(names, "\n")+"\n"), 0o666)
+}
+
+// checkPartsReplaceable refuses changes that would take the place of parts which neither their record nor the manifest lists as changes.
 func (f *folderRun) checkPartsReplaceable(table string, parts []string) error {
 	if f.manifest.Request.Since == "" {
 		return nil
 	}
+	folder, isChanges := partsIn(f.dir, table), map[string]bool{}
+	record, _ := os.ReadFile(folder.placed(partsRecord)) // one that cannot be read proves nothing
+	for name := range strings.FieldsSeq(string(record)) {
+		isChanges[name] = true
+	}
 	old, _ := readManifest(f.manifest.paths.target) // without one, nothing is listed
-	listed := listingOf(old, table)
-	isListed := namedIn(listed.Parts)
+	if listed := listingOf(old, table); listed.Since != "" {
+		for _, p := range listed.Parts {
+			isChanges[p.Name] = true
+		}
+	}
 	for _, name := range parts {
-		if listed.Since == "" || !isListed(name) {
-			return errNotChanges(partsIn(f.dir, table).placed(name))
+		if !isChanges[name] {
+			return errNotChanges(folder.placed(name))
 		}
 	}
 	return nil

@@ -64,6 +64,8 @@ type folderListing = client.FolderManifest[listing]
 type listing struct {
 	Table, Since string
 	File, SHA256 string
+	Bytes        int64
+	Checksum     string
 	Parts        []client.ManifestPart
 }
 
@@ -101,13 +103,40 @@ func listingsOf(path string) map[string]listing {
 	return found
 }
 
-// withdrawManifests removes the manifests that would no longer be true once the run's target is replaced by itself.
-func (r *run) withdrawManifests() error {
-	for path := range listingsOf(r.named) {
-		if err := removeDurably(Followed(path)); err != nil {
-			return fmt.Errorf("%s is left as it was, since a manifest describes it: %w", r.named, err)
+// listings is [listingsOf] for a table's parts.
+func (f partsFolder) listings() map[string]listing {
+	found := map[string]listing{}
+	path := string(f)
+	for range maxLinks {
+		path = strings.TrimRight(path, "/") // with a slash, the system would follow the link
+		dir, table := filepath.Split(path)
+		m, _ := readManifest(dir + client.ManifestName) // another program's file lists nothing
+		if listed := listingOf(m, table); len(listed.Parts) > 0 {
+			found[dir+client.ManifestName] = listed
 		}
-		r.Notify(fmt.Sprintf("removed %s, which described the earlier %s; a pull into the folder writes a new one", path, r.named))
+		chain := Links(path)
+		if len(chain) == 1 {
+			break
+		}
+		path = chain[1]
+	}
+	return found
+}
+
+// samePlace reports whether two paths lead to one name in one folder, which two hard links do not.
+func samePlace(a, b string) bool {
+	dirA, nameA := filepath.Split(Followed(a))
+	dirB, nameB := filepath.Split(Followed(b))
+	return nameA == nameB && SameFile(dirA+".", dirB+".")
+}
+
+// withdrawManifests removes the manifests that would no longer be true once what they list under a name is replaced.
+func (r *run) withdrawManifests(named string, listings map[string]listing) error {
+	for path := range listings {
+		if err := removeDurably(Followed(path)); err != nil {
+			return fmt.Errorf("%s is left as it was, since a manifest describes it: %w", named, err)
+		}
+		r.Notify(fmt.Sprintf("removed %s, which described the earlier %s; a pull into the folder writes a new one", path, named))
 	}
 	return nil
 }

@@ -102,7 +102,7 @@ func (r *run) publishFiles(ctx context.Context, files ...stagedFile) error {
 		p.Files = append(p.Files, next)
 	}
 	for _, f := range files {
-		if err := f.withdrawManifests(); err != nil {
+		if err := f.withdrawManifests(f.named, listingsOf(f.named)); err != nil {
 			return err
 		}
 	}

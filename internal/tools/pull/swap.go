@@ -15,6 +15,8 @@ type partsSwap struct {
 	Table string                `json:"table"`
 	Stale []string              `json:"stale"` // in order
 	Fresh []client.ManifestPart `json:"fresh"` // those that have come, from any shard
+	// Changes names all the new parts if they are changes, for the folder's record.
+	Changes []string `json:"changes,omitempty"`
 
 	missing, ofOthers int // how many parts have not come, and how many have come from other shards
 }
@@ -41,19 +43,28 @@ func swapTo(dir, table string, parts []client.ManifestPart, own client.Shard) (p
 
 // displacesOthers reports whether the stale parts are more than one shard may replace with its own: a whole copy,
 // or another shard's parts of a later instant. old is the folder's manifest, if it has one.
-func (s partsSwap) displacesOthers(old folderListing, own client.Shard, instant client.Timestamp) bool {
-	if len(s.Stale) == 0 {
-		return false
-	} else if old.SnapshotTS > instant && old.Shard != own {
-		return true
+func (p plan) displacesOthers(dir string, old folderListing, own client.Shard, instant client.Timestamp) bool {
+	if old.SnapshotTS > instant && old.Shard != own {
+		return slices.ContainsFunc(p.Parts, func(s partsSwap) bool { return len(s.Stale) > 0 })
 	}
+	lacksParts := func(s partsSwap) bool {
+		return slices.ContainsFunc(listingOf(old, s.Table).Parts, func(part client.ManifestPart) bool { return !partsIn(dir, s.Table).has(part) })
+	}
+	if old.Shard.N > 1 && slices.ContainsFunc(p.Parts, lacksParts) {
+		return false // only some shards write here, although they may have all of a small table
+	}
+	return slices.ContainsFunc(p.Parts, func(s partsSwap) bool { return s.removesWholeTable(old) })
+}
+
+func (s partsSwap) removesWholeTable(old folderListing) bool {
 	for i, name := range s.Stale {
 		if numberOfPart(name) != i {
 			return false
 		}
 	}
-	// No shard has two parts in a row. A single part may be a shard's, in a folder of its own.
-	return len(s.Stale) > 1 || old.Shard.N <= 1 && len(listingOf(old, s.Table).Parts) == 1
+	// No shard has two parts in a row. A single part may be the first shard's, in a folder of its own.
+	ofFirstShard := old.Shard.N > 1 && old.Shard.Has(0)
+	return len(s.Stale) > 1 || len(s.Stale) == 1 && !ofFirstShard && len(listingOf(old, s.Table).Parts) == 1
 }
 
 func (s partsSwap) isConfined() bool {
@@ -76,6 +87,9 @@ func (s partsSwap) carryOut(dir string) error {
 		if err := removeIfThere(folder.placed(name)); err != nil {
 			return err
 		}
+	}
+	if err := folder.recordChanges(s.Changes); err != nil {
+		return err
 	}
 	for _, p := range s.Fresh {
 		err := os.Rename(folder.staged(p.Name), folder.placed(p.Name))
