@@ -41,7 +41,14 @@ func (c *changesRecord) store(at paths) error {
 	if err != nil {
 		return err
 	}
-	return writeSynced(at.record, text, 0o666)
+	if err := writeSynced(at.record, text, 0o666); err != nil {
+		return err
+	}
+	// Whoever may replace the changes must be able to read their record, whatever this run's umask is.
+	if info, err := os.Stat(at.part); err == nil && info.Mode()&0o400 != 0 {
+		_ = imitate(at.record, at.part, info) // it still serves this user
+	}
+	return nil
 }
 
 func (c *changesRecord) isStored(at paths) bool {

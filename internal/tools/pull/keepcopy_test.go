@@ -2,10 +2,12 @@ package pull
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -51,4 +53,46 @@ func TestChangesWhoseBaseIsGoneStayUntilTheyAreRemoved(t *testing.T) {
 	p.must(os.Remove(p.job.Changes.Path))
 	p.wantChanges(p.finish(3, ""), "")
 	p.wantChanges(p.finish(4, ""), "") // nothing is lost with changes that have no rows
+}
+
+func TestTheRecordOfChangesHasTheirPermissions(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(false)
+	p.finish(2, "")
+	p.must(os.Chmod(p.job.Changes.Path, 0o646))
+	p.finish(3, "")
+	record := must.Get(pathsFor(p.job.Changes.Path, noShard)).record
+	must.Equal(t, "the record's mode", must.Get(os.Stat(record)).Mode().Perm(), 0o646)
+}
+
+func TestChangesFromAHardLinkOfTheCopyMayBeReplaced(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(false)
+	p.must(os.Link(p.job.Base, p.paths.target))
+	p.finish(2, "")
+	known.Bug(t, "changes-guard-stops-good-jobs", func() error {
+		_, err := p.job.ToFile(t.Context(), p.paths.target)
+		if strings.Contains(fmt.Sprint(err), "cannot be told again") {
+			return known.Broken("the base is intact, yet %v", err)
+		}
+		return err
+	})
+}
+
+// Release 0.4 saved no plan before it put the changes in place, and then the copy.
+func TestARunThatLeftChangesAndNoPlanIsCompleted(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(true)
+	old := p.read(p.paths.target)
+	p.crashAt(http.MethodDelete, true)
+	must.Do(os.Rename(p.paths.target, p.paths.part), os.WriteFile(p.paths.target, old, 0o600))
+	p.must(os.Remove(p.job.Changes.Path)) // they have been applied
+	p.cluster.SetPieces([][]byte{old})
+	result := must.Get(p.job.ToFile(t.Context(), p.paths.target))
+	known.Bug(t, "old-killed-changes", func() error {
+		if result.Changes.Rows == 0 {
+			return known.Broken("three rows have changed back, and the changes have none")
+		}
+		return nil
+	})
 }

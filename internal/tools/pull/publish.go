@@ -218,10 +218,10 @@ func (r *run) place(ctx context.Context, dir string, f placement) error {
 	if err != nil || isAbsent(at.part) {
 		return err
 	}
+	r.inheritAccess(at)
 	if err := f.Changes.store(at); err != nil {
 		return err
 	}
-	r.inheritAccess(at)
 	if err = durable.Rename(at.part, at.target); renameRefused(err) {
 		if err = overwrite(at.target, at.part); err == nil {
 			err = os.Remove(at.part)
