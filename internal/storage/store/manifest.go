@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"math/bits"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -145,6 +146,17 @@ func (f *witnessedFile) Sync() error {
 		return err
 	}
 	f.witness.update(func() { f.witness.latest = f.written })
+	return nil
+}
+
+// Check returns the error with which [Open] would refuse a store's manifest, and leaves the store as it is. One that does not exist passes.
+func Check(cfg Config) error {
+	if _, err := cfg.FS.Stat(cfg.Dir); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if _, err := checkManifest(rereadingFS{cfg.FS, cfg.importDir()}, cfg.Dir); err != nil {
+		return blameFiles(cfg.Dir, err)
+	}
 	return nil
 }
 

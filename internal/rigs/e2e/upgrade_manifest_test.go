@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+func TestAnUpgradeThatMeetsATornManifestLeavesTheFolderToTheOldRelease(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	old := filepath.Join(releases[2].programs(t), "tidemark")
+	lone := must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: old, Dir: t.TempDir(), Nodes: 1}))
+	defer lone.Kill()
+	r, n := rigOn(t, lone), lone.Nodes()[0]
+	memos := r.putMemos(200)
+	noError(t, n.Stop())
+	servesWith := func(executable string) {
+		t.Helper()
+		n.Command[0] = executable
+		noError(t, n.Start())
+		noError(t, n.WaitReady(t.Context()))
+		r.holdsMemos(n, memos)
+		noError(t, n.Stop())
+	}
+	servesWith(old) // which puts the rows in the files
+	manifest := slices.Max(must.Get(filepath.Glob(filepath.Join(n.Dir, manifestFiles))))
+	noError(t, os.WriteFile(manifest, []byte(readText(t, manifest)+"\x12\x34\x56\x78\x40\x00\x01abc"), 0o600))
+
+	n.Command[0] = binary(t)
+	_ = n.Start() // it may have exited by the time that this looks
+	r.awaitLogged(n, "start it once more before this one")
+	await(t, "the node to exit", func() bool { return len(r.running()) == 0 })
+	servesWith(old)
+	servesWith(binary(t))
+}
