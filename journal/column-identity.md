@@ -17,6 +17,7 @@ Clusters begin their timestamps at random places, so ids are compared only for e
 | Only the backup has one, and no grant names the column. | It restores, and the table takes the id. This is a table that was made by hand for the backup. |
 
 A table that is restored under a free name takes the backup's ids, and so does [a revived column](bugs/standby-keeps-old-drop.md) that this cluster never dropped. The cluster also takes those of tables that it lacks, since drops outlive a table.
+A name that is not in use, and has another id than in the backup, [gets one that no backup has](bugs/standby-misses-second-drop.md).
 Shards of a backup may ask hours after its instant, so a name keeps as many of its drops as the pins need.
 
 These options lost on paper.

@@ -144,10 +144,12 @@ func (m *Machine) dropsToTake(backup *Drops, loads []HiddenTable) (taken []Drop)
 	unrelated := DropID(m.Catalog.Ceiling) // no backup has it yet, so each must ask
 	ids, restored := backup.byName(), index(loads, func(l *HiddenTable) string { return l.ID.Table() })
 	for _, d := range cmp.Or(backup, new(Drops)).All {
-		if m.lastDrop(d.Table, d.Column) != 0 || m.table(d.Table) != nil && restored[d.Table] == nil {
+		own, t := m.lastDrop(d.Table, d.Column), m.table(d.Table)
+		inUse := t != nil && slices.ContainsFunc(t.Definition.Columns, func(c schema.Column) bool { return c.Name == d.Column })
+		if own == d.ID || own != 0 && inUse || t != nil && restored[d.Table] == nil {
 			continue
 		}
-		if m.isGranted(d.Table, d.Column) { // the grant is not on the backup's column
+		if own != 0 || m.isGranted(d.Table, d.Column) { // nothing says which drop is the later, or the grant is not on the backup's column
 			d.ID = unrelated
 		}
 		taken = append(taken, d)

@@ -77,6 +77,35 @@ func TestAColumnKeepsItsIdentityThroughRestores(t *testing.T) {
 	}
 }
 
+func TestAStandbyLearnsOfASecondDropFromABackupThatLacksTheColumn(t *testing.T) {
+	for name, c := range map[string]struct {
+		loss        Command
+		table       string // the one that is restored without the column
+		first, then *Drops
+	}{
+		"under a free name":    {Command{DeleteTable: "t"}, "t", tuesday, wednesday},
+		"in the table's place": {droppingX, "t", tuesday, wednesday},
+		"without the table":    {Command{DeleteTable: "t"}, "u", tuesday, wednesday},
+		"the older one last":   {Command{DeleteTable: "t"}, "t", wednesday, tuesday},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newCluster(t)
+			r.expect("", Command{Format: CurrentFormat, RaiseCeiling: true})
+			r.restoreX(c.first, false)
+			r.alter(c.loss)
+			end := withoutKeys(r.filled(restoring("lacking", "l", true, c.table)))
+			end.FinishRestore.Drops = c.then
+			r.expect("", end)
+			if r.table("t") == nil {
+				r.createTableNamed("t")
+			}
+			r.alter(addingX)
+			r.expect(base.ConditionFailed, r.restoringX(tuesday, false))
+			r.restoreX(tuesday, true)
+		})
+	}
+}
+
 func TestABackupListsTheDropsOfItsInstant(t *testing.T) {
 	r := newRig(t)
 	want := map[base.Timestamp]Drops{r.pin(snapshot("before")): {}}
