@@ -117,7 +117,7 @@ type RestoreShard struct {
 type Restore struct {
 	ID    string        `json:"id"`
 	Loads []RestoreLoad `json:"loads,omitempty"` // in the order of the request's tables
-	// NewCluster says that the cluster had never had a table when the restore began. Only then does it take [Settings].
+	// NewCluster says that the cluster has never had a table. Only while that holds does it take [Settings].
 	NewCluster bool `json:"new_cluster"`
 
 	shard *RestoreShard // as in the request
@@ -144,7 +144,7 @@ func (c *Client) BeginRestore(ctx context.Context, req RestoreRequest) (Restore,
 }
 
 // FinishRestore is [Client.FinishLoad] for all of a restore's loads, in one step that also gives a new cluster the settings.
-// That cluster keeps its own keys and schedules where the names are the same. It fails with [InUse] if another restore has finished meanwhile, and left it without some settings.
+// That cluster keeps its own keys and schedules where the names are the same. It fails with [InUse] if a table has been created or restored meanwhile, and the cluster lacks some of the settings.
 func (c *Client) FinishRestore(ctx context.Context, restore Restore, settings Settings) error {
 	end := RestoreEnd{Settings: settings, Shard: restore.shard}
 	for _, l := range restore.Loads {

@@ -538,7 +538,7 @@ paths:
                 required: [id, new_cluster]
                 properties:
                   id: {type: string}
-                  new_cluster: {type: boolean, description: "Whether the cluster had never had a table when this restore of these tables began, and no other has finished since."}
+                  new_cluster: {type: boolean, description: "Whether the cluster has never had a table."}
                   loads:
                     type: array
                     description: In the order of the tables, each with the definition that its rows must fit.
@@ -555,7 +555,7 @@ paths:
       summary: Finish all of some loads in one step, or none (admin)
       description: >-
         The answers are as for one load. A new cluster takes the settings in the same step, but keeps its own keys and schedules where the names are the same.
-        Any other cluster takes only the drops. If the restore was told `new_cluster`, and another has finished since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 48 MiB.
+        Any other cluster takes only the drops. If the restore was told `new_cluster`, and a table has been created or restored since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 48 MiB.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
       requestBody:
         required: true

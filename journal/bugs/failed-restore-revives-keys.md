@@ -14,6 +14,8 @@ A backup without tables leaves the cluster new, so the cluster also records when
 Two options lost. Judging only at the end would lose every key for good if someone created a table during a restore of hours, so the same command, run again within its lease, still brings them.
 Ending the other restores' hidden tables would throw away hours of work when two run side by side.
 
+[A stricter rule](narrowed-rerun-revives-keys.md) has since replaced the comparison of runs and its flag.
+
 **Cost.** One more flag on a hidden table, and one record.
 
 **Tests.** `meta.TestAFailedRestoreLetsNoLaterOneBringKeys`, which also shows the old result at format 4, `meta.TestARestoreThatIsOvertakenSaysThatItsKeysCannotCome`, `meta.TestRestoresOfOneBackupsTablesMayRunTogether` and `meta.TestABackupWithoutTablesBringsNoDeletedKeyBack`.

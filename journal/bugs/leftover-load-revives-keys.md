@@ -8,6 +8,8 @@
 
 **Fix.** When one load of a restore ends, the others lose their right to bring settings. So do all at the upgrade, unless the cluster is still new.
 
+[A stricter rule](narrowed-rerun-revives-keys.md) has since replaced the comparison of runs and its flag.
+
 **Cost.** None.
 
 **Test.** `meta.TestWhatIsLeftOfAFailedRestoreBringsNoKeys`.

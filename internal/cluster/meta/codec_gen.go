@@ -8587,8 +8587,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -8602,13 +8602,9 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Overtaken == false {
-		zb0001Len--
-		zb0001Mask |= 0x100
-	}
 	if z.Revived == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8661,11 +8657,6 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.NewCluster)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "Overtaken"
-			o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x74, 0x61, 0x6b, 0x65, 0x6e)
-			o = msgp.AppendBool(o, z.Overtaken)
-		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Revived"
 			o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Revived)))
@@ -8764,12 +8755,6 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NewCluster")
 				return
 			}
-		case "Overtaken":
-			z.Overtaken, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Overtaken")
-				return
-			}
 		case "Revived":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -8807,7 +8792,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0001 := range z.Missed {
 		s += z.Missed[za0001].Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	s += 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 11 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Revived {
 		s += msgp.StringPrefixSize + len(z.Revived[za0002])
 	}
@@ -14510,6 +14495,75 @@ func (z *SectionsPage) Msgsize() (s int) {
 	for za0001 := range z.Sections {
 		s += z.Sections[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SeenTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	// string "Definition"
+	o = append(o, 0xaa, 0x44, 0x65, 0x66, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Definition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Definition")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SeenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Definition":
+			bts, err = z.Definition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Definition")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SeenTable) Msgsize() (s int) {
+	s = 1 + 3 + z.ID.Msgsize() + 11 + z.Definition.Msgsize()
 	return
 }
 

@@ -17,9 +17,6 @@ func (m *Machine) upgrade(to base.Version) {
 	}
 	if from < 5 && to >= 5 {
 		m.endOutlivedGrants()
-		if !m.isNew() { // nothing says what has happened since they began
-			m.overtakeRestores(anyRestore)
-		}
 	}
 }
 

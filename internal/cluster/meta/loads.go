@@ -35,8 +35,6 @@ type HiddenTable struct {
 	// Restore is set if the load is part of one, and NewCluster if no table had ever had a name when that began.
 	Restore    RestoreID `msg:",omitempty"`
 	NewCluster bool      `msg:",omitempty"`
-	// Overtaken says that it has lost NewCluster, and that its client has yet to be told.
-	Overtaken bool `msg:",omitempty" since:"5"`
 	// Revived are the columns that its restore was asked to fill from others of their names.
 	Revived []string `msg:",omitempty" since:"5"`
 }
@@ -174,10 +172,6 @@ func (m *Machine) abandonLoad(id LoadID) Result {
 func (m *Machine) endLoads(match func(HiddenTable) bool) {
 	if !slices.ContainsFunc(m.Catalog.Loads, match) {
 		return
-	}
-	if m.Format >= 5 { // what is left of a restore must not pass for all that it began with
-		ending := index(slices.DeleteFunc(slices.Clone(m.Catalog.Loads), func(l HiddenTable) bool { return !match(l) }), func(l *HiddenTable) RestoreID { return l.Restore })
-		m.overtakeRestores(func(id RestoreID) bool { return ending[id] != nil })
 	}
 	before := len(m.Catalog.Loads)
 	m.Catalog.Loads = slices.DeleteFunc(m.Catalog.Loads, match)

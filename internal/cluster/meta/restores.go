@@ -32,7 +32,7 @@ type BeginRestore struct {
 	Shard *Shard `msg:",omitempty" since:"5"`
 }
 
-// FinishRestore finishes some different loads, or none. If the cluster was new when they began, it takes the rest too.
+// FinishRestore finishes some different loads, or none. If the cluster is still new, it takes the rest too.
 type FinishRestore struct {
 	Loads      []LoadID
 	Keys       []Key
@@ -56,14 +56,14 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		}
 		result.Loads = append(result.Loads, l)
 	}
-	result.NewCluster = m.isNew() || m.beganInNewCluster(c, result.Loads)
+	result.NewCluster = m.takesSettingsWith(result.Loads)
 	wanted := index(result.Loads, func(l *HiddenTable) string { return l.ID.Table() })
 	m.endLoads(func(l HiddenTable) bool {
 		rival := wanted[l.ID.Table()]
 		return l.Restore != "" && rival != nil && rival.ID != l.ID
 	})
 	for _, l := range result.Loads {
-		l.NewCluster, l.Overtaken, l.Lease, l.Deadline = result.NewCluster, false, c.Lease, m.Now.Add(c.Lease)
+		l.NewCluster, l.Lease, l.Deadline = result.NewCluster, c.Lease, m.Now.Add(c.Lease)
 		if begun := m.Catalog.Load(l.ID); begun != nil {
 			*begun = l
 		} else {
@@ -161,7 +161,6 @@ func (m *Machine) finishRestore(c *FinishRestore) Result {
 	}
 	if m.takeDrops(drops); m.Format >= 5 && len(loads) > 0 {
 		m.setDepartures(loads, nil)
-		m.overtakeRestores(anyRestore)
 	}
 	m.expireSecrets()
 	return Result{Created: true}

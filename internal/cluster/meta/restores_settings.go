@@ -7,8 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// A backup's settings are its keys, schedules and signing key. They come only with the first restore of tables to finish,
-// and only if the cluster was new when that very restore began.
+// A backup's settings are its keys, schedules and signing key. They come only if the cluster is still new when the restore finishes.
 
 // settingsSubject has the history of a cluster's taking settings. Its time of creation is when the first restore that brought any began.
 const settingsSubject Subject = "settings"
@@ -16,29 +15,12 @@ const settingsSubject Subject = "settings"
 // isNew reports whether no table has ever had a name.
 func (m *Machine) isNew() bool { return int(m.Catalog.LastTable) == len(m.Catalog.Loads)+m.FailedLoads }
 
-// beganInNewCluster reports whether a request goes on with a restore that did. One that has other loads, or replaces tables when that did not, is another restore.
-func (m *Machine) beganInNewCluster(c *BeginRestore, loads []HiddenTable) bool {
-	if m.Format < 5 {
-		return slices.ContainsFunc(loads, isOfNewCluster)
-	}
-	wanted := index(loads, func(l *HiddenTable) LoadID { return l.ID })
-	begun := slices.DeleteFunc(slices.Clone(m.Catalog.Loads), func(l HiddenTable) bool { return l.Restore != c.ID || !l.NewCluster })
-	return len(begun) > 0 && len(begun) == len(wanted) &&
-		!slices.ContainsFunc(begun, func(l HiddenTable) bool { return wanted[l.ID] == nil || l.Replace != c.Replace })
+// takesSettingsWith reports whether the cluster would take settings if some loads finished now. Before format 5, it was enough that one had begun in a new cluster.
+func (m *Machine) takesSettingsWith(loads []HiddenTable) bool {
+	return m.isNew() || m.Format < 5 && slices.ContainsFunc(loads, isOfNewCluster)
 }
 
 func isOfNewCluster(l HiddenTable) bool { return l.NewCluster }
-
-func anyRestore(RestoreID) bool { return true }
-
-// overtakeRestores has some restores bring settings only if the cluster is still new when they finish, or begin again.
-func (m *Machine) overtakeRestores(match func(RestoreID) bool) {
-	for i := range m.Catalog.Loads {
-		if l := &m.Catalog.Loads[i]; l.NewCluster && match(l.Restore) {
-			l.NewCluster, l.Overtaken = false, true
-		}
-	}
-}
 
 // settle takes a restore's settings if it may. It refuses a restore that was told that it may, and would now end without some of them.
 func (m *Machine) settle(c *FinishRestore, loads []HiddenTable, coming []Table) *Result {
@@ -50,10 +32,10 @@ func (m *Machine) settle(c *FinishRestore, loads []HiddenTable, coming []Table) 
 		began = min(began, l.Table.Created)
 	}
 	switch {
-	case m.isNew() || slices.ContainsFunc(loads, isOfNewCluster):
+	case m.takesSettingsWith(loads):
 		return m.takeSettings(c, coming, began)
-	case slices.ContainsFunc(loads, func(l HiddenTable) bool { return l.Overtaken }) && m.lacksSettingsOf(c):
-		return new(failure(base.InUse, "another restore has finished since this one began, or one of its loads has ended, so the cluster takes no more keys or schedules: run it again to restore only its tables"))
+	case slices.ContainsFunc(loads, isOfNewCluster) && m.lacksSettingsOf(c):
+		return new(failure(base.InUse, "a table has been created or restored since this restore began, so the cluster takes no keys or schedules: run it again to restore only its tables, or restore into a new cluster"))
 	}
 	return nil
 }

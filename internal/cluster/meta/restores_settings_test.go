@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +105,37 @@ func TestWhatIsLeftOfAFailedRestoreBringsNoKeys(t *testing.T) {
 		c.story(r)
 		r.expect("", r.filled(restoring("monday", "3", false, "b")))
 		r.wantSettings(name, false)
+	}
+}
+
+func TestNoRunOfARestoreBringsKeysOnceATableHasHadAName(t *testing.T) {
+	for name, c := range map[string]struct{ before, after [][]string }{ // the tables of each run
+		"the same again": {[][]string{{"a", "b"}}, [][]string{{"a", "b"}}},
+		"table by table": {[][]string{{"a", "b"}}, [][]string{{"a"}, {"b"}}},
+		"two as one":     {[][]string{{"a"}, {"b"}}, [][]string{{"a", "b"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newCluster(t)
+			var last Command
+			for i, tables := range slices.Concat(c.before, c.after) {
+				if i == len(c.before) {
+					r.createTableNamed("x")
+				}
+				last = restoring("monday", fmt.Sprint(i), false, tables...)
+				must.Equal(t, "the cluster is new", r.expect("", last).NewCluster, i < len(c.before))
+			}
+			r.expect("", r.filled(last))
+			r.wantSettings("at the end", false)
+		})
+	}
+}
+
+func TestARestoreSaysThatATableCreatedMeanwhileKeepsItsKeysOut(t *testing.T) {
+	for format, code := range map[base.Version]base.Code{4: "", CurrentFormat: base.InUse} { // an older log replays as it did
+		r := newCluster(t)
+		end := r.filled(atFormat(format, restoring("r", "1", false, "a")))
+		r.createTableNamed("x")
+		r.expect(code, end)
+		r.wantSettings("at the end", format == 4)
 	}
 }

@@ -63,7 +63,7 @@ func TestOnlyAClusterThatWasNewTakesKeys(t *testing.T) {
 		"new":                 {nothing, nothing, true, true},
 		"asked for its key":   {func(r *rig) { r.expect("", Command{SigningKey: []byte("own")}) }, nothing, true, true},
 		"after a failed load": {func(r *rig) { r.expect("", beginning("a~0", "a", true, false)); r.elapse(time.Hour) }, nothing, true, true},
-		"a table meanwhile":   {nothing, func(r *rig) { r.createTableNamed("x") }, true, true},
+		"a table meanwhile":   {nothing, func(r *rig) { r.createTableNamed("x") }, false, false},
 		"a deletion meanwhile": {nothing, func(r *rig) {
 			r.createKeyFor("acme", Reader)
 			r.pass(time.Second)
