@@ -42,30 +42,61 @@ func TestARecoveryKeepsTheLoggedWritesThatFollowOneToABadBlock(t *testing.T) {
 	})
 }
 
+// recoverFromDeposedLeader recovers the counter from a leader that counted to 2, and then logged 99 alone. It counts once more afterwards.
+func (c *Cluster) recoverFromDeposedLeader(meanwhile func(leader *Machine)) *Machine {
+	c.Clients.Rest(true)
+	c.addCounter("counter")
+	c.AwaitWhole()
+	for time.Sleep(30 * time.Second); slices.Contains(c.holdersOf("counter"), c.Oracle()); time.Sleep(10 * time.Second) { // the leader must still get a timestamp
+		cutPower(3*time.Second, c.Oracle())
+	}
+	leader := c.machinesOf(client.Range{Replicas: []string{c.rangesOf("counter")[0].Leader}})[0]
+	pair := Without(c.holdersOf("counter"), leader)
+	c.count([]*Machine{leader}, "kept", 2)
+	c.Cut(leader, pair...)
+	go leader.Change(http.MethodPost, "/v1/txn", `{"ops":[`+putCount("counter", 1, 99)+`]}`, nil) //nolint:errcheck // it cannot commit
+	time.Sleep(100 * time.Millisecond)
+	c.Isolate(leader)
+	end := time.Now().Add(14 * time.Second) // the leader's request ends by then, and it keeps its vote for 15 s
+	c.count(pair, "lost", 1)
+	time.Sleep(time.Until(end))
+	for _, m := range pair {
+		m.PowerOff()
+	}
+	c.Heal()
+	c.loseForGood(pair)
+	meanwhile(leader)
+	c.recoverAll(func() {})
+	c.count(c.Storage, "later", 1)
+	return leader
+}
+
+func TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone(t *testing.T) {
+	needLongStories(t)
+	known.Bug(t, "recovery-invents", func() error {
+		count := 0
+		outcome := Try(t, Options{Seed: 1, Storage: 5}, func(c *Cluster) {
+			c.recoverFromDeposedLeader(func(leader *Machine) {
+				time.Sleep(time.Minute) // for the meta group to do without the pair
+				cutPower(time.Second, leader)
+				time.Sleep(20 * time.Second)
+			})
+			count = c.column("counter")[1]
+			c.Fatalf("the story has its verdict")
+		})
+		switch count {
+		case 0:
+			return outcome.Err
+		case 3:
+			return nil
+		}
+		return known.Broken("the count is %d, by a write that was never committed", count)
+	})
+}
+
 func TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone(t *testing.T) {
 	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
-		c.Clients.Rest(true)
-		c.addCounter("counter")
-		c.AwaitWhole()
-		for time.Sleep(30 * time.Second); slices.Contains(c.holdersOf("counter"), c.Oracle()); time.Sleep(10 * time.Second) { // the leader must still get a timestamp
-			cutPower(3*time.Second, c.Oracle())
-		}
-		leader := c.machinesOf(client.Range{Replicas: []string{c.rangesOf("counter")[0].Leader}})[0]
-		pair := Without(c.holdersOf("counter"), leader)
-		c.count([]*Machine{leader}, "kept", 2)
-		c.Cut(leader, pair...)
-		go leader.Change(http.MethodPost, "/v1/txn", `{"ops":[`+putCount("counter", 1, 99)+`]}`, nil) //nolint:errcheck // it cannot commit
-		time.Sleep(100 * time.Millisecond)
-		c.Isolate(leader)
-		c.count(pair, "lost", 1)
-		time.Sleep(12 * time.Second) // the leader's request ends, and it keeps its vote
-		for _, m := range pair {
-			m.PowerOff()
-		}
-		c.Heal()
-		c.loseForGood(pair)
-		c.recoverAll(func() {})
-		c.count(c.Storage, "later", 1)
+		leader := c.recoverFromDeposedLeader(func(*Machine) {})
 		c.mustOnlyRead(3, 5*time.Second)
 		if rows := c.rescued(leader, "counter"); rows != countRow(1, 99) {
 			c.Fatalf("the leader has kept %q of its log", rows)
