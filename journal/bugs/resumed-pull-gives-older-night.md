@@ -6,8 +6,11 @@
 
 **Cause.** The saved request had the same text as the new one, although the name had moved on.
 
-**Fix.** A run that finds an export of a schedule's earlier snapshot says so, and starts again with the latest. A notice alone would still have given a job the wrong night with exit code 0.
+**Fix.** A run that finds an export of a schedule's earlier snapshot says so, even under cron, and finishes it.
 
-**Test.** `whole.TestARerunPullTakesTheSnapshotThatItsNameMeansNow`.
+We first had it start again with the latest, and undid that when an older test failed. The manual promises that a resumed pull keeps its instant, and a download that outlasts its schedule's period would have lost its progress at every restart.
+The bug was only the silence. It also takes a lease that is longer than the period, since an export that has ended is never finished.
 
-**Cost.** Such a run loses its progress. A pull that may outlast its schedule's period should give the snapshot's full name.
+**Tests.** `whole.TestARerunPullKeepsItsSnapshotAndSaysThatThereIsALaterOne` and `TestAResumedPullKeepsItsScheduledInstant`.
+
+**Cost.** One listing of the snapshots for such a run. It still exits with 0, so a job that needs one night and no other must give that night's time, as the manual says.

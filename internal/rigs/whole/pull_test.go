@@ -3,6 +3,7 @@ package whole
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
-func TestARerunPullTakesTheSnapshotThatItsNameMeansNow(t *testing.T) {
+func TestARerunPullKeepsItsSnapshotAndSaysThatThereIsALaterOne(t *testing.T) {
 	dir := t.TempDir()
 	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
 		ctx, b := context.Background(), c.newBooks()
@@ -32,24 +33,26 @@ func TestARerunPullTakesTheSnapshotThatItsNameMeansNow(t *testing.T) {
 			},
 		} {
 			// The pull is stopped, and run again after the schedule's next snapshot.
-			rerun := func(name string) (got, latest string) {
+			rerun := func(name string) (got string, told bool) {
 				stopped, stop := context.WithCancel(ctx)
 				job := pull.Job{
 					Client: b.partner, Request: client.ExportRequest{Table: "a", Format: "ndjson", Snapshot: name}, Container: pull.Plain,
-					Notify: func(string) {}, Progress: func(int64, int64) { stop() },
+					Notify: func(notice string) { told = told || strings.Contains(notice, "now means a later one") }, Progress: func(int64, int64) { stop() },
 				}
 				_, err := run(stopped, job)
 				if !errors.Is(err, context.Canceled) {
 					t.Errorf("the stopped pull of a %s gave %v", target, err)
 				}
-				latest = next()
-				return must.Get(run(ctx, job)), latest
+				next()
+				got = must.Get(run(ctx, job))
+				return got, told
 			}
 			first := next()
-			got, _ := rerun(first)
-			must.Equal(t, "by its own name, the snapshot of the "+target, got, first)
-			got, latest := rerun("often")
-			must.Equal(t, "by the schedule's name, the snapshot of the "+target, got, latest)
+			got, told := rerun(first)
+			must.Equal(t, "by its own name, the snapshot and notice of the "+target, []any{got, told}, []any{first, false})
+			first = next()
+			got, told = rerun("often")
+			must.Equal(t, "by the schedule's name, the snapshot and notice of the "+target, []any{got, told}, []any{first, true})
 		}
 		c.check(b.admin.DeleteSchedule(ctx, "often"))
 		for _, s := range must.Get(b.partner.Snapshots(ctx)) {

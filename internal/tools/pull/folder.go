@@ -171,7 +171,7 @@ func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
 	if code := client.CodeOf(err); code == client.BadRequest || code == client.Forbidden {
 		return Manifest{}, unusable(fmt.Sprintf("the last run's request is refused (%v)", err))
 	} else if err == nil {
-		err = m.checkStillMeant(ctx, exports[0])
+		m.noteOlderSnapshot(ctx, exports[0])
 	}
 	var manifest Manifest
 	if err == nil {

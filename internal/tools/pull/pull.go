@@ -205,9 +205,7 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		if err := r.create(ctx); err != nil {
 			return Result{}, err
 		}
-		if err := r.checkStillMeant(ctx, *r.state.Export); err != nil {
-			return Result{}, err
-		}
+		r.noteOlderSnapshot(ctx, *r.state.Export)
 		return r.complete(ctx)
 	}
 
@@ -226,9 +224,7 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 
-	if err := r.checkStillMeant(ctx, saved); err != nil {
-		return Result{}, err
-	}
+	r.noteOlderSnapshot(ctx, current)
 
 	// Even if every byte of an ended export is here, its instant must not pass for the answer to this run.
 	if saved.Preparing() {

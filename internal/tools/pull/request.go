@@ -50,15 +50,14 @@ func (j Job) checkWhere(ctx context.Context, sent client.ExportRequest, export c
 	return fmt.Errorf("the columns of table %q changed during the wait for snapshot %q: run the command again", export.Table, export.Snapshot)
 }
 
-// checkStillMeant refuses an earlier run's export if the request names a schedule that has taken a later snapshot since.
-func (j Job) checkStillMeant(ctx context.Context, export client.Export) error {
+// noteOlderSnapshot tells the user if an earlier run's export, which keeps its instant, is of a schedule that has taken a later snapshot since.
+func (j Job) noteOlderSnapshot(ctx context.Context, export client.Export) {
 	name := j.Request.Snapshot
-	if export.Snapshot == "" || name == export.Snapshot {
-		return nil
+	if export.Reason != "" || export.Snapshot == "" || name == export.Snapshot {
+		return
 	}
-	live, err := j.Client.Snapshots(ctx)
+	live, _ := j.Client.Snapshots(ctx) // the download reports a cluster that cannot be asked
 	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Schedule == name && s.SnapshotTS > export.SnapshotTS }) {
-		return unusable(fmt.Sprintf("the unfinished download is of the snapshot %q, and %q now means a later one", export.Snapshot, name))
+		j.Notify(fmt.Sprintf("this finishes the download of the snapshot %q; %q now means a later one, so run the command again to get that", export.Snapshot, name))
 	}
-	return err
 }
