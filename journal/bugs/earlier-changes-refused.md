@@ -6,7 +6,7 @@
 
 **Cause.** Parts were known only by the manifest, which lists just the last pull's tables. A listed file was known only by its SHA-256.
 
-**Fix.** `TABLE/.changes` names a table's parts if they are changes. A file that is listed with no hash is known by the length and checksum of its text. Merging manifests lost, since a manifest is of one instant.
+**Fix.** `.TABLE.changed-parts` names a table's parts if they are changes. We first put it in the table's folder, where a model-run tester found that polars and DuckDB took it for a part. A file that is listed with no hash is known by the length and checksum of its text. Merging manifests lost, since a manifest is of one instant.
 
 **Test.** `e2e.TestChangesInAFolderReplaceEarlierChangesAndNoCopy`.
 

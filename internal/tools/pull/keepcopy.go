@@ -131,15 +131,16 @@ func (f *folderRun) checkManifestReplaceable() error {
 	return nil
 }
 
-// partsRecord names a table's parts if they are changes. The manifest will not do alone, since it lists only the last pull's tables.
-const partsRecord = ".changes"
+// partsRecord returns the path of the file that names a table's parts if they are changes. The manifest will not do alone, since it lists only the last pull's tables.
+// It lies beside the table's folder, because some readers take every file in that for a part.
+func partsRecord(dir, table string) string { return dir + "." + table + ".changed-parts" }
 
-// recordChanges writes the folder's record, or removes it if there are no names. It is a step of a plan.
-func (f partsFolder) recordChanges(names []string) error {
-	if err := removeIfThere(f.placed(partsRecord)); err != nil || len(names) == 0 {
+// recordChanges writes a table's record, or removes it if there are no names. It is a step of a plan.
+func recordChanges(dir, table string, names []string) error {
+	if err := removeIfThere(partsRecord(dir, table)); err != nil || len(names) == 0 {
 		return err
 	}
-	return writeSynced(f.placed(partsRecord), []byte(strings.Join(names, "\n")+"\n"), 0o666)
+	return writeSynced(partsRecord(dir, table), []byte(strings.Join(names, "\n")+"\n"), 0o666)
 }
 
 // checkPartsReplaceable refuses changes that would take the place of parts which neither their record nor the manifest lists as changes.
@@ -148,7 +149,7 @@ func (f *folderRun) checkPartsReplaceable(table string, parts []string) error {
 		return nil
 	}
 	folder, isChanges := partsIn(f.dir, table), map[string]bool{}
-	record, _ := os.ReadFile(folder.placed(partsRecord)) // one that cannot be read proves nothing
+	record, _ := os.ReadFile(partsRecord(f.dir, table)) // one that cannot be read proves nothing
 	for name := range strings.FieldsSeq(string(record)) {
 		isChanges[name] = true
 	}

@@ -88,7 +88,7 @@ func (s partsSwap) carryOut(dir string) error {
 			return err
 		}
 	}
-	if err := folder.recordChanges(s.Changes); err != nil {
+	if err := recordChanges(dir, s.Table, s.Changes); err != nil {
 		return err
 	}
 	for _, p := range s.Fresh {
