@@ -33,6 +33,7 @@ func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
 	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
 	wait.AtMost(drainTime, func() {
 		n.housekeeper.NoteReached()
+		m.host.SaveMarks() // an observer's rows must not be later than those
 		m.host.Checkpoint()
 	})
 }

@@ -40,6 +40,21 @@ func (f feedHost) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wi
 	return f.host.ask(to, frame, timeout)
 }
 
+// takeMarks notes the marks among some answers, and returns the others.
+func (h *Host) takeMarks(answers []wire.Message) []wire.Message {
+	for last := len(answers) - 1; last >= 0 && answers[last].Kind == wire.Marks; last-- {
+		m := &answers[last]
+		h.Log.Learn(base.NodeID(m.From), base.Mark{Run: m.Term, Seq: m.Index}, 0)
+		answers = answers[:last]
+	}
+	return answers
+}
+
+// SaveMarks puts all that has been heard of other logs in this one. On a full disk it waits.
+func (h *Host) SaveMarks() {
+	_ = h.writer.Exclusively(func() { h.writer.Append(nil) }) // fails only when the host stops
+}
+
 func (f feedHost) Replicas() (all []observer.Replica) {
 	for _, r := range f.host.Replicas() {
 		all = append(all, feedReplica{r})

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,30 @@ func (h *Host) tail(q *wire.Message, room bool) (wire.Kind, raftpb.Message) {
 		return wire.TooOld, raftpb.Message{}
 	}
 	return wire.Tail, m
+}
+
+// appendMarks ends an answer with the marks of the voters of the ranges for which they were asked.
+// So an export node can show that a majority has gone back, however briefly those had the entries that it was given.
+func (h *Host) appendMarks(answer []byte, questions []wire.Message) []byte {
+	var told []base.NodeID
+	for i := range questions {
+		r := h.Replica(questions[i].Range)
+		if r == nil || !questions[i].Reject {
+			continue
+		}
+		for _, member := range r.Descriptor().Replicas {
+			node := member.ID.Node()
+			if member.Learner || slices.Contains(told, node) {
+				continue
+			}
+			mark := h.Log.HighestMark(node)
+			if node == h.Node {
+				mark = base.Mark{Run: h.Log.NotedRun(node), Seq: h.Log.Seq()}
+			}
+			told, answer = append(told, node), wire.Append(answer, 0, wire.Marks, &raftpb.Message{From: uint64(node), Index: mark.Seq, Term: mark.Run})
+		}
+	}
+	return answer
 }
 
 // sendSeed sends a range's state to its observer. A node sends one at a time, and only while it takes part in no repair.

@@ -22,7 +22,7 @@ func (h *Host) ask(node base.NodeID, frame []byte, timeout time.Duration) ([]wir
 		return nil, err
 	}
 	_, _, answers, err := wire.Decode(nil, answer)
-	return answers, err
+	return h.takeMarks(answers), err
 }
 
 // Answer serves the frame that a peer passed to [Network.Ask]. It may block.
@@ -35,7 +35,9 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 	for i := range questions {
 		switch q := &questions[i]; q.Kind {
 		case wire.Seed:
-			return nil, h.sendSeed(q.Range, from)
+			if err := h.sendSeed(q.Range, from); err != nil {
+				return nil, err
+			}
 		case wire.Tail:
 			if kind, m := h.tail(q, len(answer) < batchBytes); kind != wire.Tail || m.Commit != q.Index {
 				answer = wire.Append(answer, q.Range, kind, &m)
@@ -49,7 +51,7 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 			return wire.Append(answer, q.Range, q.Kind, &m), err
 		}
 	}
-	return answer, nil
+	return h.appendMarks(answer, questions), nil
 }
 
 // answer serves a question that comes by itself.

@@ -307,7 +307,7 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*
 	frame := f.host.NewFrame()
 	for _, o := range observers {
 		applied := o.Applied()
-		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, &raftpb.Message{Index: applied.Index, LogTerm: applied.Term})
+		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, &raftpb.Message{Index: applied.Index, LogTerm: applied.Term, Reject: true})
 	}
 	list, err := f.host.Ask(node, frame, fetchTime)
 	answers := make(map[base.RangeID]*wire.Message, len(list))

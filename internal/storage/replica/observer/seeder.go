@@ -80,7 +80,7 @@ func (s *seeder) start(d base.Descriptor, from base.NodeID) {
 	h := s.feed.host
 	s.underWay[from] = d.Span
 	h.Go(func() {
-		_, err := h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Seed, &raftpb.Message{}), seedTime)
+		_, err := h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Seed, &raftpb.Message{Reject: true}), seedTime)
 		s.feed.steps.Push(func() {
 			if delete(s.underWay, from); err == nil {
 				s.seeded.Add(1)

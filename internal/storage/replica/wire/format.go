@@ -45,6 +45,8 @@
 //   - 7: In the reply: The log no longer has the entries that follow.
 //   - 8: In the request: Asks for a snapshot, which is posted on a bulk connection. In the reply: Nothing, once that has been
 //     installed.
+//   - 25: In the reply, if a request of kind 6 or 8 has Reject set: For no range, one for each voter of those ranges. From is its
+//     node, and Index and Term are the highest seq that is known of its log, and the number of that run.
 //
 // A member that has left a range asks the others a question of kind 6 too, to learn from their generations when it may delete its
 // replica. Kind 21 asks whether the member To of the descriptor in Context needs a snapshot, and Reject says that it exists or that

@@ -55,6 +55,7 @@ const (
 	Versions                     // asks for all versions of some records that a node can find; or, in answer, has them
 	Delegate                     // asks a follower to send a snapshot in the leader's place
 	NodeHeartbeat                // for no group: the sender is running, and has no trouble to report
+	Marks                        // for no group: how far the logs of some ranges' voters had come, in an answer to an observer
 )
 
 // Message is one message of a frame. Every kind borrows the fields of a Raft message.
@@ -74,6 +75,9 @@ type Sender struct {
 func (s Sender) NewFrame(empty []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(empty, uint32(s.Node)), s.Seq())
 }
+
+// stamp brings a frame's Seq up to date, so that it covers every entry which the frame acknowledges.
+func (s Sender) stamp(frame []byte) { binary.BigEndian.PutUint64(frame[4:], s.Seq()) }
 
 // Append adds a message to a frame.
 func Append(frame []byte, id base.RangeID, k Kind, m *raftpb.Message) []byte {

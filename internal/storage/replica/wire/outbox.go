@@ -69,6 +69,7 @@ func (o *Outbox) Flush() {
 func (o *Outbox) send(to base.NodeID) {
 	for _, lane := range [...]transport.Lane{transport.Ordinary, transport.Urgent, transport.Heavy} {
 		if frame := o.frames[destination{to, lane}]; len(frame) > 0 {
+			o.from.stamp(frame)
 			o.network.Send(to, lane, frame)
 			o.frames[destination{to, lane}] = frame[:0]
 		}
