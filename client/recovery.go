@@ -34,9 +34,25 @@ type LostRange struct {
 	// Unreadable has the keys that a bad block hides in the best replica. Any row there may be missing or out of date.
 	Unreadable []KeySpan `json:"unreadable"`
 
+	// Torn has the committed transactions that may lose their writes to these keys, and keep those to others.
+	Torn []NamedTransaction `json:"torn"`
+	// TornAfter is nil if Torn is complete. Otherwise any transaction that wrote to these keys with a later timestamp may be torn too.
+	TornAfter *Timestamp `json:"torn_after,omitempty,string"`
+	// Unconfirmed has the transactions that are kept, whole, although nobody can tell whether they had committed.
+	Unconfirmed []NamedTransaction `json:"unconfirmed"`
+
 	// These are set once its plan has begun. Done says that it serves again.
 	Plan string `json:"plan,omitempty"`
 	Done bool   `json:"done"`
+}
+
+// NamedTransaction is a transaction that a recovery cannot vouch for.
+type NamedTransaction struct {
+	// TS is its commit timestamp, and so the version of the rows that it wrote.
+	TS Timestamp `json:"ts,string"`
+	// FirstKey and LastKey bound the keys that it wrote. Only the first hundred unconfirmed transactions of a range have them.
+	FirstKey json.RawMessage `json:"first_key,omitempty"`
+	LastKey  json.RawMessage `json:"last_key,omitempty"`
 }
 
 func recoveryPath(table string) string { return tablePath(table) + "/recovery" }

@@ -1392,15 +1392,27 @@ components:
       type: object
       description: Keys whose last writes may be lost.
       additionalProperties: false
-      required: [sources, empty, unreadable, done]
+      required: [sources, empty, unreadable, torn, unconfirmed, done]
       properties:
         from: {type: object, description: The first key. It is absent at the table's start.}
         before: {type: object, description: The first key after the range. It is absent at the table's end.}
         sources: {type: array, items: {type: integer}, description: "The nodes whose replicas it is rebuilt from, the best first."}
         empty: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys of which no replica is left.}
         unreadable: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys that a bad block hides. Any row there may be missing or out of date.}
+        torn: {type: array, items: {$ref: "#/components/schemas/NamedTransaction"}, description: "Committed transactions that may lose their writes to these keys, and keep their others."}
+        torn_after: {type: string, description: "Present if `torn` may be incomplete. Any transaction that wrote to these keys after this timestamp may be torn."}
+        unconfirmed: {type: array, items: {$ref: "#/components/schemas/NamedTransaction"}, description: "Transactions that are kept whole, although nobody can tell whether they had committed."}
         plan: {type: string, description: Present once it has begun.}
         done: {type: boolean}
+
+    NamedTransaction:
+      type: object
+      additionalProperties: false
+      required: [ts]
+      properties:
+        ts: {type: string, description: "Its commit timestamp, which is the version of the rows that it wrote."}
+        first_key: {type: object, description: The first key that it wrote. Only a range's first 100 unconfirmed transactions have it.}
+        last_key: {type: object, description: Likewise the last.}
 
     KeySpan:
       type: object

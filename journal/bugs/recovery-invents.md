@@ -6,14 +6,17 @@
 
 **The cause.** A recovery applies a replica's whole log, since the last acknowledged writes lie beyond its commit index.
 
-**The fix.** Only the leader that proposed a command answers it, and only once it has applied it. So a process that has led knows which entries of its term it never acknowledged.
-A recovery leaves those out if the range map has seen a later term, and the node keeps them in a file. That needs cluster version 5.
+**The fix** has three parts, of which the first two need cluster version 5.
+
+1. A leader reports its term's first index to the range map, once that entry is committed. From there on, no entry of an earlier term was ever committed. A recovery leaves those out, and their node keeps them in a file.
+2. The map has only the last term. If that began far ahead, a process that has led still knows which entries it never acknowledged, and leaves those out.
+3. Whatever else lies beyond the known commit index is kept, and each transaction that it decides is listed as *unconfirmed*. Only one of a single round can be, since a prepare waits for its verdict, and a commit has had one.
 
 **A failed attempt.** We first left out every entry beyond a former leader's saved commit index, even after a restart. That index is saved only with the next entries, so a leader that lost power 15 s after its last write was recovered without that write.
 Two stories lost a row by it, in two seeds of six.
 
-**What is left.** A leader that has restarted has the same disk whether or not it acknowledged its last entries, so those are still applied. Their clients were never told that they had failed, but a retry may have been.
-Telling the two apart takes a second sync before every answer. And an older version beneath a bad block can still show, among the keys that the plan names as perhaps out of date.
-Leaving those rows out would delete the only copy of every sound row that lies between the block's bounds.
+**Why the third part cannot go.** A leader logs a write and sends it. In one history a follower logs it, the leader answers its client, and loses power before it writes again. In the other, no follower gets it. Both followers are then lost.
+The leader's disk is the same in both. A second sync before each answer would only move the case: the leader fails before it, the followers commit the write under a new leader, answer a retry, and are lost before any other node hears of them.
+So no rule can both keep every acknowledged write and drop every uncommitted one, unless each write waits for a node outside the two that are lost, and then a range could not serve with one node down.
 
-**The test** is `whole.TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone`.
+**The tests** are `whole.TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone`, `whole.TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone`, `whole.TestARecoveryNamesAWriteWhoseFateNobodyKnows`, and [the model](recovery-tears.md).

@@ -47,7 +47,7 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	l.inspect(func(m *meta.Machine) {
 		for _, r := range m.Ranges.Overlapping(base.TableSpan(table)) {
 			if s.Ranges = append(s.Ranges, r.Descriptor); !r.Remnant && m.Catalog.ClusterVersion >= meta.RollsSince {
-				s.Terms = append(s.Terms, meta.RangeTerm{Range: r.Descriptor.ID, Term: r.Term})
+				s.Terms = append(s.Terms, meta.RangeTerm{Range: r.Descriptor.ID, Term: r.Term, Start: r.TermStart})
 			}
 		}
 		s.Begun = slices.DeleteFunc(slices.Clone(m.Catalog.Recoveries), func(r meta.Recovery) bool { return r.Table() != table })
@@ -69,9 +69,15 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	return s
 }
 
+// plan is the recoveries that a table needs, each with its account.
+type plan struct {
+	recoveries []meta.Recovery
+	accounts   []meta.Account
+}
+
 // planRecoveries has every node that is up describe its replicas of the ranges that may be lost.
-func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Error) {
-	question := recovery.Question{Terms: s.Terms}
+func (l *Leader) planRecoveries(s recovery.Situation) (p plan, _ *base.Error) {
+	question, through := recovery.Question{Terms: s.Terms}, l.lastCommit()
 	for _, d := range s.Suspects() {
 		question.Examine = append(question.Examine, d.Span)
 	}
@@ -94,17 +100,21 @@ func (l *Leader) planRecoveries(s recovery.Situation) ([]meta.Recovery, *base.Er
 		})
 	}
 	if err := asking.Wait(); err != nil {
-		return nil, base.AsError(err)
+		return p, base.AsError(err)
 	}
 	if awaited := s.Awaited(replicas); len(awaited) > 0 {
 		advice := "Start them, so that a recovery can use what they have. It may lose writes even then, so keep the disks of the nodes that are gone"
 		if s.Heals() {
 			advice = "Start them with their data, and nothing is lost"
 		}
-		return nil, base.Errorf(base.InUse, "the nodes %v are down, and may have replicas of the ranges that cannot serve. %s. "+
+		return p, base.Errorf(base.InUse, "the nodes %v are down, and may have replicas of the ranges that cannot serve. %s. "+
 			"If one will never run again, say so with 'tidemark nodes give-up %d'", awaited, advice, awaited[0])
 	}
-	return s.Plan(replicas), nil
+	p.recoveries = s.Plan(replicas)
+	for _, r := range p.recoveries {
+		p.accounts = append(p.accounts, l.account(r, replicas, through))
+	}
+	return p, nil
 }
 
 // survey is one run of [Leader.planRecoveries].
@@ -112,16 +122,16 @@ type survey struct {
 	of      recovery.Situation
 	done    chan struct{}
 	ended   time.Time
-	plan    []meta.Recovery
+	plan    plan
 	refusal *base.Error
 }
 
 // lostRanges returns what a table needs. A survey may outlast the request that began it, and then serves the next, unless a node or a range has changed meanwhile.
-func (l *Leader) lostRanges(table base.TableID) ([]meta.Recovery, *base.Error) {
+func (l *Leader) lostRanges(table base.TableID) (plan, *base.Error) {
 	situation := l.tableSituation(table)
 	if len(situation.Suspects()) == 0 {
 		l.surveys.Delete(table)
-		return nil, nil
+		return plan{}, nil
 	}
 	found, running := l.surveys.LoadOrStore(table, &survey{of: situation, done: make(chan struct{})})
 	s := found.(*survey)
@@ -135,28 +145,30 @@ func (l *Leader) lostRanges(table base.TableID) ([]meta.Recovery, *base.Error) {
 	select {
 	case <-s.done:
 		if l.surveys.CompareAndDelete(table, s); time.Since(s.ended) < surveyLife && s.of.IsLike(l.tableSituation(table)) {
-			return slices.Clone(s.plan), s.refusal
+			return plan{slices.Clone(s.plan.recoveries), s.plan.accounts}, s.refusal
 		}
 	case <-time.After(surveyWait):
 	}
-	return nil, &base.Error{Code: base.Busy, Message: "the nodes are still reading their replicas of the ranges that may be lost", RetryAfter: time.Second}
+	return plan{}, &base.Error{Code: base.Busy, Message: "the nodes are still reading their replicas of the ranges that may be lost", RetryAfter: time.Second}
 }
 
 // recover describes a table's recoveries. First it begins those that it needs, if they are the ones that the request agrees to.
 func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, meta.Result, error) {
-	report := &recovery.Report{Begun: l.tableSituation(req.Table).Begun}
+	report := &recovery.Report{}
+	report.Begun, report.Accounts = l.begunRecoveries(req.Table)
 	if req.Plan != "" && slices.ContainsFunc(report.Begun, func(r meta.Recovery) bool { return r.Plan == req.Plan }) {
 		return report, meta.Result{}, nil
 	}
-	plan, refusal := l.lostRanges(req.Table)
+	planned, refusal := l.lostRanges(req.Table)
 	if refusal != nil {
 		return nil, meta.Result{Err: refusal}, nil //nolint:nilerr // a refusal is an answer, and an error would mean that the term is over
 	}
+	plan := planned.recoveries
 	name := recovery.Name(plan)
 	l.inspect(func(m *meta.Machine) { report.Exports, report.Snapshots = m.Catalog.EndedBy(plan) })
 	switch req.Plan {
 	case "":
-		report.Lost, report.Plan = plan, name
+		report.Lost, report.Plan, report.Accounts = plan, name, append(report.Accounts, planned.accounts...)
 		return report, meta.Result{}, nil
 	case name:
 	default:
@@ -168,6 +180,9 @@ func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, m
 		if plan[i].Range.ID, plan[i].Plan = NewRangeID(), name; version < meta.RollsSince {
 			plan[i].Roll = nil
 		}
+		if err := l.fileAccount(plan[i].Range, planned.accounts[i]); err != nil {
+			return nil, meta.Result{}, err
+		}
 	}
 	result, err := l.propose(ctx, &meta.Command{Recover: plan})
 	if err != nil || result.Err != nil {
@@ -175,8 +190,16 @@ func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, m
 	}
 	l.Logger.Warn("recovering lost ranges", "table", req.Table, "ranges", len(plan), "plan", name)
 	l.requestHeartbeats()
-	report.Begun = l.tableSituation(req.Table).Begun
+	report.Begun, report.Accounts = l.begunRecoveries(req.Table)
 	return report, meta.Result{Created: true}, nil
+}
+
+func (l *Leader) begunRecoveries(table base.TableID) (begun []meta.Recovery, accounts []meta.Account) {
+	begun = l.tableSituation(table).Begun
+	for _, r := range begun {
+		accounts = append(accounts, l.filedAccount(r))
+	}
+	return begun, accounts
 }
 
 // finishRecoveries has each recovered range made, and records that. Each founder makes one at a time.
@@ -210,9 +233,15 @@ func (l *Leader) finishRecoveries() {
 }
 
 func (l *Leader) finishRecovery(r meta.Recovery) error {
-	answer, err := AskForRecovery(l.ctx, l.Book, r.Founder(), &recovery.Question{For: r.Range.ID, Found: true})
+	owed := l.filedAccount(r).Owed
+	answer, err := AskForRecovery(l.ctx, l.Book, r.Founder(), &recovery.Question{For: r.Range.ID, Found: true, Owed: owed})
 	if err != nil && !l.hasSpread(r) {
 		return fmt.Errorf("range %d on node %d: %w", r.Range.ID, r.Founder(), err)
+	}
+	if answer.Loss != nil {
+		if err := l.fileAccount(r.Range, l.finalAccount(r, answer.Replicas, owed)); err != nil {
+			return err
+		}
 	}
 	_, err = l.propose(l.ctx, &meta.Command{FinishRecovery: &meta.FinishRecovery{Range: r.Range.ID, Loss: answer.Loss}})
 	l.requestHeartbeats()

@@ -12,6 +12,169 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Torn"
+	o = append(o, 0x85, 0xa4, 0x54, 0x6f, 0x72, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Torn)))
+	for za0001 := range z.Torn {
+		o, err = z.Torn[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Torn", za0001)
+			return
+		}
+	}
+	// string "Partial"
+	o = append(o, 0xa7, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.Partial)
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	// string "Unconfirmed"
+	o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
+	for za0002 := range z.Unconfirmed {
+		o, err = z.Unconfirmed[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unconfirmed", za0002)
+			return
+		}
+	}
+	// string "Owed"
+	o = append(o, 0xa4, 0x4f, 0x77, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owed)))
+	for za0003 := range z.Owed {
+		o, err = z.Owed[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Owed", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Torn":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Torn")
+				return
+			}
+			if cap(z.Torn) >= int(zb0002) {
+				z.Torn = (z.Torn)[:zb0002]
+			} else {
+				z.Torn = make([]base.Timestamp, zb0002)
+			}
+			for za0001 := range z.Torn {
+				bts, err = z.Torn[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Torn", za0001)
+					return
+				}
+			}
+		case "Partial":
+			z.Partial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partial")
+				return
+			}
+		case "After":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "Unconfirmed":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unconfirmed")
+				return
+			}
+			if cap(z.Unconfirmed) >= int(zb0003) {
+				z.Unconfirmed = (z.Unconfirmed)[:zb0003]
+			} else {
+				z.Unconfirmed = make([]ranges.Unconfirmed, zb0003)
+			}
+			for za0002 := range z.Unconfirmed {
+				bts, err = z.Unconfirmed[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0002)
+					return
+				}
+			}
+		case "Owed":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owed")
+				return
+			}
+			if cap(z.Owed) >= int(zb0004) {
+				z.Owed = (z.Owed)[:zb0004]
+			} else {
+				z.Owed = make([]ranges.Verdict, zb0004)
+			}
+			for za0003 := range z.Owed {
+				bts, err = z.Owed[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owed", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Account) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Torn {
+		s += z.Torn[za0001].Msgsize()
+	}
+	s += 8 + msgp.BoolSize + 6 + z.After.Msgsize() + 12 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unconfirmed {
+		s += z.Unconfirmed[za0002].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Owed {
+		s += z.Owed[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Activity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -2166,8 +2329,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(66)
-	var zb0001Mask [2]uint64 /* 66 bits */
+	zb0001Len := uint32(68)
+	var zb0001Mask [2]uint64 /* 68 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2380,6 +2543,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Outcome == nil {
 		zb0001Len--
 		zb0001Mask[1] |= 0x2
+	}
+	if z.FileAccount == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x4
+	}
+	if z.SiftTrail == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3109,6 +3280,51 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				if err != nil {
 					err = msgp.WrapError(err, "Outcome")
 					return
+				}
+			}
+		}
+		if (zb0001Mask[1] & 0x4) == 0 { // if not omitted
+			// string "FileAccount"
+			o = append(o, 0xab, 0x46, 0x69, 0x6c, 0x65, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74)
+			if z.FileAccount == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Range"
+				o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+				o, err = z.FileAccount.Range.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FileAccount", "Range")
+					return
+				}
+				// string "Account"
+				o = append(o, 0xa7, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74)
+				o, err = z.FileAccount.Account.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FileAccount", "Account")
+					return
+				}
+			}
+		}
+		if (zb0001Mask[1] & 0x8) == 0 { // if not omitted
+			// string "SiftTrail"
+			o = append(o, 0xa9, 0x53, 0x69, 0x66, 0x74, 0x54, 0x72, 0x61, 0x69, 0x6c)
+			if z.SiftTrail == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Before"
+				o = append(o, 0x82, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+				o = msgp.AppendUint64(o, z.SiftTrail.Before)
+				// string "Keep"
+				o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.SiftTrail.Keep)))
+				for za0010 := range z.SiftTrail.Keep {
+					o, err = z.SiftTrail.Keep[za0010].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "SiftTrail", "Keep", za0010)
+						return
+					}
 				}
 			}
 		}
@@ -4295,6 +4511,111 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FileAccount":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FileAccount = nil
+			} else {
+				if z.FileAccount == nil {
+					z.FileAccount = new(FileAccount)
+				}
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FileAccount")
+					return
+				}
+				for zb0028 > 0 {
+					zb0028--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FileAccount")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.FileAccount.Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FileAccount", "Range")
+							return
+						}
+					case "Account":
+						bts, err = z.FileAccount.Account.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FileAccount", "Account")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FileAccount")
+							return
+						}
+					}
+				}
+			}
+		case "SiftTrail":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SiftTrail = nil
+			} else {
+				if z.SiftTrail == nil {
+					z.SiftTrail = new(SiftTrail)
+				}
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SiftTrail")
+					return
+				}
+				for zb0029 > 0 {
+					zb0029--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SiftTrail")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Before":
+						z.SiftTrail.Before, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SiftTrail", "Before")
+							return
+						}
+					case "Keep":
+						var zb0030 uint32
+						zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SiftTrail", "Keep")
+							return
+						}
+						if cap(z.SiftTrail.Keep) >= int(zb0030) {
+							z.SiftTrail.Keep = (z.SiftTrail.Keep)[:zb0030]
+						} else {
+							z.SiftTrail.Keep = make([]base.RangeID, zb0030)
+						}
+						for za0010 := range z.SiftTrail.Keep {
+							bts, err = z.SiftTrail.Keep[za0010].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "SiftTrail", "Keep", za0010)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SiftTrail")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4519,6 +4840,21 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Outcome.Msgsize()
+	}
+	s += 12
+	if z.FileAccount == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.FileAccount.Range.Msgsize() + 8 + z.FileAccount.Account.Msgsize()
+	}
+	s += 10
+	if z.SiftTrail == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+		for za0010 := range z.SiftTrail.Keep {
+			s += z.SiftTrail.Keep[za0010].Msgsize()
+		}
 	}
 	return
 }
@@ -5784,6 +6120,56 @@ func (z *DropSince) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DropSince) Msgsize() (s int) {
 	s = 1 + 8 + z.Ceiling.Msgsize() + 3 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Dropped) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Mark))
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Dropped) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		z.Mark = Mark(zb0002)
+	}
+	bts, err = z.TS.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Dropped) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.TS.Msgsize()
 	return
 }
 
@@ -7524,6 +7910,75 @@ func (z *ExportUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportUsage) Msgsize() (s int) {
 	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(string(z.LimitedBy)) + 9 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FileAccount) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Range"
+	o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Account"
+	o = append(o, 0xa7, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74)
+	o, err = z.Account.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Account")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileAccount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Account":
+			bts, err = z.Account.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Account")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FileAccount) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 8 + z.Account.Msgsize()
 	return
 }
 
@@ -10317,6 +10772,34 @@ func (z MapVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Mark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Mark(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Mark) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Measurement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -12418,8 +12901,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -12433,6 +12916,7 @@ func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendBool(o, z.Remnant)
+	o = msgp.AppendUint64(o, z.TermStart)
 	return
 }
 
@@ -12489,6 +12973,14 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TermStart, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TermStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12503,7 +12995,7 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Range) Msgsize() (s int) {
-	s = 1 + z.Descriptor.Msgsize() + z.Leader.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Descriptor.Msgsize() + z.Leader.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -12557,9 +13049,9 @@ func (z RangeMap) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RangeTerm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Range"
-	o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -12568,6 +13060,9 @@ func (z *RangeTerm) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendUint64(o, z.Term)
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Start)
 	return
 }
 
@@ -12601,6 +13096,12 @@ func (z *RangeTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Term")
 				return
 			}
+		case "Start":
+			z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12615,7 +13116,7 @@ func (z *RangeTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RangeTerm) Msgsize() (s int) {
-	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint64Size
+	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 
@@ -13944,9 +14445,9 @@ func (z Role) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Absent"
-	o = append(o, 0x82, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+	o = append(o, 0x83, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
 	for za0001 := range z.Absent {
 		o, err = z.Absent[za0001].MarshalMsg(o)
@@ -13959,9 +14460,9 @@ func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0002 := range z.Terms {
-		// map header, size 2
+		// map header, size 3
 		// string "Range"
-		o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 		o, err = z.Terms[za0002].Range.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Terms", za0002, "Range")
@@ -13970,6 +14471,19 @@ func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Term"
 		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 		o = msgp.AppendUint64(o, z.Terms[za0002].Term)
+		// string "Start"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendUint64(o, z.Terms[za0002].Start)
+	}
+	// string "Spans"
+	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0003 := range z.Spans {
+		o, err = z.Spans[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0003)
+			return
+		}
 	}
 	return
 }
@@ -14050,6 +14564,12 @@ func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Terms", za0002, "Term")
 							return
 						}
+					case "Start":
+						z.Terms[za0002].Start, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Terms", za0002, "Start")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -14057,6 +14577,25 @@ func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
+				}
+			}
+		case "Spans":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans")
+				return
+			}
+			if cap(z.Spans) >= int(zb0005) {
+				z.Spans = (z.Spans)[:zb0005]
+			} else {
+				z.Spans = make([]base.Span, zb0005)
+			}
+			for za0003 := range z.Spans {
+				bts, err = z.Spans[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0003)
+					return
 				}
 			}
 		default:
@@ -14079,7 +14618,11 @@ func (z *Roll) Msgsize() (s int) {
 	}
 	s += 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Terms {
-		s += 1 + 6 + z.Terms[za0002].Range.Msgsize() + 5 + msgp.Uint64Size
+		s += 1 + 6 + z.Terms[za0002].Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Spans {
+		s += z.Spans[za0003].Msgsize()
 	}
 	return
 }
@@ -14750,6 +15293,90 @@ func (z Shard) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SiftTrail) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Before"
+	o = append(o, 0x82, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+	o = msgp.AppendUint64(o, z.Before)
+	// string "Keep"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keep)))
+	for za0001 := range z.Keep {
+		o, err = z.Keep[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keep", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SiftTrail) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Before":
+			z.Before, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Before")
+				return
+			}
+		case "Keep":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep")
+				return
+			}
+			if cap(z.Keep) >= int(zb0002) {
+				z.Keep = (z.Keep)[:zb0002]
+			} else {
+				z.Keep = make([]base.RangeID, zb0002)
+			}
+			for za0001 := range z.Keep {
+				bts, err = z.Keep[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keep", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SiftTrail) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Keep {
+		s += z.Keep[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Slowness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -15240,8 +15867,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -15286,6 +15913,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.FailedLoads == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Trail == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -15431,6 +16062,19 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "FailedLoads"
 			o = append(o, 0xab, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x61, 0x64, 0x73)
 			o = msgp.AppendInt(o, z.FailedLoads)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Trail"
+			o = append(o, 0xa5, 0x54, 0x72, 0x61, 0x69, 0x6c)
+			if z.Trail == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Trail.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Trail")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -15660,6 +16304,23 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FailedLoads")
 				return
 			}
+		case "Trail":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Trail = nil
+			} else {
+				if z.Trail == nil {
+					z.Trail = new(Trail)
+				}
+				bts, err = z.Trail.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trail")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15698,7 +16359,12 @@ func (z *State) Msgsize() (s int) {
 	for za0006 := range z.Sum {
 		s += msgp.BytesPrefixSize + len(z.Sum[za0006])
 	}
-	s += 12 + msgp.IntSize
+	s += 12 + msgp.IntSize + 6
+	if z.Trail == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Trail.Msgsize()
+	}
 	return
 }
 
@@ -15904,9 +16570,9 @@ func (z Terms) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// map header, size 2
+		// map header, size 3
 		// string "Range"
-		o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 		o, err = z[za0001].Range.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, za0001, "Range")
@@ -15915,6 +16581,9 @@ func (z Terms) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Term"
 		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 		o = msgp.AppendUint64(o, z[za0001].Term)
+		// string "Start"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendUint64(o, z[za0001].Start)
 	}
 	return
 }
@@ -15961,6 +16630,12 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, zb0001, "Term")
 					return
 				}
+			case "Start":
+				(*z)[zb0001].Start, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Start")
+					return
+				}
 			default:
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -15978,7 +16653,153 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z Terms) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
 	for zb0004 := range z {
-		s += 1 + 6 + z[zb0004].Range.Msgsize() + 5 + msgp.Uint64Size
+		s += 1 + 6 + z[zb0004].Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Trail) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Open"
+	o = append(o, 0x86, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+	o = msgp.AppendBytes(o, z.Open)
+	// string "First"
+	o = append(o, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendUint64(o, z.First)
+	// string "Sifted"
+	o = append(o, 0xa6, 0x53, 0x69, 0x66, 0x74, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Sifted)
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendUint64(o, z.Next)
+	// string "Untraced"
+	o = append(o, 0xa8, 0x55, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x65, 0x64)
+	o, err = z.Untraced.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Untraced")
+		return
+	}
+	// string "Dropped"
+	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Dropped)))
+	for za0001 := range z.Dropped {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Dropped[za0001].Mark))
+		o, err = z.Dropped[za0001].TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Dropped", za0001, "TS")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Trail) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Open":
+			z.Open, bts, err = msgp.ReadBytesBytes(bts, z.Open)
+			if err != nil {
+				err = msgp.WrapError(err, "Open")
+				return
+			}
+		case "First":
+			z.First, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		case "Sifted":
+			z.Sifted, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sifted")
+				return
+			}
+		case "Next":
+			z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		case "Untraced":
+			bts, err = z.Untraced.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Untraced")
+				return
+			}
+		case "Dropped":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
+			if cap(z.Dropped) >= int(zb0002) {
+				z.Dropped = (z.Dropped)[:zb0002]
+			} else {
+				z.Dropped = make([]Dropped, zb0002)
+			}
+			for za0001 := range z.Dropped {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dropped", za0001)
+					return
+				}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+					return
+				}
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Dropped", za0001, "Mark")
+						return
+					}
+					z.Dropped[za0001].Mark = Mark(zb0004)
+				}
+				bts, err = z.Dropped[za0001].TS.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dropped", za0001, "TS")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Trail) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BytesPrefixSize + len(z.Open) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 9 + z.Untraced.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Dropped {
+		s += 1 + msgp.Uint64Size + z.Dropped[za0001].TS.Msgsize()
 	}
 	return
 }
@@ -16428,8 +17249,8 @@ func (z *Verdict) Msgsize() (s int) {
 func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Verdicts == nil {
 		zb0001Len--
@@ -16438,6 +17259,10 @@ func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Finished == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Ranges == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -16469,6 +17294,14 @@ func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Finished", za0002)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Ranges"
+			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+			for za0003 := range z.Ranges {
+				o = msgp.AppendBytes(o, z.Ranges[za0003])
 			}
 		}
 	}
@@ -16537,6 +17370,25 @@ func (z *VerdictBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Ranges":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges")
+				return
+			}
+			if cap(z.Ranges) >= int(zb0004) {
+				z.Ranges = (z.Ranges)[:zb0004]
+			} else {
+				z.Ranges = make([][]byte, zb0004)
+			}
+			for za0003 := range z.Ranges {
+				z.Ranges[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Ranges[za0003])
+				if err != nil {
+					err = msgp.WrapError(err, "Ranges", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16558,6 +17410,10 @@ func (z *VerdictBatch) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Finished {
 		s += z.Finished[za0002].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Ranges {
+		s += msgp.BytesPrefixSize + len(z.Ranges[za0003])
 	}
 	return
 }
@@ -16622,8 +17478,8 @@ func (z *VerdictReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Txn.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn")
@@ -16641,6 +17497,7 @@ func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Catalog))
+	o = msgp.AppendBytes(o, z.Ranges)
 	return
 }
 
@@ -16697,6 +17554,14 @@ func (z *VerdictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ranges, bts, err = msgp.ReadBytesBytes(bts, z.Ranges)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16711,7 +17576,7 @@ func (z *VerdictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VerdictRequest) Msgsize() (s int) {
-	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Ranges)
 	return
 }
 

@@ -105,6 +105,9 @@ type Command struct {
 
 	// Outcome is recorded for the request in Origin, unless that has one.
 	Outcome *Outcome `msg:",omitempty" since:"5"`
+
+	FileAccount *FileAccount `msg:",omitempty" since:"5"`
+	SiftTrail   *SiftTrail   `msg:",omitempty" since:"5"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

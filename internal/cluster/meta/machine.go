@@ -38,6 +38,8 @@ const (
 	deliveryIndexSpace = statemachine.MetaSpace + "y"
 	pastScheduleSpace  = statemachine.MetaSpace + "q"
 	sectionsSpace      = statemachine.MetaSpace + "s"
+	trailSpace         = statemachine.MetaSpace + "t"
+	accountSpace       = statemachine.MetaSpace + "a"
 )
 
 // State is the part of the meta group that is kept in memory and saved whole.
@@ -63,6 +65,8 @@ type State struct {
 	Sum        [][]byte         `msg:",omitempty"` // a [recordsum.Sum] of the records in the store
 
 	FailedLoads int `msg:",omitempty"` // how many have ended without finishing
+
+	Trail *Trail `msg:",omitempty" since:"5"`
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -252,6 +256,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.beginRecoveries(term, c.Recover)
 	case c.FinishRecovery != nil:
 		m.finishRecovery(c.FinishRecovery)
+	case c.FileAccount != nil:
+		m.fileAccount(c.FileAccount)
+	case c.SiftTrail != nil:
+		m.siftTrail(c.SiftTrail)
 	case c.Complete != nil:
 		m.completeRevocations(c.Complete)
 	case c.Verdict != nil:

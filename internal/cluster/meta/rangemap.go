@@ -23,6 +23,8 @@ type Range struct {
 	// Remnant marks what is left of an entry after part of it was replaced. The range has
 	// split, and this half has not been heard of yet; its replicas are still a good guess.
 	Remnant bool
+	// TermStart, unless it is zero, is the index of the first entry of Term, which is committed.
+	TermStart uint64 `msg:",omitempty" since:"5"`
 }
 
 // RangeMap is a list of ranges in key order. Each range holds the true record of its own keys and members, and the map
@@ -132,7 +134,7 @@ func (r Range) Supersedes(old Range) bool {
 	if r.Descriptor.Generation != old.Descriptor.Generation {
 		return r.Descriptor.Generation > old.Descriptor.Generation
 	}
-	return r.Leader != 0 && (old.Leader == 0 || r.Term > old.Term)
+	return r.Leader != 0 && (old.Leader == 0 || r.Term > old.Term || r.Term == old.Term && r.TermStart > old.TermStart)
 }
 
 // Update enters r in the map, unless the map has the same or newer information.

@@ -24,6 +24,7 @@ const RollsSince base.Version = 5
 type Roll struct {
 	Absent []base.NodeID // their replicas may have writes that the recovered range lacks
 	Terms  Terms
+	Spans  []base.Span // of the ranges that it replaces
 }
 
 // Terms has the last terms in which the map saw some ranges led.
@@ -33,14 +34,15 @@ type Terms []RangeTerm
 type RangeTerm struct {
 	Range base.RangeID
 	Term  uint64
+	Start uint64 // see [Range.TermStart]
 }
 
-// Of returns a range's term, or zero.
-func (all Terms) Of(id base.RangeID) uint64 {
+// Of returns a range's term, which is zero if it is not known.
+func (all Terms) Of(id base.RangeID) RangeTerm {
 	if t := find(all, func(t RangeTerm) bool { return t.Range == id }); t != nil {
-		return t.Term
+		return *t
 	}
-	return 0
+	return RangeTerm{}
 }
 
 // Terms returns those of its roll, if it has one.

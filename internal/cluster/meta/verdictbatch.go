@@ -25,6 +25,8 @@ type VerdictRequest struct {
 	Floor   base.Timestamp
 	Expires base.Time
 	Catalog CatalogVersion
+	// Ranges has a mark of each range in which it is prepared; see [AppendMark].
+	Ranges []byte `msg:",omitempty" since:"5"`
 }
 
 // VerdictReply answers a request with the verdict that stands.
@@ -40,6 +42,8 @@ type VerdictBatch struct {
 	Verdicts []ranges.Verdict `msg:",omitempty"` // those that are asked for
 	// Finished has commits that every participant has logged, and for which no second request is on its way.
 	Finished []ranges.TxnID `msg:",omitempty"`
+	// Ranges has the [VerdictRequest.Ranges] of each verdict, up to the last that has any.
+	Ranges [][]byte `msg:",omitempty" since:"5"`
 }
 
 // Commits are kept in memory, since nearly all are finished within a second. One that has outlasted inMemory moves to the store.
@@ -52,7 +56,9 @@ func (m *Machine) NewVerdictBatch(term uint64, first base.Timestamp, requests []
 	for i, p := range requests {
 		ts := first + base.Timestamp(i)
 		if h.Verdicts[i].Txn = p.Txn; p.Commit && ts > p.Floor && p.Catalog >= revoked && (p.Expires == 0 || now <= p.Expires) {
-			h.Verdicts[i].TS = ts
+			if h.Verdicts[i].TS = ts; len(p.Ranges) > 0 {
+				h.Ranges = append(slices.Grow(h.Ranges, len(requests)-len(h.Ranges))[:i], p.Ranges)
+			}
 		}
 	}
 	return h
@@ -66,12 +72,17 @@ func (m *Machine) hear(term uint64, h *VerdictBatch) Result {
 	}
 	replies := make([]VerdictReply, len(h.Verdicts))
 	for i, v := range h.Verdicts {
+		var marks []byte
+		if i < len(h.Ranges) {
+			marks = h.Ranges[i]
+		}
 		switch ts, stands := m.verdictOn(v.Txn); {
 		case stands:
 			replies[i].TS = ts
 		case v.Txn.Began < m.Verdicts.Horizon:
 			replies[i].TooOld = true
 		case term == h.Term && v.TS > m.Verdicts.Highest:
+			m.trace(v, marks)
 			m.commits[v.Txn], m.Verdicts.Highest, replies[i].TS = v.TS, v.TS, v.TS
 		default:
 			m.record(ranges.Verdict{Txn: v.Txn})

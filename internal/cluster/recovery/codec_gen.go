@@ -5,6 +5,7 @@ package recovery
 import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -265,8 +266,8 @@ func (z *Page) Msgsize() (s int) {
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Examine == nil {
 		zb0001Len--
@@ -283,6 +284,10 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Terms == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Owed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -334,6 +339,18 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Terms[za0002].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Terms", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Owed"
+			o = append(o, 0xa4, 0x4f, 0x77, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Owed)))
+			for za0003 := range z.Owed {
+				o, err = z.Owed[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Owed", za0003)
 					return
 				}
 			}
@@ -427,6 +444,25 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Owed":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owed")
+				return
+			}
+			if cap(z.Owed) >= int(zb0004) {
+				z.Owed = (z.Owed)[:zb0004]
+			} else {
+				z.Owed = make([]ranges.Verdict, zb0004)
+			}
+			for za0003 := range z.Owed {
+				bts, err = z.Owed[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owed", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -454,6 +490,10 @@ func (z *Question) Msgsize() (s int) {
 	s += 6 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Terms {
 		s += z.Terms[za0002].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Owed {
+		s += z.Owed[za0003].Msgsize()
 	}
 	return
 }
@@ -554,12 +594,20 @@ func (z *Read) Msgsize() (s int) {
 func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.States == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Knows == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.Unconfirmed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -614,6 +662,30 @@ func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
 			for za0002 := range z.States {
 				o = msgp.AppendBytes(o, z.States[za0002])
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Knows"
+			o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Knows)))
+			for za0003 := range z.Knows {
+				o, err = z.Knows[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Knows", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Unconfirmed"
+			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
+			for za0004 := range z.Unconfirmed {
+				o, err = z.Unconfirmed[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0004)
+					return
+				}
 			}
 		}
 	}
@@ -724,6 +796,44 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Knows":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Knows")
+				return
+			}
+			if cap(z.Knows) >= int(zb0004) {
+				z.Knows = (z.Knows)[:zb0004]
+			} else {
+				z.Knows = make([]ranges.Knowledge, zb0004)
+			}
+			for za0003 := range z.Knows {
+				bts, err = z.Knows[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Knows", za0003)
+					return
+				}
+			}
+		case "Unconfirmed":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unconfirmed")
+				return
+			}
+			if cap(z.Unconfirmed) >= int(zb0005) {
+				z.Unconfirmed = (z.Unconfirmed)[:zb0005]
+			} else {
+				z.Unconfirmed = make([]ranges.Unconfirmed, zb0005)
+			}
+			for za0004 := range z.Unconfirmed {
+				bts, err = z.Unconfirmed[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -746,51 +856,84 @@ func (z *Replica) Msgsize() (s int) {
 	for za0002 := range z.States {
 		s += msgp.BytesPrefixSize + len(z.States[za0002])
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Knows {
+		s += z.Knows[za0003].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0004 := range z.Unconfirmed {
+		s += z.Unconfirmed[za0004].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Begun"
-	o = append(o, 0x85, 0xa5, 0x42, 0x65, 0x67, 0x75, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Begun)))
-	for za0001 := range z.Begun {
-		o, err = z.Begun[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Begun", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Accounts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-	for za0002 := range z.Lost {
-		o, err = z.Lost[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lost", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Begun"
+		o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x75, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Begun)))
+		for za0001 := range z.Begun {
+			o, err = z.Begun[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Begun", za0001)
+				return
+			}
 		}
-	}
-	// string "Plan"
-	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-	o = msgp.AppendString(o, z.Plan)
-	// string "Exports"
-	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0003 := range z.Exports {
-		o, err = z.Exports[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0003)
-			return
+		// string "Lost"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+		for za0002 := range z.Lost {
+			o, err = z.Lost[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0002)
+				return
+			}
 		}
-	}
-	// string "Snapshots"
-	o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
-	for za0004 := range z.Snapshots {
-		o = msgp.AppendString(o, z.Snapshots[za0004])
+		// string "Plan"
+		o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendString(o, z.Plan)
+		// string "Exports"
+		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+		for za0003 := range z.Exports {
+			o, err = z.Exports[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports", za0003)
+				return
+			}
+		}
+		// string "Snapshots"
+		o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
+		for za0004 := range z.Snapshots {
+			o = msgp.AppendString(o, z.Snapshots[za0004])
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Accounts"
+			o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
+			for za0005 := range z.Accounts {
+				o, err = z.Accounts[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Accounts", za0005)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -895,6 +1038,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Accounts":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts")
+				return
+			}
+			if cap(z.Accounts) >= int(zb0006) {
+				z.Accounts = (z.Accounts)[:zb0006]
+			} else {
+				z.Accounts = make([]meta.Account, zb0006)
+			}
+			for za0005 := range z.Accounts {
+				bts, err = z.Accounts[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Accounts", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -924,6 +1086,10 @@ func (z *Report) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0004 := range z.Snapshots {
 		s += msgp.StringPrefixSize + len(z.Snapshots[za0004])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0005 := range z.Accounts {
+		s += z.Accounts[za0005].Msgsize()
 	}
 	return
 }

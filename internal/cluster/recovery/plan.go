@@ -171,6 +171,11 @@ func (s Situation) Plan(replicas []Replica) (plan []meta.Recovery) {
 		r.Roll = &meta.Roll{Absent: s.absent(replicas), Terms: slices.DeleteFunc(slices.Clone(s.Terms), func(t meta.RangeTerm) bool {
 			return !slices.ContainsFunc(own, func(c Replica) bool { return c.Descriptor.ID == t.Range })
 		})}
+		for _, d := range s.Ranges {
+			if d.Span.Overlaps(r.Range.Span) {
+				r.Roll.Spans = append(r.Roll.Spans, d.Span)
+			}
+		}
 		founder := s.chooseFounder(r, own, founded)
 		if !s.Nodes[founder].Damaged {
 			founded[founder]++

@@ -3,6 +3,7 @@ package recovery
 import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false
@@ -21,6 +22,9 @@ type Replica struct {
 	Stateless bool
 	// States has its own state, and those of the ranges that its log splits off. It is sent only to a founder.
 	States [][]byte `msg:",omitempty"`
+
+	Knows       []ranges.Knowledge   `msg:",omitempty" since:"5"` // one for each of its states
+	Unconfirmed []ranges.Unconfirmed `msg:",omitempty" since:"5"`
 }
 
 // Question is for a node. One of Examine, Read and Found is set.
@@ -34,6 +38,8 @@ type Question struct {
 
 	// Terms goes with Examine, if there is no recovery yet to have them.
 	Terms []meta.RangeTerm `msg:",omitempty" since:"5"`
+	// Owed goes with Found; see [meta.Account].
+	Owed []ranges.Verdict `msg:",omitempty" since:"5"`
 }
 
 // Read asks for the first records of an interval of a replica, which must not have changed.
@@ -66,4 +72,6 @@ type Report struct {
 	// These would end, since their instants need the lost ranges.
 	Exports   []meta.ExportID
 	Snapshots []string
+	// Accounts has one for each of Begun, and then for each of Lost.
+	Accounts []meta.Account `msg:",omitempty" since:"5"`
 }

@@ -36,6 +36,7 @@ type attempt struct {
 	*transaction
 	id      ranges.TxnID
 	locked  []ranges.Bounds // where it is prepared
+	marks   []byte          // those ranges, for the meta group's trail
 	unsure  []ranges.Bounds // where it may be, since no answer came
 	above   base.Timestamp  // what it promises the ranges to exceed
 	floor   base.Timestamp  // what they require it to exceed
@@ -99,7 +100,7 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 				a.troubled, obstacle = batches[i][0].Key, reply.Err
 			case reply.Status == ranges.OK:
 				a.locked, a.floor = append(a.locked, boundsOf(batches[i])), max(a.floor, reply.TS)
-				a.rowBytes += reply.RowBytes
+				a.rowBytes, a.marks = a.rowBytes+reply.RowBytes, meta.AppendMark(a.marks, reply.Span)
 			case reply.Status == ranges.Heavy:
 				again, wanting = append(again, batches[i]), wanting+reply.RowBytes
 			case reply.Status == ranges.Failed:

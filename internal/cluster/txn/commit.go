@@ -253,7 +253,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		a.abort()
 		return 0, err
 	}
-	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked})
+	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked, Ranges: a.marks})
 }
 
 // mayRecord returns why a failure must not be recorded now, if it would be. Its outcome is kept by the time that it is filed under, so the clock must be right.

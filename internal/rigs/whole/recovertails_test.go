@@ -3,13 +3,12 @@ package whole
 import (
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestARecoveryKeepsTheLoggedWritesThatFollowOneToABadBlock(t *testing.T) {
@@ -42,20 +41,26 @@ func TestARecoveryKeepsTheLoggedWritesThatFollowOneToABadBlock(t *testing.T) {
 	})
 }
 
-// recoverFromDeposedLeader recovers the counter from a leader that counted to 2, and then logged 99 alone. It counts once more afterwards.
-func (c *Cluster) recoverFromDeposedLeader(meanwhile func(leader *Machine)) *Machine {
+// logAlone has the counter's leader count to 2, and then log 99 while it is cut off from the other two.
+func (c *Cluster) logAlone() (leader *Machine, pair []*Machine) {
 	c.Clients.Rest(true)
 	c.addCounter("counter")
 	c.AwaitWhole()
 	for time.Sleep(30 * time.Second); slices.Contains(c.holdersOf("counter"), c.Oracle()); time.Sleep(10 * time.Second) { // the leader must still get a timestamp
 		cutPower(3*time.Second, c.Oracle())
 	}
-	leader := c.machinesOf(client.Range{Replicas: []string{c.rangesOf("counter")[0].Leader}})[0]
-	pair := Without(c.holdersOf("counter"), leader)
+	leader = c.machinesOf(client.Range{Replicas: []string{c.rangesOf("counter")[0].Leader}})[0]
+	pair = Without(c.holdersOf("counter"), leader)
 	c.count([]*Machine{leader}, "kept", 2)
 	c.Cut(leader, pair...)
 	go leader.Change(http.MethodPost, "/v1/txn", `{"ops":[`+putCount("counter", 1, 99)+`]}`, nil) //nolint:errcheck // it cannot commit
 	time.Sleep(100 * time.Millisecond)
+	return leader, pair
+}
+
+// recoverFromDeposedLeader recovers the counter from such a leader, once the other two have gone on. It counts once more afterwards.
+func (c *Cluster) recoverFromDeposedLeader(meanwhile func(leader *Machine)) *Machine {
+	leader, pair := c.logAlone()
 	c.Isolate(leader)
 	end := time.Now().Add(14 * time.Second) // the leader's request ends by then, and it keeps its vote for 15 s
 	c.count(pair, "lost", 1)
@@ -72,26 +77,52 @@ func (c *Cluster) recoverFromDeposedLeader(meanwhile func(leader *Machine)) *Mac
 }
 
 func TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone(t *testing.T) {
-	needLongStories(t)
-	known.Bug(t, "recovery-invents", func() error {
-		count := 0
-		outcome := Try(t, Options{Seed: 1, Storage: 5}, func(c *Cluster) {
-			c.recoverFromDeposedLeader(func(leader *Machine) {
-				time.Sleep(time.Minute) // for the meta group to do without the pair
-				cutPower(time.Second, leader)
-				time.Sleep(20 * time.Second)
-			})
-			count = c.column("counter")[1]
-			c.Fatalf("the story has its verdict")
+	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
+		c.recoverFromDeposedLeader(func(leader *Machine) {
+			time.Sleep(time.Minute) // for the meta group to do without the pair
+			cutPower(time.Second, leader)
+			time.Sleep(20 * time.Second)
 		})
-		switch count {
-		case 0:
-			return outcome.Err
-		case 3:
-			return nil
+		if count := c.column("counter")[1]; count != 3 {
+			c.Fatalf("the count is %d, by a write that was never committed", count)
 		}
-		return known.Broken("the count is %d, by a write that was never committed", count)
 	})
+}
+
+// The other two are lost before they elect a leader, so nothing says whether they had the write.
+func TestARecoveryNamesAWriteWhoseFateNobodyKnows(t *testing.T) {
+	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
+		leader, pair := c.logAlone()
+		c.loseForGood(pair)
+		c.Heal()
+		named := c.recoverAndName("counter").Unconfirmed
+		var read struct {
+			Row     struct{ N int }
+			Version client.Timestamp `json:",string"`
+		}
+		c.Must(func(*Machine) error { return leader.Call(http.MethodGet, counterRow, "", &read) })
+		if read.Row.N != 99 || len(named) != 1 || named[0].TS != read.Version || string(named[0].FirstKey) != `{"id":1}` {
+			c.Fatalf("the row is %+v, and the recovery named %+v", read, named)
+		}
+	})
+}
+
+// recoverAndName recovers every table, and returns the record of one that has a single range. That must say what its plan said.
+func (c *Cluster) recoverAndName(table string) client.LostRange {
+	var before, after client.Recovery
+	c.Must(func(m *Machine) error {
+		if err := m.Call(http.MethodGet, "/v1/tables/"+table+"/recovery", "", &before); err != nil || before.Plan != "" {
+			return err
+		}
+		return fmt.Errorf("%s has lost no range", table)
+	})
+	c.recoverAll(func() {})
+	c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/"+table+"/recovery", "", &after) })
+	planned, done := before.Lost[0], after.Recovered[0]
+	if planned.Plan, planned.Done = done.Plan, true; !reflect.DeepEqual(planned, done) {
+		c.Fatalf("the plan was %+v, and the record is %+v", planned, done)
+	}
+	return done
 }
 
 func TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone(t *testing.T) {
@@ -104,40 +135,36 @@ func TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone(t *testing.T) {
 	})
 }
 
-// One of a transaction's two ranges is recovered from a replica that never heard of it.
+// One of a transaction's two ranges is recovered from a replica that never heard of it. An earlier transaction is whole.
 func TestARecoveryLeavesEachTransactionWholeOrNamesIt(t *testing.T) {
-	needLongStories(t)
-	known.Bug(t, "recovery-tears", func() (torn error) {
-		outcome := Try(t, Options{Storage: 5}, func(c *Cluster) {
-			c.Clients.Rest(true)
-			tables := []string{"counter", "a", "b", "c", "d"}
-			for _, table := range tables {
-				c.addCounter(table)
-			}
-			c.AwaitWhole()
-			time.Sleep(30 * time.Second)
-			holders := c.holdersOf("counter")
-			for len(Without(c.holdersOf(tables[0]), holders[:2]...)) < 2 {
-				tables = tables[1:]
-			}
-			holders[2].PowerOff()
-			ts, err := commitOnce(holders[:2], "both", addOne("counter"), addOne(tables[0]))
-			if time.Sleep(2 * time.Second); err != nil {
-				c.Fatalf("count: %v", err)
-			}
-			holders[0].PowerOff()
-			holders[1].PowerOff()
-			c.goOnByAVouch(holders[2:])
-			c.loseForGood(holders[:2])
-			named := fmt.Sprintf("%+v", c.recoverAll(func() {}))
-			here, _ := countIn(c.Storage, "counter", 1)
-			if there, _ := countIn(c.Storage, tables[0], 1); here != there && !strings.Contains(named, ts) {
-				torn = known.Broken("transaction %s has counted to %d and to %d", ts, here, there)
-			}
-		})
-		if err := outcome.Failure(); err != nil {
-			return err
+	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		tables := []string{"counter", "a", "b", "c", "d"}
+		for _, table := range tables {
+			c.addCounter(table)
 		}
-		return torn
+		c.AwaitWhole()
+		time.Sleep(30 * time.Second)
+		holders := c.holdersOf("counter")
+		for len(Without(c.holdersOf(tables[0]), holders[:2]...)) < 2 {
+			tables = tables[1:]
+		}
+		_, err := commitOnce(holders[:2], "prepared", addOne("counter"), addOne(tables[0]))
+		c.check(err)
+		time.Sleep(50 * time.Millisecond) // every replica has its prepare, and none has logged its commit
+		holders[2].PowerOff()
+		ts, err := commitOnce(holders[:2], "both", addOne("counter"), addOne(tables[0]))
+		if time.Sleep(2 * time.Second); err != nil {
+			c.Fatalf("count: %v", err)
+		}
+		holders[0].PowerOff()
+		holders[1].PowerOff()
+		c.goOnByAVouch(holders[2:])
+		c.loseForGood(holders[:2])
+		named := c.recoverAndName("counter")
+		here, there := c.column("counter")[1], c.column(tables[0])[1]
+		if here != 1 || there != 2 || named.TornAfter != nil || len(named.Torn) != 1 || fmt.Sprint(named.Torn[0].TS) != ts {
+			c.Fatalf("the counts are %d and %d after transaction %s, and the recovery says %+v", here, there, ts, named)
+		}
 	})
 }

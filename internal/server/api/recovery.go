@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // Recoveries rebuilds lost ranges.
@@ -65,21 +66,37 @@ func (s *server) beginRecovery(c *call) error {
 
 func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery {
 	key := func(k base.Key) json.RawMessage {
-		if table := base.TableSpan(t.ID); k == table.Start || k == table.End {
+		if table := base.TableSpan(t.ID); k <= table.Start || k == table.End {
 			return nil
 		}
 		text, _ := t.Schema.AppendKeyJSON(nil, k.PrimaryKey()) // it is that of a row, or one at which the table was split
 		return text
 	}
 	span := func(s base.Span) client.KeySpan { return client.KeySpan{From: key(s.Start), Before: key(s.End)} }
+	accounts := report.Accounts
 	describe := func(r meta.Recovery) client.LostRange {
-		return client.LostRange{
+		a := meta.Account{Partial: true} // an earlier release gives none
+		if len(accounts) > 0 {
+			a, accounts = accounts[0], accounts[1:]
+		}
+		lost := client.LostRange{
 			KeySpan: span(r.Range.Span), Sources: mapped(r.Sources, func(id base.NodeID) uint32 { return uint32(id) }),
 			Empty: mapped(r.Loss.Empty, span), Unreadable: mapped(r.Loss.Unreadable, span), Plan: r.Plan, Done: r.Done,
+			Torn: mapped(a.Torn, func(ts base.Timestamp) client.NamedTransaction {
+				return client.NamedTransaction{TS: client.Timestamp(ts)}
+			}),
+			Unconfirmed: mapped(a.Unconfirmed, func(u ranges.Unconfirmed) client.NamedTransaction {
+				return client.NamedTransaction{TS: client.Timestamp(u.TS), FirstKey: key(u.Keys.First), LastKey: key(u.Keys.Last)}
+			}),
 		}
+		if a.Partial {
+			lost.TornAfter = new(client.Timestamp(a.After))
+		}
+		return lost
 	}
+	recovered := mapped(report.Begun, describe)
 	return client.Recovery{
-		Plan: report.Plan, Lost: mapped(report.Lost, describe), Recovered: mapped(report.Begun, describe),
+		Plan: report.Plan, Lost: mapped(report.Lost, describe), Recovered: recovered,
 		EndsExports: mapped(report.Exports, func(id meta.ExportID) string { return string(id) }), EndsSnapshots: append([]string{}, report.Snapshots...),
 	}
 }

@@ -17,28 +17,29 @@ import (
 // pageTime bounds the wait for a megabyte of a replica, at the lowest pace that a repair may have.
 const pageTime = time.Minute
 
-// found makes the first replica of a recovered range from its sources' replicas. It returns nil if that has been done before.
-func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery) (*meta.Loss, error) {
+// found makes the first replica of a recovered range from its sources' replicas. The answer is empty if that has been done before.
+func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery, owed []ranges.Verdict) (answer recovery.Answer, _ error) {
 	select {
 	case k.founding <- struct{}{}:
 		defer func() { <-k.founding }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return answer, ctx.Err()
 	}
 	if plan.Done || k.Host.HasHad(plan.Range) {
-		return nil, nil
+		return answer, nil
 	}
 	retired, err := k.retireFor(plan.Range)
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
 	f := founder{Keeper: k, plan: plan, state: ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes)}
+	f.state.Owe(owed)
 	if err := f.gather(ctx, view); err != nil {
-		return nil, err
+		return answer, err
 	}
 	for _, r := range retired {
 		if err := k.rescue(r, plan); err != nil {
-			return nil, err
+			return answer, err
 		}
 	}
 	err = k.Host.Found(plan.Range, retired, func(set func(string, []byte) error) ([]byte, error) {
@@ -48,7 +49,12 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 		return f.state.State(), nil
 	})
 	k.Nudge()
-	return new(recovery.LossOf(f.stretches)), err
+	for _, c := range f.replicas {
+		c.States = nil
+		answer.Replicas = append(answer.Replicas, c)
+	}
+	answer.Loss = new(recovery.LossOf(f.stretches))
+	return answer, err
 }
 
 // founder is one try at making a recovered range.
@@ -56,6 +62,7 @@ type founder struct {
 	*Keeper
 	plan      *meta.Recovery
 	state     *ranges.Rebuild
+	replicas  []recovery.Replica
 	stretches []recovery.Stretch
 }
 
@@ -86,7 +93,7 @@ func (f *founder) gather(ctx context.Context, view *meta.View) error {
 			return fmt.Errorf("node %d has left the cluster", node)
 		}
 	}
-	f.stretches = recovery.Stretches(f.plan.Range.Span, replicas)
+	f.replicas, f.stretches = replicas, recovery.Stretches(f.plan.Range.Span, replicas)
 	for i := range replicas {
 		leads := func(key base.Key, where func(recovery.Stretch) bool) bool {
 			return slices.ContainsFunc(f.stretches, func(s recovery.Stretch) bool {

@@ -49,7 +49,7 @@ func (k *Keeper) retire(r *replica.Replica, by *meta.Recovery) {
 // or has left out the end of its log. And a write that is prepared here is aborted there, if its verdict has been forgotten.
 func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 	missed, source := by.Missed(k.Host.Node), slices.Contains(by.Sources, k.Host.Node)
-	cut := r.Overtaken(by.Terms().Of(r.Descriptor().ID)) != math.MaxUint64
+	cut := overtaken(by.Terms(), r) != math.MaxUint64
 	write := rescue.Write
 	switch {
 	case missed && control.PressureOf(k.diskLoad()) >= control.NoNewPins:
@@ -74,7 +74,12 @@ func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 
 // replayIn returns a replica as a recovery takes it, given the terms that the map knew of, or nil.
 func replayIn(terms meta.Terms, r *replica.Replica) *replay.Result {
-	return r.ReplayAround(r.Overtaken(terms.Of(r.Descriptor().ID)), ranges.Touches)
+	return r.ReplayAround(overtaken(terms, r), ranges.Touches)
+}
+
+func overtaken(terms meta.Terms, r *replica.Replica) uint64 {
+	last := terms.Of(r.Descriptor().ID)
+	return r.Overtaken(last.Term, last.Start)
 }
 
 // tidyRecoveries frees what is left of the replicas that have gone.
@@ -126,8 +131,7 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 	case plan == nil:
 		return answer, errUnheard
 	case q.Found:
-		answer.Loss, err = k.found(ctx, view, plan)
-		return answer, err
+		return k.found(ctx, view, plan, q.Owed)
 	}
 	retired, err := k.retireFor(plan.Range)
 	switch {
@@ -174,8 +178,15 @@ func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, replayOf 
 			Node: k.Host.Node, Descriptor: m.Descriptor, Term: m.Reached.Term, Index: m.Reached.Index, Stuck: m.Stuck,
 			Observer: r.Observes(), Damaged: k.Host.Damaged, States: m.States,
 		}
+		committed := m.Committed
+		if committed == nil {
+			committed = m.States[0]
+		}
+		var err error
+		if c.Knows, c.Unconfirmed, err = ranges.Audit(committed, m.Tail, m.States); err != nil {
+			return nil, err
+		}
 		if c.Damaged {
-			var err error
 			if c.Doubtful, err = k.doubtsOf(ctx, m); err != nil {
 				return nil, err
 			}

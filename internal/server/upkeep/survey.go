@@ -48,6 +48,9 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 			continue
 		}
 		report := control.Led{Range: d.ID, Term: described.Term}
+		if view.ClusterVersion >= meta.RollsSince {
+			described.TermStart = led[i].TermStart(described.Term)
+		}
 		if d.ID != base.MetaRange {
 			report.Table, survey.Ranges = d.Span.Start.Table(), append(survey.Ranges, described)
 		}

@@ -1784,6 +1784,140 @@ func (z *Intent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Knowledge) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Span"
+	o = append(o, 0x84, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	// string "Through"
+	o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	// string "Later"
+	o = append(o, 0xa5, 0x4c, 0x61, 0x74, 0x65, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+	for za0001 := range z.Later {
+		o, err = z.Later[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	// string "Undecided"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x64, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Undecided)))
+	for za0002 := range z.Undecided {
+		o, err = z.Undecided[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Undecided", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Knowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Span":
+			bts, err = z.Span.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Span")
+				return
+			}
+		case "Through":
+			bts, err = z.Through.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Through")
+				return
+			}
+		case "Later":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Later")
+				return
+			}
+			if cap(z.Later) >= int(zb0002) {
+				z.Later = (z.Later)[:zb0002]
+			} else {
+				z.Later = make([]base.Timestamp, zb0002)
+			}
+			for za0001 := range z.Later {
+				bts, err = z.Later[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Later", za0001)
+					return
+				}
+			}
+		case "Undecided":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undecided")
+				return
+			}
+			if cap(z.Undecided) >= int(zb0003) {
+				z.Undecided = (z.Undecided)[:zb0003]
+			} else {
+				z.Undecided = make([]Undecided, zb0003)
+			}
+			for za0002 := range z.Undecided {
+				bts, err = z.Undecided[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Undecided", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Knowledge) Msgsize() (s int) {
+	s = 1 + 5 + z.Span.Msgsize() + 8 + z.Through.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Later {
+		s += z.Later[za0001].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Undecided {
+		s += z.Undecided[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LockConflict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3721,8 +3855,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Changes == nil {
 		zb0001Len--
@@ -3747,6 +3881,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CountsDropped == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Owed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3944,6 +4082,18 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CountsDropped"
 			o = append(o, 0xad, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.CountsDropped)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Owed"
+			o = append(o, 0xa4, 0x4f, 0x77, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Owed)))
+			for za0010 := range z.Owed {
+				o, err = z.Owed[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Owed", za0010)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -4265,6 +4415,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CountsDropped")
 				return
 			}
+		case "Owed":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owed")
+				return
+			}
+			if cap(z.Owed) >= int(zb0013) {
+				z.Owed = (z.Owed)[:zb0013]
+			} else {
+				z.Owed = make([]Verdict, zb0013)
+			}
+			for za0010 := range z.Owed {
+				bts, err = z.Owed[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owed", za0010)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4311,7 +4480,10 @@ func (z *State) Msgsize() (s int) {
 	for za0009 := range z.Buckets {
 		s += z.Buckets[za0009].Msgsize()
 	}
-	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 14 + msgp.BoolSize
+	s += 7 + msgp.Uint32Size + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 14 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	for za0010 := range z.Owed {
+		s += z.Owed[za0010].Msgsize()
+	}
 	return
 }
 
@@ -4467,6 +4639,232 @@ func (z *TxnID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TxnID) Msgsize() (s int) {
 	s = 1 + z.Coordinator.Msgsize() + msgp.Uint64Size + z.Began.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Unconfirmed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "TS"
+	o = append(o, 0x82, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Keys.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys", "First")
+		return
+	}
+	o, err = z.Keys.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys", "Last")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Unconfirmed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Keys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Keys.First.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", "First")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Keys.Last.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", "Last")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Unconfirmed) Msgsize() (s int) {
+	s = 1 + 3 + z.TS.Msgsize() + 5 + 1 + z.Keys.First.Msgsize() + z.Keys.Last.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Undecided) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Txn"
+	o = append(o, 0x83, 0xa3, 0x54, 0x78, 0x6e)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Txn.Coordinator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Coordinator")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
+	// string "Least"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x74)
+	o, err = z.Least.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Least")
+		return
+	}
+	// string "Passed"
+	o = append(o, 0xa6, 0x50, 0x61, 0x73, 0x73, 0x65, 0x64)
+	o, err = z.Passed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Passed")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Undecided) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Txn":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Txn.Coordinator.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Txn", "Coordinator")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Txn", "Serial")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Txn.Began.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Txn", "Began")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "Least":
+			bts, err = z.Least.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Least")
+				return
+			}
+		case "Passed":
+			bts, err = z.Passed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Undecided) Msgsize() (s int) {
+	s = 1 + 4 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + 6 + z.Least.Msgsize() + 7 + z.Passed.Msgsize()
 	return
 }
 

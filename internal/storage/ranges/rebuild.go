@@ -19,6 +19,8 @@ type Rebuild struct {
 	table     *schema.Table
 	prepared  map[TxnID]*Prepared
 	decisions map[TxnID]Decision
+	owed      []Verdict
+	passed    map[TxnID]base.Timestamp // the highest Above of each attempt's parts
 }
 
 // NewRebuild begins with a range that has no rows.
@@ -28,7 +30,7 @@ func NewRebuild(d base.Descriptor, table *schema.Table, segmentBytes int64) *Reb
 			Descriptor: d, Table: table.First(), Changes: table.History(),
 			SegmentBytes: segmentBytes, Segments: []Segment{{Start: d.Span.Start, Revision: table.Revision()}},
 		},
-		table: table, prepared: map[TxnID]*Prepared{}, decisions: map[TxnID]Decision{},
+		table: table, prepared: map[TxnID]*Prepared{}, decisions: map[TxnID]Decision{}, passed: map[TxnID]base.Timestamp{},
 	}
 }
 
@@ -44,6 +46,7 @@ func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error
 	s.HighestWrite, s.HighestDelete = max(s.HighestWrite, old.HighestWrite), max(s.HighestDelete, old.HighestDelete)
 	s.LastArmed, s.LastSeal = max(s.LastArmed, old.LastArmed), max(s.LastSeal, old.LastSeal)
 	s.Epochs, s.Lasting = union(s.Epochs, old.Epochs), union(s.Lasting, old.Lasting)
+	b.Owe(old.Owed)
 	if len(old.Changes) > len(s.Changes) {
 		s.Changes = old.Changes
 	}
@@ -55,10 +58,14 @@ func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error
 	for _, txn := range old.Prepared {
 		if part := txn.only(func(w Write) bool { return whole(w.Key) }); len(part.Writes) > 0 {
 			b.prepared[txn.Txn] = joinParts(b.prepared[txn.Txn], part)
+			b.passed[txn.Txn] = max(b.passed[txn.Txn], txn.Above)
 		}
 	}
 	return nil
 }
+
+// Owe has the range commit some of its prepared attempts, whose verdicts the meta group may have forgotten.
+func (b *Rebuild) Owe(commits []Verdict) { b.owed = append(b.owed, commits...) }
 
 // StateOfOutcomes stands in for a state that is lost, so that [Rebuild.Inherit] still learns which epochs have outcomes.
 // page returns the first keys of an interval of the records that are left, and where to go on.
@@ -138,6 +145,11 @@ func RecordPrefix(ts base.Timestamp) []byte { return Version{TS: ts}.encode() }
 func (b *Rebuild) State() []byte {
 	s := b.state
 	s.Prepared = slices.SortedFunc(maps.Values(b.prepared), func(x, y *Prepared) int { return cmp.Compare(x.Serial, y.Serial) })
+	for _, v := range b.owed {
+		if b.prepared[v.Txn] != nil && v.TS > b.passed[v.Txn] {
+			s.Owed = append(s.Owed, v)
+		}
+	}
 	s.Prepares = uint64(len(s.Prepared))
 	for i, txn := range s.Prepared {
 		// The serials of different ranges cannot be compared. With the latest barrier, a commit merely waits for all of its undecided blockers.

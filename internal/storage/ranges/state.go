@@ -49,6 +49,9 @@ type State struct {
 	Layered bool `msg:",omitempty"`
 
 	CountsDropped bool `msg:",omitempty" since:"5"` // see [Range.heldBytes]
+
+	// Owed has the commits that a recovery has found for some of the prepared attempts. They are applied ahead of the range's first command.
+	Owed []Verdict `msg:",omitempty" since:"5"`
 }
 
 // EmptyState returns the encoded state of a new table's only range.

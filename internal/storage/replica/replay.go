@@ -18,17 +18,39 @@ func (r *Replica) Replay() *replay.Result { return r.replayBy(r.replayer().All) 
 
 // ReplayAround is [Replica.Replay] for a recovery. It goes on past bad blocks, and leaves out the entries from an index on.
 func (r *Replica) ReplayAround(end uint64, touches replay.Touches) *replay.Result {
-	return r.replayBy(func(rec record.Record) *replay.Result { return r.replayer().Around(rec, end, touches) })
+	replayer := r.replayer()
+	if d := r.Descriptor(); !r.votesAlone() || d.IsJoint() { // or else whatever it has logged is committed
+		replayer.Tail = r.knownCommitted() + 1
+	}
+	return r.replayBy(func(rec record.Record) *replay.Result { return replayer.Around(rec, end, touches) })
 }
 
-// Overtaken returns the first entry that the leader of a term may have replaced, and that is known not to have been acknowledged. Otherwise it returns the highest index.
-// Only the process that led can know that. The log's commit index lags, so after a restart those entries look like the last ones that were acknowledged.
-func (r *Replica) Overtaken(term uint64) uint64 {
+func (r *Replica) knownCommitted() uint64 {
+	return max(r.Progress(), r.stopAt, r.host.Log.Group(r.rangeID).HardState().Commit)
+}
+
+// TermStart returns the index of a term's first entry, if this process has led that term and committed the entry. Otherwise it returns zero.
+func (r *Replica) TermStart(term uint64) uint64 {
+	if led := r.led.Load(); led != nil && led.Term == term && r.Progress() >= led.Index {
+		return led.Index
+	}
+	return 0
+}
+
+// Overtaken returns the first entry that a recovery should leave out, or else the highest index. It takes a term of the range, and its [Replica.TermStart] or zero.
+//
+// From that start on, no entry of an earlier term was ever committed. If the start is unknown or far ahead, a process that has led still knows
+// which of its entries it never acknowledged. The log's commit index lags, so after a restart those look like the last ones that were.
+func (r *Replica) Overtaken(term, start uint64) uint64 {
 	log := r.host.Log.Group(r.rangeID)
 	last, _ := log.LastIndex()
 	lastTerm, _ := log.Term(last)
-	if led := r.led.Load(); led != nil && led.Term == lastTerm && lastTerm < term && r.stopAt == 0 && r.Progress() < last {
-		return max(r.Progress()+1, led.Index)
+	switch led, open := r.led.Load(), r.knownCommitted()+1; {
+	case lastTerm >= term || open > last || start == last+1:
+	case start != 0 && start <= last:
+		return max(open, start)
+	case led != nil && led.Term == lastTerm && r.stopAt == 0:
+		return max(open, led.Index)
 	}
 	return math.MaxUint64
 }

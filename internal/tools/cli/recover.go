@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -91,13 +92,13 @@ A recovery that has begun goes on if the command is interrupted.`,
 func rangeCount(n int) string { return english.Plural(n, "range", "") }
 
 func sameLoss(a, b client.LostRange) bool {
-	return fmt.Sprint(a.KeySpan, a.Empty, a.Unreadable) == fmt.Sprint(b.KeySpan, b.Empty, b.Unreadable)
+	a.Sources, a.Plan, a.Done = b.Sources, b.Plan, b.Done
+	return reflect.DeepEqual(a, b)
 }
 
 func printPlan(w io.Writer, table string, plan client.Recovery) error {
 	fmt.Fprintf(w, "%s has lost %s. The last writes to these keys may be lost too:\n", table, rangeCount(len(plan.Lost)))
 	err := printLosses(w, plan.Lost)
-	fmt.Fprintln(w, "A transaction that loses its writes there keeps those to other keys and tables, and is not listed.")
 	if len(plan.EndsExports) > 0 {
 		fmt.Fprintln(w, "These exports will end:", strings.Join(plan.EndsExports, ", "))
 	}
@@ -123,7 +124,47 @@ func printLosses(w io.Writer, lost []client.LostRange) error {
 			add(s, "no replica: these keys come back empty")
 		}
 	}
-	return printColumns(w, rows)
+	err := printColumns(w, rows)
+	printTransactions(w, lost)
+	return err
+}
+
+// mostShown is how many transactions of each kind are listed in text.
+const mostShown = 20
+
+func printTransactions(w io.Writer, lost []client.LostRange) {
+	var torn, unconfirmed []client.NamedTransaction
+	var after []client.Timestamp
+	for _, r := range lost {
+		if torn, unconfirmed = append(torn, r.Torn...), append(unconfirmed, r.Unconfirmed...); r.TornAfter != nil {
+			after = append(after, *r.TornAfter)
+		} else if r.Torn == nil { // an earlier release names none
+			after = append(after, 0)
+		}
+	}
+	list := func(heading string, all []client.NamedTransaction) {
+		slices.SortFunc(all, func(a, b client.NamedTransaction) int { return cmp.Compare(a.TS, b.TS) })
+		if all = slices.CompactFunc(all, func(a, b client.NamedTransaction) bool { return a.TS == b.TS }); len(all) > 0 {
+			fmt.Fprintln(w, heading)
+		}
+		for _, t := range all[:min(len(all), mostShown)] {
+			keys := strings.Join(slices.Compact([]string{string(t.FirstKey), string(t.LastKey)}), " to ")
+			fmt.Fprintln(w, strings.TrimRight(fmt.Sprintf("  ts %d  %s", t.TS, keys), " "))
+		}
+		if len(all) > mostShown {
+			fmt.Fprintf(w, "  and %d more, which --json lists\n", len(all)-mostShown)
+		}
+	}
+	list("These transactions may be torn. They lose their writes to those keys, and keep any others:", torn)
+	if len(after) > 0 {
+		fmt.Fprintf(w, "The record of commits is incomplete, so any transaction that wrote to those keys after ts %d may be torn.\n", slices.Min(after))
+	}
+	if slices.ContainsFunc(lost, func(r client.LostRange) bool { return len(r.Empty)+len(r.Unreadable) > 0 }) {
+		fmt.Fprintln(w, "Any transaction that wrote a row which is missing or out of date keeps its other writes.")
+	} else if len(torn)+len(after) == 0 {
+		fmt.Fprintln(w, "No transaction is torn.")
+	}
+	list("These transactions are kept, although nobody can tell whether they had committed:", unconfirmed)
 }
 
 func confirmLoss(cmd *cobra.Command, yes bool) error {

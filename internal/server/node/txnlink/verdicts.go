@@ -16,6 +16,9 @@ func (l *Link) Catalog() meta.CatalogVersion { return l.cfg.Directory.Last().Ver
 
 // AskVerdict implements [txn.Cluster].
 func (l *Link) AskVerdict(ctx context.Context, request meta.VerdictRequest) (meta.VerdictReply, bool, error) {
+	if l.cfg.Directory.Last().ClusterVersion < meta.TrailSince {
+		request.Ranges = nil
+	}
 	began := time.Now()
 	verdict, repeated, err := l.cfg.Meta.AskVerdict(ctx, request)
 	if request.Commit {

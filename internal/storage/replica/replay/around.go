@@ -52,7 +52,7 @@ func (r Replayer) around(rec record.Record, stopAt, end uint64, touches Touches)
 				break
 			}
 			if scratch.missed = false; e.Index < stopAt {
-				m.apply(machine, &e)
+				m.apply(machine, &e, r.Tail)
 				m.Reached = raftlog.Position{Index: e.Index, Term: e.Term}
 			}
 			keys, depends := touches(wire.Command(&e))

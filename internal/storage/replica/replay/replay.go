@@ -27,6 +27,8 @@ type Replayer struct {
 	EntriesAfter func(record.Record) iter.Seq[raftpb.Entry]
 	// SplitEntries, if it is set, yields the log of a range that an entry splits off. Such a range has no replica of its own until its node has run again.
 	SplitEntries func(base.RangeID) iter.Seq[raftpb.Entry]
+	// Tail, unless it is zero, is the first entry that is not known to be committed.
+	Tail uint64
 	// Fail is called when the node must not go on. It must not return.
 	Fail func(error)
 }
@@ -40,6 +42,10 @@ type Result struct {
 	Stuck bool
 	// States has the replica's, and those of the ranges that it splits off.
 	States [][]byte
+	// Committed is the replica's state before its [Replayer.Tail], and Tail is what the commands from there on did.
+	// Both are nil if there are no such commands.
+	Committed []byte
+	Tail      []statemachine.Applied
 
 	unsaved *store.Buffer
 	doubts  []statemachine.Interval // see [Replayer.Around]
@@ -105,24 +111,33 @@ func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked ui
 		if e.Index >= stopAt {
 			break
 		}
-		m.apply(machine, &e)
+		m.apply(machine, &e, r.Tail)
 		m.Reached = raftlog.Position{Index: e.Index, Term: e.Term}
 	}
 	m.States[0] = machine.AppendState(nil)
 	for i := 1; i < len(m.States) && r.SplitEntries != nil && stopAt == math.MaxUint64; i++ {
 		child := open(r.Range, m.States[i])
 		for e := range r.SplitEntries(child.Descriptor().ID) {
-			m.apply(child, &e)
+			m.apply(child, &e, 0)
 		}
 		m.States[i] = child.AppendState(nil)
 	}
 	return m, 0
 }
 
-func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry) {
-	if command := wire.Command(e); command != nil {
-		if out := machine.Apply(e.Term, command); out.Child != nil {
-			m.States = append(m.States, out.Child.State)
-		}
+func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry, tail uint64) {
+	command, inTail := wire.Command(e), tail != 0 && e.Index >= tail
+	if command == nil {
+		return
+	}
+	if inTail && m.Committed == nil {
+		m.Committed = machine.AppendState(nil)
+	}
+	out := machine.Apply(e.Term, command)
+	if out.Child != nil {
+		m.States = append(m.States, out.Child.State)
+	}
+	if inTail {
+		m.Tail = append(m.Tail, statemachine.Applied{Command: command, Reply: out.Reply})
 	}
 }
