@@ -46,8 +46,8 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	s, members := recovery.Situation{Nodes: map[base.NodeID]recovery.Node{}}, l.members()
 	l.inspect(func(m *meta.Machine) {
 		for _, r := range m.Ranges.Overlapping(base.TableSpan(table)) {
-			if s.Ranges = append(s.Ranges, r.Descriptor); !r.Remnant && m.Catalog.ClusterVersion >= meta.RollsSince {
-				s.Terms = append(s.Terms, meta.RangeTerm{Range: r.Descriptor.ID, Term: r.Term, Start: r.TermStart})
+			if s.Ranges = append(s.Ranges, r.Descriptor); len(r.Starts) > 0 {
+				s.Terms = append(s.Terms, meta.RangeTerms{Range: r.Descriptor.ID, Starts: r.Starts})
 			}
 		}
 		s.Begun = slices.DeleteFunc(slices.Clone(m.Catalog.Recoveries), func(r meta.Recovery) bool { return r.Table() != table })

@@ -12916,7 +12916,13 @@ func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendBool(o, z.Remnant)
-	o = msgp.AppendUint64(o, z.TermStart)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Starts)))
+	for za0001 := range z.Starts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Starts[za0001].Term)
+		o = msgp.AppendUint64(o, z.Starts[za0001].Index)
+	}
 	return
 }
 
@@ -12973,10 +12979,49 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.TermStart, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "TermStart")
+			err = msgp.WrapError(err, "Starts")
 			return
+		}
+		if cap(z.Starts) >= int(zb0003) {
+			z.Starts = (z.Starts)[:zb0003]
+		} else {
+			z.Starts = make([]TermStart, zb0003)
+		}
+		for za0001 := range z.Starts {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Starts", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				z.Starts[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Starts", za0001, "Term")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Starts[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Starts", za0001, "Index")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -12995,7 +13040,7 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Range) Msgsize() (s int) {
-	s = 1 + z.Descriptor.Msgsize() + z.Leader.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Descriptor.Msgsize() + z.Leader.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Starts) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -13047,27 +13092,30 @@ func (z RangeMap) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RangeTerm) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RangeTerms) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 2
 	// string "Range"
-	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
-	// string "Term"
-	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Term)
-	// string "Start"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendUint64(o, z.Start)
+	// string "Starts"
+	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Starts)))
+	for za0001 := range z.Starts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Starts[za0001].Term)
+		o = msgp.AppendUint64(o, z.Starts[za0001].Index)
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *RangeTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *RangeTerms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -13090,17 +13138,50 @@ func (z *RangeTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Range")
 				return
 			}
-		case "Term":
-			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		case "Starts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Term")
+				err = msgp.WrapError(err, "Starts")
 				return
 			}
-		case "Start":
-			z.Start, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Start")
-				return
+			if cap(z.Starts) >= int(zb0002) {
+				z.Starts = (z.Starts)[:zb0002]
+			} else {
+				z.Starts = make([]TermStart, zb0002)
+			}
+			for za0001 := range z.Starts {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Starts", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					z.Starts[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Starts", za0001, "Term")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.Starts[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Starts", za0001, "Index")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -13115,8 +13196,8 @@ func (z *RangeTerm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RangeTerm) Msgsize() (s int) {
-	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+func (z *RangeTerms) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Starts) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -14460,28 +14541,31 @@ func (z *Roll) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0002 := range z.Terms {
-		// map header, size 3
+		// map header, size 2
 		// string "Range"
-		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 		o, err = z.Terms[za0002].Range.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Terms", za0002, "Range")
 			return
 		}
-		// string "Term"
-		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-		o = msgp.AppendUint64(o, z.Terms[za0002].Term)
-		// string "Start"
-		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-		o = msgp.AppendUint64(o, z.Terms[za0002].Start)
+		// string "Starts"
+		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Terms[za0002].Starts)))
+		for za0003 := range z.Terms[za0002].Starts {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Terms[za0002].Starts[za0003].Term)
+			o = msgp.AppendUint64(o, z.Terms[za0002].Starts[za0003].Index)
+		}
 	}
 	// string "Spans"
 	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0003 := range z.Spans {
-		o, err = z.Spans[za0003].MarshalMsg(o)
+	for za0004 := range z.Spans {
+		o, err = z.Spans[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0003)
+			err = msgp.WrapError(err, "Spans", za0004)
 			return
 		}
 	}
@@ -14558,17 +14642,50 @@ func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Terms", za0002, "Range")
 							return
 						}
-					case "Term":
-						z.Terms[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
+					case "Starts":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Terms", za0002, "Term")
+							err = msgp.WrapError(err, "Terms", za0002, "Starts")
 							return
 						}
-					case "Start":
-						z.Terms[za0002].Start, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Terms", za0002, "Start")
-							return
+						if cap(z.Terms[za0002].Starts) >= int(zb0005) {
+							z.Terms[za0002].Starts = (z.Terms[za0002].Starts)[:zb0005]
+						} else {
+							z.Terms[za0002].Starts = make([]TermStart, zb0005)
+						}
+						for za0003 := range z.Terms[za0002].Starts {
+							var zb0006 uint32
+							zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Terms", za0002, "Starts", za0003)
+								return
+							}
+							for zb0006 > 0 {
+								z.Terms[za0002].Starts[za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Terms", za0002, "Starts", za0003, "Term")
+									return
+								}
+								if zb0006--; zb0006 == 0 {
+									break
+								}
+								z.Terms[za0002].Starts[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Terms", za0002, "Starts", za0003, "Index")
+									return
+								}
+								if zb0006--; zb0006 == 0 {
+									break
+								}
+								for ; zb0006 > 0; zb0006-- {
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err)
+										return
+									}
+								}
+							}
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -14580,21 +14697,21 @@ func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Spans":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0005) {
-				z.Spans = (z.Spans)[:zb0005]
+			if cap(z.Spans) >= int(zb0007) {
+				z.Spans = (z.Spans)[:zb0007]
 			} else {
-				z.Spans = make([]base.Span, zb0005)
+				z.Spans = make([]base.Span, zb0007)
 			}
-			for za0003 := range z.Spans {
-				bts, err = z.Spans[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Spans {
+				bts, err = z.Spans[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0003)
+					err = msgp.WrapError(err, "Spans", za0004)
 					return
 				}
 			}
@@ -14618,11 +14735,11 @@ func (z *Roll) Msgsize() (s int) {
 	}
 	s += 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Terms {
-		s += 1 + 6 + z.Terms[za0002].Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+		s += 1 + 6 + z.Terms[za0002].Range.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Terms[za0002].Starts) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Spans {
-		s += z.Spans[za0003].Msgsize()
+	for za0004 := range z.Spans {
+		s += z.Spans[za0004].Msgsize()
 	}
 	return
 }
@@ -16566,52 +16683,108 @@ func (z *Table) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z TermStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TermStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TermStart) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Terms) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// map header, size 3
+		// map header, size 2
 		// string "Range"
-		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 		o, err = z[za0001].Range.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, za0001, "Range")
 			return
 		}
-		// string "Term"
-		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-		o = msgp.AppendUint64(o, z[za0001].Term)
-		// string "Start"
-		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-		o = msgp.AppendUint64(o, z[za0001].Start)
+		// string "Starts"
+		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z[za0001].Starts)))
+		for za0002 := range z[za0001].Starts {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z[za0001].Starts[za0002].Term)
+			o = msgp.AppendUint64(o, z[za0001].Starts[za0002].Index)
+		}
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if cap((*z)) >= int(zb0002) {
-		(*z) = (*z)[:zb0002]
+	if cap((*z)) >= int(zb0003) {
+		(*z) = (*z)[:zb0003]
 	} else {
-		(*z) = make(Terms, zb0002)
+		(*z) = make(Terms, zb0003)
 	}
 	for zb0001 := range *z {
 		var field []byte
 		_ = field
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, zb0001)
 			return
 		}
-		for zb0003 > 0 {
-			zb0003--
+		for zb0004 > 0 {
+			zb0004--
 			field, bts, err = msgp.ReadMapKeyZC(bts)
 			if err != nil {
 				err = msgp.WrapError(err, zb0001)
@@ -16624,17 +16797,50 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, zb0001, "Range")
 					return
 				}
-			case "Term":
-				(*z)[zb0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+			case "Starts":
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, zb0001, "Term")
+					err = msgp.WrapError(err, zb0001, "Starts")
 					return
 				}
-			case "Start":
-				(*z)[zb0001].Start, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, zb0001, "Start")
-					return
+				if cap((*z)[zb0001].Starts) >= int(zb0005) {
+					(*z)[zb0001].Starts = ((*z)[zb0001].Starts)[:zb0005]
+				} else {
+					(*z)[zb0001].Starts = make([]TermStart, zb0005)
+				}
+				for zb0002 := range (*z)[zb0001].Starts {
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, zb0001, "Starts", zb0002)
+						return
+					}
+					for zb0006 > 0 {
+						(*z)[zb0001].Starts[zb0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, zb0001, "Starts", zb0002, "Term")
+							return
+						}
+						if zb0006--; zb0006 == 0 {
+							break
+						}
+						(*z)[zb0001].Starts[zb0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, zb0001, "Starts", zb0002, "Index")
+							return
+						}
+						if zb0006--; zb0006 == 0 {
+							break
+						}
+						for ; zb0006 > 0; zb0006-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
 				}
 			default:
 				bts, err = msgp.Skip(bts)
@@ -16652,8 +16858,8 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Terms) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
-	for zb0004 := range z {
-		s += 1 + 6 + z[zb0004].Range.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	for zb0007 := range z {
+		s += 1 + 6 + z[zb0007].Range.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z[zb0007].Starts) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	}
 	return
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-//msgp:vartuple Range
+//msgp:vartuple Range TermStart
 
 // MapVersion rises with every change to the range map.
 type MapVersion uint64
@@ -23,8 +23,31 @@ type Range struct {
 	// Remnant marks what is left of an entry after part of it was replaced. The range has
 	// split, and this half has not been heard of yet; its replicas are still a good guess.
 	Remnant bool
-	// TermStart, unless it is zero, is the index of the first entry of Term, which is committed.
-	TermStart uint64 `msg:",omitempty" since:"5"`
+	// Starts has those of the last few terms, in order. It is replaced, and never changed.
+	Starts []TermStart `msg:",omitempty" since:"5"`
+}
+
+// TermStart is the first entry of a term, once that is committed. From there on, no entry of an earlier term ever is.
+type TermStart struct{ Term, Index uint64 }
+
+const keptStarts = 8
+
+func (r Range) lastStarted() (term uint64) {
+	if len(r.Starts) > 0 {
+		term = r.Starts[len(r.Starts)-1].Term
+	}
+	return term
+}
+
+// startsAfter returns its starts together with those of an earlier entry of the same range.
+func (r Range) startsAfter(old Range) []TermStart {
+	all := slices.Clip(old.Starts)
+	for _, s := range r.Starts {
+		if s.Term > old.lastStarted() {
+			all = append(all, s)
+		}
+	}
+	return all[max(len(all)-keptStarts, 0):]
 }
 
 // RangeMap is a list of ranges in key order. Each range holds the true record of its own keys and members, and the map
@@ -134,7 +157,7 @@ func (r Range) Supersedes(old Range) bool {
 	if r.Descriptor.Generation != old.Descriptor.Generation {
 		return r.Descriptor.Generation > old.Descriptor.Generation
 	}
-	return r.Leader != 0 && (old.Leader == 0 || r.Term > old.Term || r.Term == old.Term && r.TermStart > old.TermStart)
+	return r.Leader != 0 && (old.Leader == 0 || r.Term > old.Term || r.Term == old.Term && r.lastStarted() > old.lastStarted())
 }
 
 // Update enters r in the map, unless the map has the same or newer information.
@@ -147,6 +170,9 @@ func (m *RangeMap) Update(r Range) {
 	remnant := func(old Range, span base.Span) Range {
 		old.Descriptor.Span, old.Remnant, old.Version = span, true, r.Version
 		return old
+	}
+	if first < end && (*m)[first].Descriptor.ID == r.Descriptor.ID {
+		r.Starts = r.startsAfter((*m)[first])
 	}
 	entries := []Range{r}
 	if first < end {

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -27,22 +28,23 @@ type Roll struct {
 	Spans  []base.Span // of the ranges that it replaces
 }
 
-// Terms has the last terms in which the map saw some ranges led.
-type Terms []RangeTerm
+// Terms has the starts of some ranges' last terms, as the map knew them.
+type Terms []RangeTerms
 
-// RangeTerm is one of those.
-type RangeTerm struct {
-	Range base.RangeID
-	Term  uint64
-	Start uint64 // see [Range.TermStart]
+// RangeTerms has those of one range.
+type RangeTerms struct {
+	Range  base.RangeID
+	Starts []TermStart
 }
 
-// Of returns a range's term, which is zero if it is not known.
-func (all Terms) Of(id base.RangeID) RangeTerm {
-	if t := find(all, func(t RangeTerm) bool { return t.Range == id }); t != nil {
-		return *t
+// Overtaken returns the index from which a range has committed no entry of some term or an earlier one. If none is known, it returns the highest.
+func (all Terms) Overtaken(id base.RangeID, term uint64) uint64 {
+	if of := find(all, func(t RangeTerms) bool { return t.Range == id }); of != nil {
+		if next := find(of.Starts, func(s TermStart) bool { return s.Term > term }); next != nil {
+			return next.Index
+		}
 	}
-	return RangeTerm{}
+	return math.MaxUint64
 }
 
 // Terms returns those of its roll, if it has one.

@@ -435,7 +435,7 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Terms) >= int(zb0003) {
 				z.Terms = (z.Terms)[:zb0003]
 			} else {
-				z.Terms = make([]meta.RangeTerm, zb0003)
+				z.Terms = make([]meta.RangeTerms, zb0003)
 			}
 			for za0002 := range z.Terms {
 				bts, err = z.Terms[za0002].UnmarshalMsg(bts)

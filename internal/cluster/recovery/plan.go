@@ -82,9 +82,7 @@ func (s Situation) Heals() bool {
 
 // IsLike reports whether a plan for another situation holds for this one too, but for the choice of founders.
 func (s Situation) IsLike(o Situation) bool {
-	sameRange := func(a, b base.Descriptor) bool {
-		return a.ID == b.ID && a.Generation == b.Generation && s.Terms.Of(a.ID) == o.Terms.Of(a.ID)
-	}
+	sameRange := func(a, b base.Descriptor) bool { return a.ID == b.ID && a.Generation == b.Generation }
 	sameNode := func(a, b Node) bool {
 		return a.Up == b.Up && a.Damaged == b.Damaged && slices.Equal(a.Stateless, b.Stateless)
 	}
@@ -168,7 +166,7 @@ func (s Situation) Plan(replicas []Replica) (plan []meta.Recovery) {
 				}
 			}
 		}
-		r.Roll = &meta.Roll{Absent: s.absent(replicas), Terms: slices.DeleteFunc(slices.Clone(s.Terms), func(t meta.RangeTerm) bool {
+		r.Roll = &meta.Roll{Absent: s.absent(replicas), Terms: slices.DeleteFunc(slices.Clone(s.Terms), func(t meta.RangeTerms) bool {
 			return !slices.ContainsFunc(own, func(c Replica) bool { return c.Descriptor.ID == t.Range })
 		})}
 		for _, d := range s.Ranges {

@@ -37,7 +37,7 @@ type Question struct {
 	Found   bool        `msg:",omitempty"` // has the node make that range's first replica
 
 	// Terms goes with Examine, if there is no recovery yet to have them.
-	Terms []meta.RangeTerm `msg:",omitempty" since:"5"`
+	Terms []meta.RangeTerms `msg:",omitempty" since:"5"`
 	// Owed goes with Found; see [meta.Account].
 	Owed []ranges.Verdict `msg:",omitempty" since:"5"`
 }

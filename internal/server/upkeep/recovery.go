@@ -77,9 +77,13 @@ func replayIn(terms meta.Terms, r *replica.Replica) *replay.Result {
 	return r.ReplayAround(overtaken(terms, r), ranges.Touches)
 }
 
+// overtaken returns the first of a replica's entries that a later leader has replaced, or else the highest index.
 func overtaken(terms meta.Terms, r *replica.Replica) uint64 {
-	last := terms.Of(r.Descriptor().ID)
-	return r.Overtaken(last.Term, last.Start)
+	last := r.LastEntry()
+	if first := terms.Overtaken(r.Descriptor().ID, last.Term); r.Progress() < first && first <= last.Index {
+		return first
+	}
+	return math.MaxUint64
 }
 
 // tidyRecoveries frees what is left of the replicas that have gone.

@@ -48,8 +48,8 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 			continue
 		}
 		report := control.Led{Range: d.ID, Term: described.Term}
-		if view.ClusterVersion >= meta.RollsSince {
-			described.TermStart = led[i].TermStart(described.Term)
+		if start := led[i].TermStart(described.Term); start != 0 && view.ClusterVersion >= meta.RollsSince {
+			described.Starts = []meta.TermStart{{Term: described.Term, Index: start}}
 		}
 		if d.ID != base.MetaRange {
 			report.Table, survey.Ranges = d.Span.Start.Table(), append(survey.Ranges, described)

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"math"
-
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -37,22 +36,12 @@ func (r *Replica) TermStart(term uint64) uint64 {
 	return 0
 }
 
-// Overtaken returns the first entry that a recovery should leave out, or else the highest index. It takes a term of the range, and its [Replica.TermStart] or zero.
-//
-// From that start on, no entry of an earlier term was ever committed. If the start is unknown or far ahead, a process that has led still knows
-// which of its entries it never acknowledged. The log's commit index lags, so after a restart those look like the last ones that were.
-func (r *Replica) Overtaken(term, start uint64) uint64 {
+// LastEntry returns the end of the replica's log.
+func (r *Replica) LastEntry() raftlog.Position {
 	log := r.host.Log.Group(r.rangeID)
-	last, _ := log.LastIndex()
-	lastTerm, _ := log.Term(last)
-	switch led, open := r.led.Load(), r.knownCommitted()+1; {
-	case lastTerm >= term || open > last || start == last+1:
-	case start != 0 && start <= last:
-		return max(open, start)
-	case led != nil && led.Term == lastTerm && r.stopAt == 0:
-		return max(open, led.Index)
-	}
-	return math.MaxUint64
+	index, _ := log.LastIndex()
+	term, _ := log.Term(index)
+	return raftlog.Position{Index: index, Term: term}
 }
 
 func (r *Replica) replayBy(run func(record.Record) *replay.Result) *replay.Result {
