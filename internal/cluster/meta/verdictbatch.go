@@ -57,7 +57,8 @@ func (m *Machine) NewVerdictBatch(term uint64, first base.Timestamp, requests []
 		ts := first + base.Timestamp(i)
 		if h.Verdicts[i].Txn = p.Txn; p.Commit && ts > p.Floor && p.Catalog >= revoked && (p.Expires == 0 || now <= p.Expires) {
 			if h.Verdicts[i].TS = ts; len(p.Ranges) > 0 {
-				h.Ranges = append(slices.Grow(h.Ranges, len(requests)-len(h.Ranges))[:i], p.Ranges)
+				h.Ranges = slices.Grow(h.Ranges, len(requests)-len(h.Ranges))[:i+1]
+				h.Ranges[i] = p.Ranges
 			}
 		}
 	}

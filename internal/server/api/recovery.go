@@ -83,14 +83,14 @@ func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery
 			KeySpan: span(r.Range.Span), Sources: mapped(r.Sources, func(id base.NodeID) uint32 { return uint32(id) }),
 			Empty: mapped(r.Loss.Empty, span), Unreadable: mapped(r.Loss.Unreadable, span), Plan: r.Plan, Done: r.Done,
 			Torn: mapped(a.Torn, func(ts base.Timestamp) client.NamedTransaction {
-				return client.NamedTransaction{TS: client.Timestamp(ts)}
+				return client.NamedTransaction{TS: ts}
 			}),
 			Unconfirmed: mapped(a.Unconfirmed, func(u ranges.Unconfirmed) client.NamedTransaction {
-				return client.NamedTransaction{TS: client.Timestamp(u.TS), FirstKey: key(u.Keys.First), LastKey: key(u.Keys.Last)}
+				return client.NamedTransaction{TS: u.TS, FirstKey: key(u.Keys.First), LastKey: key(u.Keys.Last)}
 			}),
 		}
 		if a.Partial {
-			lost.TornAfter = new(client.Timestamp(a.After))
+			lost.TornAfter = new(a.After)
 		}
 		return lost
 	}
