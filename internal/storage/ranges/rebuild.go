@@ -19,8 +19,8 @@ type Rebuild struct {
 	table     *schema.Table
 	prepared  map[TxnID]*Prepared
 	decisions map[TxnID]Decision
-	owed      []Verdict
-	passed    map[TxnID]base.Timestamp // the highest Above of each attempt's parts
+	owed      []Verdict                `msg:"-"`
+	passed    map[TxnID]base.Timestamp `msg:"-"` // the highest Above of each attempt's parts
 }
 
 // NewRebuild begins with a range that has no rows.
