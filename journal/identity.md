@@ -86,6 +86,7 @@ Every disk and message is the same in both. A rule that stops one set therefore 
 Now neither stops the other. They refuse each other's connections, and log that.
 
 Both proofs had an independent, model-run check. It added that only a storage node counts as a witness. An export node may have seen more too, but it sees the same when every storage node is put back on purpose, and must not stop the cluster then.
+That was a choice, and [has been reversed](late-witnesses.md): a lone voter now saves what any node shows, and waits for a vouch.
 The proofs do not cover [the case of a clone with a wrong clock](#two-processes-of-one-node).
 
 ## New connections that take seconds

@@ -1,5 +1,7 @@
 # Two old disks stop a range, if any storage node saw them go further
 
+Export nodes, leftovers and late witnesses [have counted since](late-witnesses.md), which replaces the first and the last answer in this entry's first table.
+
 ## The problem
 
 [The quorum rule](confirmed-replicas.md) outlasts one old disk. On five nodes, C was down, A and B took a write, and both were put back. The three made a quorum and served without the write,

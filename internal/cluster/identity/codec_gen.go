@@ -9,6 +9,75 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Fellow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Gaps"
+	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+	o, err = z.Gaps.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Gaps")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fellow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Gaps":
+			bts, err = z.Gaps.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fellow) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 5 + z.Gaps.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Former) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -286,8 +355,8 @@ func (z *Mover) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Waivers == nil {
 		zb0001Len--
@@ -296,6 +365,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CountsIn == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.MadeUp == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.Unexcused.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -437,6 +514,20 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CountsIn")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "MadeUp"
+			o = append(o, 0xa6, 0x4d, 0x61, 0x64, 0x65, 0x55, 0x70)
+			o = msgp.AppendUint64(o, z.MadeUp)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Unexcused"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x65, 0x78, 0x63, 0x75, 0x73, 0x65, 0x64)
+			o, err = z.Unexcused.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Unexcused")
+				return
 			}
 		}
 	}
@@ -693,6 +784,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MadeUp":
+			z.MadeUp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MadeUp")
+				return
+			}
+		case "Unexcused":
+			bts, err = z.Unexcused.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unexcused")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -729,6 +832,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.CountsIn.Msgsize()
 	}
+	s += 7 + msgp.Uint64Size + 10 + z.Unexcused.Msgsize()
 	return
 }
 
@@ -889,11 +993,39 @@ func (z *Roster) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Standing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Standing(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Standing) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Waiver) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "Node"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -919,6 +1051,29 @@ func (z *Waiver) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "With"
+	o = append(o, 0xa4, 0x57, 0x69, 0x74, 0x68)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
+	for za0002 := range z.With {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.With[za0002].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "With", za0002, "Node")
+			return
+		}
+		// string "Gaps"
+		o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+		o, err = z.With[za0002].Gaps.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "With", za0002, "Gaps")
+			return
+		}
+	}
+	// string "Standing"
+	o = append(o, 0xa8, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendUint8(o, uint8(z.Standing))
 	return
 }
 
@@ -977,6 +1132,64 @@ func (z *Waiver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "With":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "With")
+				return
+			}
+			if cap(z.With) >= int(zb0003) {
+				z.With = (z.With)[:zb0003]
+			} else {
+				z.With = make([]Fellow, zb0003)
+			}
+			for za0002 := range z.With {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "With", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "With", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.With[za0002].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "With", za0002, "Node")
+							return
+						}
+					case "Gaps":
+						bts, err = z.With[za0002].Gaps.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "With", za0002, "Gaps")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "With", za0002)
+							return
+						}
+					}
+				}
+			}
+		case "Standing":
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Standing")
+					return
+				}
+				z.Standing = Standing(zb0005)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -995,6 +1208,11 @@ func (z *Waiver) Msgsize() (s int) {
 	for za0001 := range z.Unheard {
 		s += z.Unheard[za0001].Msgsize()
 	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.With {
+		s += 1 + 5 + z.With[za0002].Node.Msgsize() + 5 + z.With[za0002].Gaps.Msgsize()
+	}
+	s += 9 + msgp.Uint8Size
 	return
 }
 

@@ -7,9 +7,9 @@
 // Invariants:
 //   - Members admit each other only within one cluster and lineage, and only under the id and token that their rosters list.
 //   - A cluster whose storage nodes all start at new addresses takes a new lineage, so a clone never meets its original.
-//   - No report stops a serving storage node, unless that node votes alone and has forgotten what the reporter saw it write.
-//   - A node that saw writes which a vouch has passed over is never admitted by a node that went on from that vouch.
-//   - No report is saved as an objection. A node waits only for as long as the cause answers.
+//   - No report stops a serving storage node, unless it shows that a range may have gone on without writes: see [Waiver] and [Self.Alone].
+//   - A node that saw writes which the cluster has passed over is never admitted by a node that went on without them.
+//   - Only such a finding is saved as an objection, and an operator's vouch ends it. Otherwise a node waits only for as long as the cause answers.
 package identity
 
 import (
@@ -58,16 +58,39 @@ type Report struct {
 	Waivers Waivers `msg:",omitempty" since:"5"`
 	// CountsIn is the meta group as its replica here has it, if that replica is confirmed, or is about to be by a vouch.
 	CountsIn *base.Descriptor `msg:",omitempty" since:"5"`
+	// MadeUp is the Seq below which its ranges have made up for whatever its log forgot.
+	MadeUp uint64 `msg:",omitempty" since:"5"`
+	// Unexcused has the gaps of a lone voter for which no operator has answered.
+	Unexcused base.Gaps `msg:",omitzero" since:"5"`
 }
 
-// Waiver records that a node's disk was vouched for while some members were not heard.
+// Waiver records that a node went on, in a way that no quorum would correct, while some members were not heard.
 type Waiver struct {
 	Node   base.NodeID `json:"node"`
 	Number uint64      `json:"number"` // about its log's Seq at the time
 	Gaps   base.Gaps   `json:"gaps"`   // whatever it had forgotten lies in these
 	// Unheard only shrinks. A member leaves it by finding that none of its marks lies in Gaps.
 	Unheard []base.NodeID `json:"unheard,omitempty"`
+	// With, unless it is empty, says that a quorum does correct the node, if none of these has gone back too.
+	With     []Fellow `json:"with,omitempty"`
+	Standing Standing `json:"standing,omitempty"`
 }
+
+// Fellow is a node that votes in one of another's ranges, with the gaps that it had yet to make up for when that other one started.
+type Fellow struct {
+	Node base.NodeID `json:"node"`
+	Gaps base.Gaps   `json:"gaps"`
+}
+
+// Standing says on whose word a waiver rests. It only ever falls.
+type Standing uint8
+
+// The standings.
+const (
+	Vouched  Standing = iota // an operator has answered for it
+	Refuted                  // a witness has shown that the disks had gone back, so no node serves
+	Presumed                 // no node that was heard had anything against it
+)
 
 // Waivers are in the order of their numbers, the highest first.
 type Waivers []Waiver
@@ -104,6 +127,10 @@ type Self struct {
 
 	// Alone says that it is the only voter of the meta group, or of some other range.
 	Alone bool
+	// Shown says that a witness has shown it to have gone back while it voted alone, and that no operator has vouched since.
+	Shown bool
+	// Excused is the Seq up to which an operator has answered for whatever it forgot while it voted alone.
+	Excused uint64
 	// Rules says that it runs as the meta group's only voter. It has then admitted every member itself.
 	Rules bool
 	// Unmigrated says that its folder has an earlier release's format.
@@ -156,6 +183,11 @@ type Decision struct {
 	Leads []string
 	// Pardoned are storage nodes that went back and that the cluster has taken back. Their Seqs become the node's marks.
 	Pardoned []Report
+
+	// Shown, if it is set, is a Seq that this lone voter has forgotten. The node saves that.
+	Shown uint64
+	// Refuted are waivers that this node's marks show to be wrong. It tells the nodes that have them.
+	Refuted Waivers
 
 	// Dismisser, if it is set, is the address of a peer that serves without this node. Its meta leader knows whether the node was given up.
 	Dismisser string

@@ -37,7 +37,7 @@ func (r round) decide(rules ...func() *Decision) Decision {
 			break
 		}
 	}
-	v.Dismisser, v.Served = r.dismisser(), r.kin.any(isServing)
+	v.Dismisser, v.Served, v.Refuted = r.dismisser(), r.kin.any(isServing), r.refute()
 	for _, p := range r.kin {
 		v.Floor, v.Moves = max(v.Floor, p.Seen, p.Run.Number), max(v.Moves, p.Roster.entry(r.Token).Moves)
 		if r.Moving {
@@ -56,7 +56,7 @@ func (r round) decide(rules ...func() *Decision) Decision {
 // Start decides whether a member's process may begin a run. An ordinary restart needs no answer at all.
 func Start(self Self, answers Answers) Decision {
 	r := newRound(self, answers)
-	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.yieldToWaiver, r.awaitSoundLogs, r.heedWitness, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
+	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.yieldToWaiver, r.awaitSoundLogs, r.heedWitness, r.awaitVouch, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
 }
 
 // roster returns the node's own, with the later members that it may take from its kin.
@@ -168,10 +168,30 @@ func (r round) heedWitness() *Decision {
 		return nil
 	}
 	v := wait("this node's disk has gone back: node %d at %s has seen writes of it that it lacks. Start this node on its latest folder, or on an empty one if the cluster has three storage nodes. "+
-		"To go on without those writes instead, stop that node, and move its folder aside", witnesses[0].Node, witnesses[0].Addr)
+		"To go on without those writes instead, stop that node, move its folder aside, and run 'tidemark nodes vouch'", witnesses[0].Node, witnesses[0].Addr)
+	v.Shown = witnesses[0].Seen
 	if serving := witnesses.where(isServing).where(r.isKin); len(serving) > 0 {
 		v.Successor = serving[0].at
 	}
+	return v
+}
+
+// awaitVouch keeps a lone voter from serving once any node has shown it to have gone back, until an operator accepts that.
+func (r round) awaitVouch() *Decision {
+	var shown uint64
+	for _, p := range r.kin.where(func(p heard) bool { return r.Alone && !p.isStorage() && p.Roster.Has(r.Token) }) {
+		for _, seen := range p.SeenByRun {
+			if seen > r.Excused && (seen > r.Seq || r.Skipped.Alone.Hold(seen)) {
+				shown = max(shown, seen)
+			}
+		}
+	}
+	if shown == 0 && !r.Shown {
+		return nil
+	}
+	v := wait("this node's disk has gone back: another node has seen writes of it that it lacks. Start this node on its latest folder. " +
+		"To go on without those writes instead, run 'tidemark nodes vouch'")
+	v.Shown = shown
 	return v
 }
 
@@ -243,16 +263,20 @@ func (r round) forgetful() group {
 	})
 }
 
-// followRollback has an export node start afresh once most storage nodes have gone back. Its observers have entries that were undone.
+// followRollback has an export node rejoin empty, and keep its data, once the cluster serves though most of the storage nodes
+// that it knew, and that are still members, have gone back. That is for the rollbacks which no waiver covers.
 func (r round) followRollback() *Decision {
 	forgetful := r.forgetful()
-	running := forgetful.where(func(p heard) bool { return p.Running && p.Roster.Has(r.Token) })
-	nodes := map[base.NodeID]bool{}
-	for _, p := range forgetful {
-		nodes[p.Node] = true
-	}
-	if r.isStorage() || len(running) == 0 || 2*len(nodes) <= len(r.Roster.storage()) {
+	if r.isStorage() || r.Serving || forgetful.any(func(p heard) bool { return p.Unexcused.Hold(r.Marks[p.Node]) }) {
 		return nil
 	}
-	return &Decision{Action: Clear, Why: "most storage nodes have been rolled back, so this node drops its observers", Roster: &running[0].Roster}
+	for _, p := range forgetful.where(func(p heard) bool { return p.Serving && p.Roster.Has(r.Token) }) {
+		staying := slices.DeleteFunc(r.Roster.storage(), func(m meta.Node) bool { return r.isKin(p) && p.Roster.Excludes(m.ID, m.Token) })
+		if all := len(staying); 2*len(slices.DeleteFunc(staying, func(m meta.Node) bool { return forgetful.has(m.ID) })) < all {
+			v := wait("most storage nodes have been rolled back, %s", leftBehind)
+			v.Successor = p.at
+			return v
+		}
+	}
+	return nil
 }

@@ -24,7 +24,7 @@ func (c ruling) check(t *testing.T, v Decision) {
 	}
 }
 
-func saw(seen uint64, r Report) Report { r.Seen = seen; return r }
+func saw(seen uint64, r Report) Report { r.Seen, r.SeenByRun = seen, []uint64{seen}; return r }
 
 func wentBack(r Report) Report {
 	r.Seq, r.Skipped.InQuorum = 1000, base.Gaps{{100, 1000}}
@@ -39,6 +39,9 @@ func TestTheRulesOfAStart(t *testing.T) {
 	behind := func(r Report) Report { r.Behind = true; return r }
 	all := rosterOf(1, 2, 3, exporter)
 	observer := with(selfOf(starting(exporter, all)), func(s *Self) { s.Marks = map[base.NodeID]uint64{1: 500, 2: 500, 3: 500} })
+	observed := rosterOf(1, exporter)
+	lone, accuser := selfOf(starting(1, observed)), saw(101, starting(exporter, observed))
+	itsObserver := with(observer, func(s *Self) { s.Roster = observed })
 	far := func(r Report) Report { r.Seq = 500; return r }
 
 	for name, c := range map[string]ruling{
@@ -63,17 +66,19 @@ func TestTheRulesOfAStart(t *testing.T) {
 		"and it is given up":                  {with(selfOf(moved(second)), func(s *Self) { s.GivenUp = []base.NodeID{1} }), []Report{moved(third)}, Move, ""},
 		"a lone node moves":                   {selfOf(moved(starting(1, one))), nil, Move, ""},
 
-		"a lone node listens first":        {with(selfOf(starting(1, one)), func(s *Self) { s.Listened = false }), nil, Wait, "listening"},
-		"the voter of two waits":           {selfOf(starting(1, pair)), nil, Wait, "compares its log with node 2"},
-		"not for a second that is empty":   {with(selfOf(starting(1, pair)), func(s *Self) { s.Empty = []base.NodeID{2} }), nil, Run, ""},
-		"nor for one that was replaced":    {selfOf(starting(1, pair)), []Report{{Addr: "old2"}}, Run, ""},
-		"nor once an operator vouches":     {vouched(selfOf(starting(1, pair))), nil, Run, ""},
-		"the second needs nobody":          {selfOf(starting(2, pair)), nil, Run, ""},
-		"the voter's log is whole":         {selfOf(starting(1, pair)), []Report{saw(100, starting(2, pair))}, Run, ""},
-		"the voter's log has gone back":    {vouched(selfOf(starting(1, pair))), []Report{saw(101, starting(2, pair))}, Wait, "disk has gone back"},
-		"and has run since":                {selfOf(wentBack(starting(1, pair))), []Report{saw(101, starting(2, pair))}, Wait, "disk has gone back"},
-		"a founder from before the growth": {selfOf(starting(1, one)), []Report{saw(101, second)}, Wait, "disk has gone back"},
-		"an export node stops no voter":    {selfOf(starting(1, rosterOf(1, exporter))), []Report{saw(101, starting(exporter, rosterOf(1, exporter)))}, Run, ""},
+		"a lone node listens first":         {with(selfOf(starting(1, one)), func(s *Self) { s.Listened = false }), nil, Wait, "listening"},
+		"the voter of two waits":            {selfOf(starting(1, pair)), nil, Wait, "compares its log with node 2"},
+		"not for a second that is empty":    {with(selfOf(starting(1, pair)), func(s *Self) { s.Empty = []base.NodeID{2} }), nil, Run, ""},
+		"nor for one that was replaced":     {selfOf(starting(1, pair)), []Report{{Addr: "old2"}}, Run, ""},
+		"nor once an operator vouches":      {vouched(selfOf(starting(1, pair))), nil, Run, ""},
+		"the second needs nobody":           {selfOf(starting(2, pair)), nil, Run, ""},
+		"the voter's log is whole":          {selfOf(starting(1, pair)), []Report{saw(100, starting(2, pair))}, Run, ""},
+		"the voter's log has gone back":     {vouched(selfOf(starting(1, pair))), []Report{saw(101, starting(2, pair))}, Wait, "disk has gone back"},
+		"and has run since":                 {selfOf(wentBack(starting(1, pair))), []Report{saw(101, starting(2, pair))}, Wait, "disk has gone back"},
+		"a founder from before the growth":  {selfOf(starting(1, one)), []Report{saw(101, second)}, Wait, "disk has gone back"},
+		"an export node has seen more":      {vouched(lone), []Report{accuser}, Wait, "disk has gone back"},
+		"and has gone since":                {with(lone, func(s *Self) { s.Shown = true }), nil, Wait, "nodes vouch"},
+		"and an operator has accepted that": {with(lone, func(s *Self) { s.Excused = 101 }), []Report{accuser}, Run, ""},
 
 		"a short log beside whole ones":    {selfOf(behind(first)), []Report{second, third}, Run, ""},
 		"a short log beside another":       {selfOf(behind(first)), []Report{second, behind(third)}, Wait, "whole log"},
@@ -88,7 +93,10 @@ func TestTheRulesOfAStart(t *testing.T) {
 		"a folder from before an upgrade": {unmigrated(first), []Report{with(serving(2, three), func(r *Report) { r.Run.Number = 5 })}, Wait, "from before an upgrade"},
 
 		"an export node, after one disk went back": {observer, []Report{wentBack(serving(1, all)), far(serving(2, all)), far(serving(3, all))}, Run, ""},
-		"an export node, after most did":           {observer, []Report{wentBack(serving(1, all)), wentBack(serving(2, all))}, Clear, "rolled back"},
+		"an export node, after most did":           {observer, []Report{wentBack(serving(1, all)), wentBack(serving(2, all))}, Wait, "rolled back"},
+		"after the last that it knew did":          {observer, []Report{wentBack(serving(1, all.With(rosterOf(1, exporter, 10, 11).Members)))}, Wait, "rolled back"},
+		"while those do not serve":                 {observer, []Report{wentBack(starting(1, all)), wentBack(starting(2, all))}, Run, ""},
+		"before a lone voter has heard it":         {itsObserver, []Report{with(wentBack(serving(1, observed)), func(r *Report) { r.Unexcused = r.Skipped.InQuorum })}, Run, ""},
 	} {
 		t.Run(name, func(t *testing.T) { c.check(t, Start(c.self, answersOf(c.answers...))) })
 	}

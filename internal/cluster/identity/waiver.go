@@ -2,6 +2,7 @@ package identity
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -11,11 +12,14 @@ import (
 // A vouch lets a node count without the members that could have corrected it. If its disk had gone back, those have another history,
 // whose terms and indexes Raft would take for this one's. So the node first tells the others which Seqs it has skipped, and whom it has not heard.
 // They admit none of those until it has found that it saw no such Seq. One that did see one is left behind, and keeps its data.
+//
+// Two voters of a range that have both restarted take the same risk with no operator's word, so each makes a waiver too.
+// A node that saw Seqs which both skipped refutes it, and the cluster then serves nothing until an operator vouches.
 
 // WaiversSince is the first version that has waivers.
 const WaiversSince base.Version = 5
 
-// keptWaivers bounds those that await no member. They keep a peer that has been away from bringing an older form back.
+// keptWaivers bounds those of each standing that await nothing. They keep a peer that has been away from bringing an older form back.
 const keptWaivers = 128
 
 // Waive returns the waiver by which a process goes on with some gaps, after a round of answers.
@@ -41,6 +45,12 @@ func MayGoOn(self Self, answers Answers) bool {
 	return self.Serving || counting.any(func(p heard) bool { return p.CountsIn.HasQuorum(counts) })
 }
 
+// Covers reports whether a later waiver of the same process would add nothing to this one.
+func (w Waiver) Covers(later Waiver) bool {
+	return slices.EqualFunc(w.With, later.With, func(a, b Fellow) bool { return a.Node == b.Node && slices.Equal(a.Gaps, b.Gaps) }) &&
+		!slices.ContainsFunc(later.Unheard, func(node base.NodeID) bool { return !slices.Contains(w.Unheard, node) })
+}
+
 // Awaits reports whether a node has yet to compare its marks with some waiver.
 func (all Waivers) Awaits(node base.NodeID) bool {
 	return slices.ContainsFunc(all, func(w Waiver) bool { return slices.Contains(w.Unheard, node) })
@@ -48,23 +58,79 @@ func (all Waivers) Awaits(node base.NodeID) bool {
 
 // Equal reports whether two lists say the same.
 func (all Waivers) Equal(other Waivers) bool {
-	return slices.EqualFunc(all, other, func(a, b Waiver) bool { return compareWaivers(a, b) == 0 && slices.Equal(a.Unheard, b.Unheard) })
+	return slices.EqualFunc(all, other, func(a, b Waiver) bool {
+		return compareWaivers(a, b) == 0 && slices.Equal(a.Unheard, b.Unheard) && a.Standing == b.Standing
+	})
 }
 
 func compareWaivers(a, b Waiver) int {
 	return cmp.Or(cmp.Compare(b.Number, a.Number), cmp.Compare(a.Node, b.Node))
 }
 
-// leftBehindBy returns a waiver that went on without this node, and without a Seq that it has seen, or nil.
-func (s Self) leftBehindBy(all Waivers) *Waiver {
+// Of returns those of some standings.
+func (all Waivers) Of(standings ...Standing) Waivers {
+	return slices.DeleteFunc(slices.Clone(all), func(w Waiver) bool { return !slices.Contains(standings, w.Standing) })
+}
+
+// As returns a copy in which all have one standing.
+func (all Waivers) As(standing Standing) Waivers {
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].Standing = standing
+	}
+	return all
+}
+
+// Among returns those that another list has too, in whatever form.
+func (all Waivers) Among(other Waivers) Waivers {
+	return slices.DeleteFunc(slices.Clone(all), func(w Waiver) bool { return !other.has(w) })
+}
+
+func (all Waivers) has(w Waiver) bool {
+	_, found := slices.BinarySearchFunc(all, w, compareWaivers)
+	return found
+}
+
+// Objection says why a node with these waivers must not serve, or is empty.
+func (all Waivers) Objection() string {
+	i := slices.IndexFunc(all, func(w Waiver) bool { return w.Standing == Refuted })
+	if i < 0 {
+		return ""
+	}
+	return fmt.Sprintf("the disks of node %d and of another were rolled back together, so the cluster may have gone on without writes that it had acknowledged. "+
+		"The node that has shown this keeps its data, and 'tidemark ranges rescue' reads the rows out of any node's folder. To go on without those writes, run 'tidemark nodes vouch'", all[i].Node)
+}
+
+// disproves reports whether this node has seen the Seqs without which a waiver went on. It has passed any waiver that it holds.
+func (s Self) disproves(w Waiver) bool {
+	saw := func(f Fellow) bool { return slices.ContainsFunc(s.MarksByRun[f.Node], f.Gaps.Hold) }
+	return saw(Fellow{w.Node, w.Gaps}) && (len(w.With) == 0 || slices.ContainsFunc(w.With, saw)) && !s.Waivers.has(w)
+}
+
+// leftBehindBy returns the waiver of the lowest standing that went on without this node, and that this node disproves, or nil.
+func (s Self) leftBehindBy(all Waivers) (found *Waiver) {
 	for i, w := range all {
-		if slices.Contains(w.Unheard, s.Node) && slices.ContainsFunc(s.MarksByRun[w.Node], w.Gaps.Hold) {
-			if _, passed := slices.BinarySearchFunc(s.Waivers, w, compareWaivers); !passed {
-				return &all[i]
+		if slices.Contains(w.Unheard, s.Node) && s.disproves(w) && (found == nil || w.Standing < found.Standing) {
+			found = &all[i]
+		}
+	}
+	return found
+}
+
+// refute returns the peers' presumed waivers that this node disproves, unless an operator has already answered for one that it does.
+func (r round) refute() (refuted Waivers) {
+	for _, p := range r.kin.where(func(p heard) bool { return r.Roster.Has(p.Token) || p.Roster.Has(r.Token) }) {
+		for _, w := range p.Waivers {
+			switch i, listed := slices.BinarySearchFunc(refuted, w, compareWaivers); {
+			case !r.disproves(w):
+			case w.Standing == Vouched:
+				return nil
+			case w.Standing == Presumed && !listed:
+				refuted = slices.Insert(refuted, i, w)
 			}
 		}
 	}
-	return nil
+	return refuted.As(Refuted)
 }
 
 // WithWaivers returns the process's waivers once it has taken in some more, and has struck itself from those.
@@ -76,23 +142,30 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 	all := slices.Clone(s.Waivers)
 	for _, w := range more {
 		i, known := slices.BinarySearchFunc(all, w, compareWaivers)
-		if !known {
+		switch {
+		case known:
+		case w.Standing == Presumed && len(w.Unheard) == 0 && w.Node != s.Node: // every full restart makes these, and they keep nobody out
+			continue
+		case w.Standing != Vouched && s.disproves(w): // it is another history's, which must not stop this one
+			continue
+		default:
 			all = slices.Insert(all, i, w)
 		}
+		all[i].Standing = min(all[i].Standing, w.Standing)
 		all[i].Unheard = slices.DeleteFunc(slices.Clone(all[i].Unheard), func(node base.NodeID) bool {
 			return node == s.Node || !slices.Contains(w.Unheard, node)
 		})
 	}
-	awaitsMember := func(w Waiver) bool {
-		return slices.ContainsFunc(s.Roster.Members, func(m meta.Node) bool { return slices.Contains(w.Unheard, m.ID) })
+	isOpen := func(w Waiver) bool {
+		return w.Standing == Refuted || slices.ContainsFunc(s.Roster.Members, func(m meta.Node) bool { return slices.Contains(w.Unheard, m.ID) })
 	}
-	spent := 0
+	spent := map[Standing]int{}
 	return slices.DeleteFunc(all, func(w Waiver) bool {
-		if i, given := slices.BinarySearchFunc(more, w, compareWaivers); awaitsMember(w) || given && awaitsMember(more[i]) { // whoever gave it has yet to hear
+		if i, given := slices.BinarySearchFunc(more, w, compareWaivers); isOpen(w) || given && isOpen(more[i]) { // whoever gave it has yet to hear
 			return false
 		}
-		spent++
-		return spent > keptWaivers
+		spent[w.Standing]++
+		return spent[w.Standing] > keptWaivers
 	})
 }
 
@@ -106,17 +179,21 @@ func HearWaivers(self Self, answers Answers) Waivers {
 	return self.Waivers
 }
 
-// yieldToWaiver keeps a node out of a cluster that has gone on without writes that the node saw.
+const leftBehind = "so this node may have acknowledged writes that the cluster lacks. " +
+	"It serves nothing, and keeps its data. Once the cluster serves and can spare it, it rejoins empty, and keeps that data in a folder outgrown-*. " +
+	"'tidemark ranges rescue' reads the rows out of that folder, or out of this node's own once it is stopped"
+
+// yieldToWaiver keeps a node out of a cluster that has gone on without writes that the node saw. It leaves only once an operator has answered for that.
 func (r round) yieldToWaiver() (v *Decision) {
 	for _, p := range r.kin {
 		w := r.leftBehindBy(p.Waivers)
 		if w == nil || r.Serving {
 			continue
 		}
-		v = wait("node %d was vouched for, though its disk had been rolled back, so this node may have acknowledged writes that the cluster lacks. "+
-			"It serves nothing, and keeps its data. Once the cluster serves and can spare it, it rejoins empty, and keeps that data in a folder outgrown-*. "+
-			"'tidemark ranges rescue' reads the rows out of that folder, or out of this node's own once it is stopped", w.Node)
-		if p.Serving && p.isStorage() {
+		if v = wait("node %d was vouched for, though its disk had been rolled back, %s", w.Node, leftBehind); len(w.With) > 0 {
+			v = wait("node %d and other storage nodes have been rolled back, %s", w.Node, leftBehind)
+		}
+		if p.Serving && p.isStorage() && w.Standing == Vouched {
 			v.Successor = p.at
 			break
 		}

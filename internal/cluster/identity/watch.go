@@ -10,15 +10,13 @@ import (
 // Watch decides what a running member does about some peers that it is not connected to. run is its own.
 func Watch(self Self, run base.Run, answers Answers) Decision {
 	r := newRound(self, answers)
-	restart := func(rule func() *Decision) func() *Decision {
-		return func() *Decision {
-			if v := rule(); v != nil && v.Action != Wait && !r.Serving && !r.isStorage() {
-				return &Decision{Action: Restart, Why: v.Why}
-			}
-			return nil
+	restartToMove := func() *Decision {
+		if v := r.followMove(); v != nil && v.Action != Wait && !r.Serving && !r.isStorage() {
+			return &Decision{Action: Restart, Why: v.Why}
 		}
+		return nil
 	}
-	return r.decide(r.heedWitness, r.yieldToSuccessor, r.yieldToWaiver, restart(r.followMove), restart(r.followRollback), func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
+	return r.decide(r.heedWitness, r.awaitVouch, r.yieldToSuccessor, r.yieldToWaiver, restartToMove, r.followRollback, func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
 }
 
 // yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.

@@ -298,6 +298,8 @@ func TestNodesLeftOverFromARollbackKeepTheirDataUntilTheyAreEmptied(t *testing.T
 	}
 	keeps, emptied := r.Nodes()[3], r.Nodes()[4]
 	startNodes(t, r.Nodes()...)
+	r.awaitObjection(founders[0], "rolled back together")
+	r.vouchAt(founders[0])
 	for _, n := range r.Nodes()[3:] {
 		r.awaitLogged(n, "this node's data stays in place")
 		r.refusesFor(2*time.Second, n)

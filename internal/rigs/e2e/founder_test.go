@@ -178,8 +178,8 @@ func TestAnOldFounderThatBeganALineageAtAMembersAddressStopsServing(t *testing.T
 	r.refusesFor(3*time.Second, founder)
 }
 
-// An operator who meant to go back to the lone node stops the others. Nothing that they said is kept.
-func TestALoneVoterRefusesOnlyWhileAWitnessRuns(t *testing.T) {
+// An operator who meant to go back to the lone node stops the others, and vouches.
+func TestALoneVoterRefusesUntilItsWitnessHasStoppedAndAnOperatorVouches(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r, founder := outgrowFounder(t)
@@ -189,6 +189,10 @@ func TestALoneVoterRefusesOnlyWhileAWitnessRuns(t *testing.T) {
 	r.refusesFor(5*time.Second, founder)
 	r.awaitObjection(founder, wentBack)
 	witness.Kill()
+	noError(t, founder.Stop())
+	startNodes(t, founder)
+	r.refusesFor(3*time.Second, founder)
+	r.vouchAt(founder)
 	r.insist(founder, http.MethodGet, firstRow, "").is(200).has("row.balance", "1")
 }
 

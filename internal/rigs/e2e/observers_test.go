@@ -183,6 +183,8 @@ func TestObserversKeepNoRowsThatARollbackHasUndone(t *testing.T) {
 	noError(t, errors.Join(exporter.Stop(), storage.Stop(), faults.Restore(storage.Dir, backup), storage.Start()))
 	write(60, 0)
 	startNodes(t, exporter)
+	r.awaitObjection(storage, wentBack)
+	r.vouchAt(storage)
 	r.insist(exporter, http.MethodGet, firstRow, "").is(200)
 	o.awaitShares(4, exporter)
 	o.awaitQuietNight(exporter)

@@ -147,10 +147,12 @@ func TestARunningExportNodeForgetsWhatARollbackHasUndone(t *testing.T) {
 		noError(t, faults.Restore(n.Dir, copies[n.Number]))
 	}
 	startNodes(t, founders...)
+	r.refusesFor(3*time.Second, founders[0])
+	r.vouchAt(founders[0])
 	for id := 0; id < accountRows; id += 50 {
 		r.insist(exporter, http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.balance", "1")
 	}
-	r.awaitLogged(exporter, "storage nodes have been rolled back")
+	r.awaitLogged(exporter, "it is kept until you delete it")
 }
 
 func TestAnExportNodeHoldsUpNoHonestRestart(t *testing.T) {

@@ -26,6 +26,7 @@ var Episodes = []Episode{
 	{"old-disk-unwitnessed", (*Life).oldDiskUnwitnessed},
 	{"long-absence", (*Life).longAbsence},
 	{"old-disk-in-change", (*Life).oldDiskInChange},
+	{"old-disks-shown", (*Life).oldDisksShown},
 	{"old-founder", (*Life).oldFounder},
 	{"empty-disk", (*Life).emptyDisk},
 	{"lost-disk-and-restart", (*Life).lostDiskAndRestart},

@@ -81,6 +81,47 @@ func (l *Life) oldDiskInChange() {
 	l.Storm(l.Rand.IntN(3), l.Storage)
 }
 
+// imagesOf returns a function that puts some machines back to now, and leaves them off.
+func imagesOf(machines ...*Machine) (putBack func()) {
+	images := map[*Machine]Image{}
+	for _, m := range machines {
+		images[m] = m.Image()
+	}
+	return func() {
+		for m, image := range images {
+			m.PutBack(image)
+		}
+	}
+}
+
+// oldDisksShown puts several disks back while an export node runs, and then gives them their latest contents again. No range may have gone on from two meanwhile.
+func (l *Life) oldDisksShown() {
+	if len(l.Export) == 0 {
+		l.oldDisk()
+		return
+	}
+	old := l.Shuffled(l.Storage)[:2+l.Rand.IntN(len(l.Storage)-1)]
+	putBack := imagesOf(old...)
+	l.Clients.Write(failoverTime)
+	time.Sleep(3 * time.Second) // for the marks to spread
+	for _, m := range old {
+		m.PowerOff()
+	}
+	restore := imagesOf(old...)
+	putBack()
+	for _, m := range old {
+		l.Linger(2 * time.Second)
+		m.Start()
+	}
+	l.Clients.Write(failoverTime)
+	l.Clients.Read()
+	restore()
+	if l.Mend(); l.WholeWithin(failoverTime) != nil {
+		l.Export[0].Harmed = true // it may have heard of the runs that are now undone
+		l.Vouch()
+	}
+}
+
 // oldFounder puts the first node's disk back to when it was the only voter. Its peers are running, since nothing else could tell.
 func (l *Life) oldFounder() {
 	if !slices.Contains(l.Storage, l.founder) {

@@ -26,7 +26,7 @@ func needLongStories(t *testing.T) {
 
 // unlist leaves a machine running, but nothing starts it, calls it or waits for it any more.
 func (c *Cluster) unlist(m *Machine) {
-	c.Storage = Without(c.Storage, m)
+	c.Storage, c.Export = Without(c.Storage, m), Without(c.Export, m)
 	c.Publish()
 }
 
@@ -316,13 +316,15 @@ func TestALeftoverOfARollbackIsNeverAdmitted(t *testing.T) {
 						time.Sleep(4 * time.Second)
 					}
 				}
+				time.Sleep(5 * time.Second)
+				c.Vouch()
 				c.Clients.Rest(false)
 				c.AwaitWhole()
 				c.keepsServing(5*time.Second, c.Machines()...)
 				if leftover.Call(http.MethodGet, "/healthz", "", nil) == nil {
 					c.Fatalf("the leftover serves")
 				}
-				c.awaitLogged("starting afresh")
+				c.awaitLogged("it is kept until you delete it")
 			})
 		})
 	}

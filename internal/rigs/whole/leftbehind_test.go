@@ -116,7 +116,10 @@ func TestAWitnessThatReturnsAfterAWrongVouchKeepsItsWrites(t *testing.T) {
 					witness, others := c.forgetCounts(map[string]func(*Machine){
 						"off": (*Machine).PowerOff, "paused": (*Machine).Pause, "cut": func(m *Machine) { c.Isolate(m, c.Export[0]) },
 					}[how], running)
-					c.goOnByAVouch(others)
+					if c.goOnByAVouch(others); how != "cut" { // the export node has shown the loss, so that word only accepts it
+						c.mustOnlyRead(5, 5*time.Second)
+						c.goOnByAVouch(others)
+					}
 					c.count(others, "later", 2)
 					c.Mend()
 					c.mustOnlyRead(2, 20*time.Second)

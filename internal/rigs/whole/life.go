@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// Episode is some faults. It begins with a whole cluster, and harms one disk at most.
+// Episode is some faults. It begins with a whole cluster, and leaves one disk harmed at most.
 type Episode struct {
 	Name string
 	Play func(*Life)

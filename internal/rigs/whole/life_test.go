@@ -54,6 +54,7 @@ var rareBranches = map[string][]string{
 	"pair-loses-member":  {"has given up a node"},
 	"old-disk":           {"has lost entries that it acknowledged"},
 	"long-absence":       {"an observer has fallen too far behind"},
+	"old-disks-shown":    {"disk has gone back"},
 	"old-founder":        {"setting this node's data aside"},
 	"replacement":        {"setting this node's data aside"},
 	"move-all":           {"the cluster has moved"},

@@ -39,30 +39,6 @@ func shownBy(t *testing.T, o Options, story func(*Cluster) error, withClients ..
 	}
 }
 
-// countAndGoBack counts to 1 on some machines, and then starts them from images that were made before that.
-func (c *Cluster) countAndGoBack(machines ...*Machine) {
-	var images []Image
-	for _, m := range machines {
-		images = append(images, m.Image())
-	}
-	must.Get(commitOnce(machines, "one", addOne("counter")))
-	time.Sleep(4 * time.Second)
-	for i, m := range machines {
-		m.PowerOff()
-		m.PutBack(images[i])
-	}
-	c.Mend()
-}
-
-// servesNoOldCount is kept if the counter cannot be read, or has counted.
-func (c *Cluster) servesNoOldCount() error {
-	var read struct{ Row struct{ N int } }
-	if Await(time.Minute, func() bool { return c.Storage[0].Call(http.MethodGet, counterRow, "", &read) == nil }) && read.Row.N == 0 {
-		return known.Broken("the count is 0, after 1 was acknowledged and an export node had seen that")
-	}
-	return nil
-}
-
 // serves is kept if a row can be read within two minutes.
 func serves(m *Machine, row string) error {
 	var err error
@@ -70,21 +46,6 @@ func serves(m *Machine, row string) error {
 		return known.Broken("%v", err)
 	}
 	return nil
-}
-
-func TestAnExportNodeShowsThatTwoDisksWentBack(t *testing.T) {
-	known.Bug(t, "two-old-disks", shownBy(t, Options{Storage: 3, Export: 1}, func(c *Cluster) error {
-		c.Storage[2].PowerOff()
-		c.countAndGoBack(c.Storage[:2]...)
-		return c.servesNoOldCount()
-	}))
-}
-
-func TestAnExportNodeShowsThatALoneVoterWentBack(t *testing.T) {
-	known.Bug(t, "lone-voter-rollback", shownBy(t, Options{Storage: 1, Export: 1}, func(c *Cluster) error {
-		c.countAndGoBack(c.Storage...)
-		return c.servesNoOldCount()
-	}))
 }
 
 func TestTheMetaGroupIsRecoveredFromItsLastDisk(t *testing.T) {

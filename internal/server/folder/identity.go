@@ -63,7 +63,11 @@ type Identity struct {
 	MadeUp uint64 `json:"made_up,omitempty"`
 	// Accepted has the gaps below MadeUp whose loss an operator has accepted, until every replica has been confirmed.
 	Accepted base.Gaps `json:"accepted,omitempty"`
-	// Waivers has the vouches that went on without some members, this node's own and others'.
+	// Shown is a Seq that a peer has seen of the log, and that the log lacked while the node voted alone, until an operator vouches.
+	Shown uint64 `json:"shown,omitempty"`
+	// Excused is that of an [identity.Self].
+	Excused uint64 `json:"excused,omitempty"`
+	// Waivers has the starts that went on without some members, this node's own and others'.
 	Waivers identity.Waivers `json:"waivers,omitempty"`
 
 	Checksum uint32 `json:"checksum,omitempty"`
@@ -125,6 +129,9 @@ func (id Identity) Skipped(all base.Gaps) base.Skipped {
 
 // NoteGap records the Seqs that the log has skipped at a start.
 func (id *Identity) NoteGap(before, after uint64, alone bool) {
+	if id.Excused > before { // an operator has accepted that this very gap hides something
+		id.Excused = after
+	}
 	if id.Reached = after; alone {
 		id.GapsAlone = id.GapsAlone.With(before, after)
 	}

@@ -23,7 +23,8 @@ func newNodesVouchCommand(flags *clientFlags) *cobra.Command {
 		Long: `A node cannot tell a restart from the return of an old image of its disk, so its replicas count only once
 their peers have confirmed them. If a peer stays down, as after a power cut, some ranges wait. Vouch ends that wait.
 
-It covers only the nodes that are running now. If one of them did start from an image, acknowledged writes can be lost.`,
+It covers only the nodes that are running now. If one of them did start from an image, acknowledged writes can be lost.
+After a rollback that you made on purpose, it says that you accept that loss.`,
 		Example: `  tidemark nodes vouch --secret-file /etc/tidemark/secret`,
 		Args:    exactArgs(),
 	}

@@ -13,7 +13,7 @@ import (
 // Identify opens the transport to the other members, once this store may run or has joined.
 func (g *Guard) Identify(run uint64) {
 	id := g.cfg.Folder.Identity()
-	g.cfg.Directory.LiftRefusal()
+	g.cfg.Peers.LiftRefusal()
 	g.cfg.Peers.Resume(id.Roster())
 	g.cfg.Book.Learn(append(slices.Clone(id.Members), g.cfg.Self()))
 	runs := map[base.NodeID]base.Run{}
@@ -36,7 +36,7 @@ func (g *Guard) admit(peer transport.Identity, addr string) error {
 	}
 	if roster.Has(peer.Token) && g.cfg.Peers.Waivers().Awaits(peer.Node) {
 		g.cfg.Peers.Settle(addr)
-		return fmt.Errorf("a disk was vouched for while node %d was away, and that node has not shown that it has the same history", peer.Node)
+		return fmt.Errorf("the cluster restarted while node %d was away, and that node has not shown that it has the same history", peer.Node)
 	}
 	return identity.Admit(g.cfg.Folder.Role(), roster, g.cfg.Log().Witnessed(peer.Node),
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})

@@ -46,6 +46,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 		}
 		self.Listened = time.Since(began) >= listenTime
 		v := identity.Start(self, answers)
+		g.recordFindings(v, answers)
 		moves = max(moves, v.Moves)
 		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
 		if err := g.cfg.Damage.AskAboutDismissal(ctx, v, answers); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/node/damage"
@@ -13,11 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-const (
-	watchEvery = time.Second
-	// refusalTime is how long a lone voter goes on refusing after it last heard of writes that it lacks.
-	refusalTime = 10 * time.Second
-)
+const watchEvery = time.Second
 
 // CallAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
 func (g *Guard) CallAbsent() {
@@ -33,15 +30,11 @@ func (g *Guard) CallAbsent() {
 // Watch does what [identity.Watch] says about the peers that the node is not connected to.
 func (g *Guard) Watch() {
 	var leads []string
-	var refused time.Time
 	var last complaint
 	for wait.For(g.life, watchEvery/10) == nil {
 		select {
 		case <-g.cfg.Peers.Called():
 		case <-time.After(watchEvery):
-		}
-		if time.Since(refused) > refusalTime {
-			g.cfg.Directory.LiftRefusal()
 		}
 		self, addrs := g.cfg.Peers.Facts(), slices.Concat(leads, g.cfg.Peers.TakeCallers())
 		storage := meta.StorageNode.Among(self.Roster.Members)
@@ -54,10 +47,13 @@ func (g *Guard) Watch() {
 			continue
 		}
 		answers := g.cfg.Peers.Ask(g.life, addrs)
-		self.Report = g.cfg.Peers.Report()
-		v := identity.Watch(self, g.cfg.Transport.Run(self.Node), answers)
+		now := g.cfg.Peers.Facts()
+		now.Marks = self.Marks // a later one could be beyond the Seq in an answer
+		v := identity.Watch(now, g.cfg.Transport.Run(self.Node), answers)
 		if leads = nil; v.Action == identity.Wait {
-			leads, refused = slices.Collect(maps.Keys(answers)), time.Now()
+			leads = slices.Collect(maps.Keys(answers))
+		} else {
+			g.cfg.Peers.LiftRefusal()
 		}
 		g.obey(v, answers, &last)
 	}
@@ -73,6 +69,7 @@ func (g *Guard) obey(v identity.Decision, answers identity.Answers, last *compla
 	if v.Action == identity.Wait {
 		g.cfg.Directory.Refuse(v.Why)
 	}
+	g.recordFindings(v, answers)
 	switch err := g.cfg.Damage.AskAboutDismissal(g.life, v, answers); {
 	case errors.Is(err, damage.ErrGivenUp):
 		if given, err := g.cfg.Damage.AskToRetire(g.life); err == nil { // which says whether it was removed
@@ -95,6 +92,18 @@ func (g *Guard) obey(v identity.Decision, answers identity.Answers, last *compla
 		g.cfg.Peers.SetRoster(*v.Roster)
 	}
 	for _, p := range v.Pardoned {
-		g.cfg.Log().Witness(p.Node, p.Seq)
+		g.cfg.Log().Learn(p.Node, base.Mark{Run: p.Skipped.InQuorum.End(), Seq: p.Seq}, 0) // under its own run, so that the telling mark stays
+	}
+}
+
+// recordFindings saves what a round has shown of this node's disk, and tells the members of any waiver that is refuted.
+func (g *Guard) recordFindings(v identity.Decision, answers identity.Answers) {
+	g.cfg.Peers.NoteShown(v.Shown)
+	if len(v.Refuted) > 0 {
+		holders := slices.DeleteFunc(slices.Collect(maps.Keys(answers)), func(addr string) bool { return len(v.Refuted.Among(answers[addr].Waivers)) == 0 })
+		g.cfg.Peers.Tell(g.life, holders, v.Refuted)
+	}
+	if own := g.cfg.Peers.Waivers().Of(identity.Refuted); len(own) > 0 {
+		g.cfg.Peers.Tell(g.life, g.cfg.Peers.Addresses(g.cfg.Book.Latest(g.cfg.Peers.Roster().Members)), own)
 	}
 }

@@ -76,6 +76,9 @@ func (s *Service) askMetaBriefly(ctx context.Context, req *control.Request) (con
 	if s.cfg.Host() == nil {
 		return control.Response{}, directory.ErrStarting
 	}
+	if why := s.cfg.Directory.Refusal(); why != nil { // it may lead the meta group, and then hears no other node
+		return control.Response{}, why
+	}
 	ctx, cancel := context.WithTimeout(ctx, metaPatience)
 	defer cancel()
 	return s.cfg.Catalog.Ask(ctx, req)

@@ -10,7 +10,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -22,6 +24,7 @@ func TestAVouchHoldsOnlyForTheStoreAndTheProcessThatItNames(t *testing.T) {
 	must.Do(f.RenewToken())
 	s := New(t.Context(), Config{
 		Started: time.UnixMicro(5), Folder: f, Directory: directory.New(directory.Config{}), Inquiry: witness.New(t.Context(), witness.Config{}),
+		Peers:  peers.New(t.Context(), peers.Config{Folder: f, Log: func() *raftlog.Log { return nil }}),
 		Logger: slog.New(slog.DiscardHandler), Host: func() *replica.Host { return nil },
 	})
 	give := func(order control.Order) (answeredAndVouched []bool) {

@@ -41,4 +41,5 @@ func (s *Service) takeVouch() {
 		s.orders.vouch()
 	}
 	s.cfg.Inquiry.Vouch()
+	s.cfg.Peers.Excuse()
 }

@@ -59,6 +59,8 @@ type Service struct {
 	misled  atomic.Uint64                   // the last process whose address led to another when this node called it back
 	members atomic.Pointer[identity.Roster] // once it acts as one
 	unsaved chan struct{}                   // has a token if the roster or the runs have changed
+
+	shown, excused atomic.Uint64 // as in the folder's identity, if that could not be saved
 }
 
 // New returns a service whose work in the background ends with ctx.

@@ -31,6 +31,14 @@ func (s *Service) Report() identity.Report {
 		r.Skipped = id.Skipped(log.Gaps()) // after the Seq, which passes a gap only once that is listed
 		r.Behind = r.Seq < id.Reached
 	}
+	if s.cfg.Folder.Version() >= identity.WaiversSince {
+		if r.MadeUp = id.MadeUp; len(id.Accepted) > 0 {
+			r.MadeUp = id.Accepted[0][0]
+		}
+		if gaps := id.GapsAlone.Above(id.Excused); len(gaps) > 0 && s.VotesAlone() {
+			r.Unexcused = gaps
+		}
+	}
 	return r
 }
 
@@ -42,6 +50,8 @@ func (s *Service) factsWith(log *raftlog.Log) identity.Self {
 		Report: s.Report(), Alone: s.VotesAlone(), Unmigrated: !s.cfg.Folder.IsMigrated(),
 		Marks: map[base.NodeID]uint64{}, MarksByRun: log.SeqsByRun(), Fresh: 1 + rand.Uint32N(math.MaxUint32),
 	}
+	id := s.cfg.Folder.Identity()
+	self.Shown, self.Excused = id.Shown > s.excused.Load() || s.shown.Load() > 0, max(id.Excused, s.excused.Load())
 	self.Vouched, self.GivenUp = s.cfg.Orders()
 	if host := s.cfg.Host(); host != nil {
 		group := host.Replica(base.MetaRange)

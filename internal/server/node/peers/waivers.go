@@ -22,6 +22,11 @@ type waivers struct {
 func (s *Service) Waivers() identity.Waivers {
 	s.waivers.mu.Lock()
 	defer s.waivers.mu.Unlock()
+	return s.latestWaivers()
+}
+
+// latestWaivers needs s.waivers.mu.
+func (s *Service) latestWaivers() identity.Waivers {
 	if s.waivers.latest == nil {
 		return s.cfg.Folder.Identity().Waivers
 	}
@@ -46,18 +51,22 @@ func (s *Service) changeWaivers(change func(identity.Self) identity.Waivers) {
 		return
 	}
 	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers = next }); err != nil {
-		s.cfg.Logger.Warn("could not record which nodes a vouch went on without", "error", err)
+		s.cfg.Logger.Warn("could not record which nodes the cluster went on without", "error", err)
 	}
 	s.waivers.mu.Lock()
 	s.waivers.latest = next
 	s.waivers.mu.Unlock()
+	if why := next.Objection(); why != "" && self.Waivers.Objection() == "" {
+		s.cfg.Directory.Refuse(why)
+		s.cfg.Logger.Error("this node does not serve", "reason", why)
+	}
 	s.cfg.Transport.HangUp(next.Awaits)
 }
 
-// Tell is [Service.AskEveryWay], and each member that answers has first taken in this node's waivers.
-func (s *Service) Tell(ctx context.Context, addrs []string) identity.Answers {
+// Tell is [Service.AskEveryWay], and each member that answers has first taken in some waivers.
+func (s *Service) Tell(ctx context.Context, addrs []string, waivers identity.Waivers) identity.Answers {
 	q, id := s.question(), s.cfg.Folder.Identity()
-	q.News = &news{Lineage: id.LineageName, Token: id.Token, Waivers: s.Waivers()}
+	q.News = &news{Lineage: id.LineageName, Token: id.Token, Waivers: waivers}
 	return s.ask(ctx, q, addrs, route.MethodReport, route.MethodWitness)
 }
 
@@ -67,7 +76,11 @@ func (s *Service) hearNews(q question) {
 	if q.News == nil || q.Cluster != id.Cluster || q.News.Lineage != id.LineageName || s.Roster().Excludes(q.Node, q.News.Token) {
 		return
 	}
-	if s.TakeWaivers(q.News.Waivers); q.News.Waivers.Awaits(id.Node) {
+	told := q.News.Waivers
+	if refuted := told.Of(identity.Refuted); len(refuted) > 0 && !s.Roster().Has(q.News.Token) { // it may be of another history, which must not stop this one
+		told = refuted.Among(s.Waivers())
+	}
+	if s.TakeWaivers(told); told.Awaits(id.Node) {
 		s.callers.put(q.Addr)
 	}
 }
@@ -77,7 +90,7 @@ func (s *Service) Settle(addr string) {
 	if _, already := s.waivers.settling.LoadOrStore(addr, nil); !already {
 		go func() {
 			defer s.waivers.settling.Delete(addr)
-			s.Tell(s.life, []string{addr})
+			s.Tell(s.life, []string{addr}, s.Waivers())
 			_ = wait.For(s.life, RetryPause) // the call itself has it refused again
 		}()
 	}

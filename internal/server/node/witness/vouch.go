@@ -24,7 +24,7 @@ const (
 // If the disk turns out to have gone back, the word only accepts the loss. The replicas stay unconfirmed, so that each range goes on
 // from its latest replica. It takes a second word to go on without a node that is down.
 func (q *Inquiry) Vouch() {
-	if !q.acceptLoss() {
+	if q.answeredFor.Store(true); !q.acceptLoss() {
 		q.word.Store(int32(operators))
 		wait.Signal(q.vouched)
 	}
@@ -41,6 +41,7 @@ func (q *Inquiry) acceptLoss() bool {
 		return false
 	}
 	q.closeInquiry(q.openGaps())
+	q.owesWaiver.Store(true)
 	q.wentBack.Store(false)
 	return true
 }
@@ -48,7 +49,7 @@ func (q *Inquiry) acceptLoss() bool {
 // openGaps returns the Seqs that the log may have forgotten, and that no quorum has made up for.
 func (q *Inquiry) openGaps() base.Gaps {
 	id := q.cfg.Folder.Identity()
-	return slices.Concat(id.Accepted, slices.DeleteFunc(q.cfg.Log().Gaps(), func(gap [2]uint64) bool { return gap[1] <= id.MadeUp }))
+	return slices.Concat(id.Accepted, q.cfg.Log().Gaps().Above(id.MadeUp))
 }
 
 func (q *Inquiry) honourVouches(host *replica.Host) {
@@ -75,7 +76,7 @@ func (q *Inquiry) tryVouch(host *replica.Host) bool {
 		q.Hear(answers)
 		self := q.cfg.Peers.Facts()
 		switch {
-		case word(q.word.Load()) == settings && (q.WentBack() || len(q.cfg.Folder.Identity().Accepted) > 0 || identity.AnySaw(self, gaps, answers)):
+		case word(q.word.Load()) == settings && (q.WentBack() || len(q.cfg.Folder.Identity().Accepted) > 0):
 			q.cfg.Logger.Warn("--trust-disks does not count at this start, since this node's disk is known to have been rolled back")
 			return true
 		case q.acceptLoss():
@@ -97,7 +98,7 @@ func (q *Inquiry) tryVouch(host *replica.Host) bool {
 
 // waive tells the nodes that have answered whom this one goes on without, and reports whether all of them have heard.
 func (q *Inquiry) waive(self identity.Self, gaps base.Gaps, answers identity.Answers) bool {
-	w := identity.Waive(self, max(self.Seq, q.lastWaiver.Number+1), gaps, answers)
+	w := identity.Waive(self, q.nextNumber(), gaps, answers)
 	if len(w.Unheard) == 0 {
 		return true
 	}
@@ -105,5 +106,13 @@ func (q *Inquiry) waive(self identity.Self, gaps base.Gaps, answers identity.Ans
 		q.lastWaiver = w
 		q.cfg.Peers.TakeWaivers(identity.Waivers{w})
 	}
-	return len(q.cfg.Peers.Tell(q.life, slices.Collect(maps.Keys(answers)))) == len(answers)
+	return len(q.cfg.Peers.Tell(q.life, slices.Collect(maps.Keys(answers)), q.cfg.Peers.Waivers())) == len(answers)
+}
+
+// nextNumber returns one that no waiver of this node has had.
+func (q *Inquiry) nextNumber() uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.lastNumber = max(q.cfg.Log().Seq(), q.lastNumber+1)
+	return q.lastNumber
 }

@@ -1,7 +1,7 @@
-// Package witness finds out from the other storage nodes whether this node's disk has gone back.
+// Package witness finds out from the other nodes whether this node's disk has gone back.
 //
 // A quorum makes up for one disk that has gone back, and must not rest on two. So a storage node's unconfirmed replicas are doubted
-// until the other storage nodes have said how far they saw its log go, and for as long as they are unconfirmed if one saw it go further.
+// until the other nodes have said how far they saw its log go, and for as long as they are unconfirmed if one saw it go further.
 package witness
 
 import (
@@ -52,19 +52,26 @@ type Inquiry struct {
 	wentBack     atomic.Bool
 	meta, tables atomic.Bool // enough nodes have answered for those ranges
 
-	word       atomic.Int32    // a [word]
-	vouched    chan struct{}   // has a token once that has been set
-	lastWaiver identity.Waiver // the last that this process made
+	owesWaiver atomic.Bool // a loss has been accepted, and the export nodes have yet to be kept out
+	closed     atomic.Bool
+
+	answeredFor atomic.Bool     // there has been a vouch for this process
+	word        atomic.Int32    // a [word]
+	vouched     chan struct{}   // has a token once that has been set
+	lastWaiver  identity.Waiver // the last that a vouch made
+	lastNumber  uint64          // of any waiver of this process; it needs mu
 
 	mu       sync.Mutex
 	answered map[base.NodeID]bool
+	restarts identity.Restarts
 }
 
 // New returns an inquiry that ends with ctx at the latest.
 func New(ctx context.Context, cfg Config) *Inquiry {
-	q := &Inquiry{cfg: cfg, life: ctx, vouched: make(chan struct{}, 1)}
+	q := &Inquiry{cfg: cfg, life: ctx, vouched: make(chan struct{}, 1), restarts: identity.Restarts{}}
 	if cfg.TrustDisks {
 		q.word.Store(int32(settings))
+		q.answeredFor.Store(true)
 	}
 	return q
 }
@@ -78,7 +85,7 @@ func (q *Inquiry) Doubts(id base.RangeID) bool {
 	if id == base.MetaRange {
 		heard = &q.meta
 	}
-	return !heard.Load() || q.wentBack.Load()
+	return !heard.Load() || q.wentBack.Load() || q.owesWaiver.Load() && !q.closed.Load()
 }
 
 func (q *Inquiry) hasHeard(node base.NodeID) bool {
@@ -107,6 +114,7 @@ func (q *Inquiry) Hear(answers identity.Answers) {
 	for _, node := range t.Witnesses {
 		q.answered[node] = true
 	}
+	q.restarts.Hear(self, answers)
 }
 
 // saveFinding lets a full disk stop nothing. The witnesses still know.
@@ -118,6 +126,7 @@ func (q *Inquiry) saveFinding(change func(*folder.Identity)) {
 
 // Run asks the storage nodes that have not answered, until no answer could matter.
 // The tables need every one that the meta leader has not said to be down. The meta group has no such word, and needs a quorum of its voters.
+// Export nodes have a moment to answer before that.
 func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 	state := func(node base.NodeID) quorum.State {
 		if q.hasHeard(node) {
@@ -130,16 +139,23 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 	if q.cfg.Folder.Role() == meta.StorageNode {
 		go q.honourVouches(host)
 	}
+	presumed := presumption{Inquiry: q, lastMember: q.cfg.Folder.Identity().Roster().With(nil).Last}
 	for pause := peers.RetryPause; q.cfg.Folder.Role() == meta.StorageNode; {
-		silent := slices.DeleteFunc(meta.StorageNode.Among(q.cfg.Peers.Roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
-		if !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) }) {
+		silent, group := q.silent(meta.StorageNode), host.Replica(base.MetaRange)
+		tables := q.tables.Load() || !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) })
+		if presumed.notePartners(host); tables || q.meta.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
+			if !q.meta.Load() {
+				presumed.askExportNodes()
+			}
+			presumed.waive(tables)
+			q.meta.Store(true)
+		}
+		if tables {
 			q.tables.Store(true)
 			pause = recheckEvery
 		}
-		if group := host.Replica(base.MetaRange); q.tables.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
-			q.meta.Store(true)
-		}
-		if q.tables.Load() && q.cfg.Directory.IsCurrent() && outages.Hash() == 0 && len(host.Unconfirmed()) == 0 {
+		if tables && q.cfg.Directory.IsCurrent() && outages.Hash() == 0 && len(host.Unconfirmed()) == 0 && !q.owesWaiver.Load() {
+			q.closed.Store(true)
 			q.closeInquiry(nil)
 			return
 		}
@@ -150,6 +166,11 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 			q.askWitnesses(q.cfg.Peers.Addresses(silent))
 		}
 	}
+}
+
+// silent returns the members of a role that have not answered, and are not lost.
+func (q *Inquiry) silent(role meta.NodeRole) []meta.Node {
+	return slices.DeleteFunc(role.Among(q.cfg.Peers.Roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
 }
 
 // clearSurvivors lets replicas count beside expelled partners, once every storage node, even one that was down, has said that it saw nothing which the log lacks.

@@ -40,5 +40,7 @@ func TestAnOldDiskIsDoubtedUntilAnOperatorAcceptsTheLoss(t *testing.T) {
 	q := start()
 	must.Equal(t, "gone back, and doubted after all have answered", []bool{q.WentBack(), q.Doubts(2)}, []bool{true, true})
 	must.Equal(t, "whether there is a loss to accept, twice", []bool{q.acceptLoss(), q.acceptLoss()}, []bool{true, false})
+	must.Equal(t, "doubted until its waiver is made", q.Doubts(2), true)
+	(&presumption{Inquiry: q}).waive(true)
 	must.Equal(t, "doubted after that, and after the next start", []bool{q.Doubts(2), start().Doubts(2)}, []bool{false, false})
 }
