@@ -51,8 +51,8 @@ A witness is rebuilt from its peers, even if they turn out to have had all of it
 ## What is left
 
 - Waivers need cluster version 5.
-- A witness knows only what its marks show. If the image lacks nothing but the last write or so before the witness stopped, no mark lies in the gap, and Raft overwrites that write as one that was never committed.
-- Two disks that go back unseen need no vouch, and so make no waiver. Their witness has only the second line.
+- A witness knows only what its marks show, so it [writes its last entries out](witness-lacks-mark.md) before it is admitted.
+- Two disks that go back unseen need no vouch. They [have since come to make waivers too](../late-witnesses.md).
 - A witness that some range cannot spare waits with its data. The operator rescues its rows, gives it up, and recovers that range.
 
 ## Tests

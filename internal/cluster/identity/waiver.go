@@ -169,6 +169,13 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 	})
 }
 
+// PassesVouch reports whether a storage node, in taking its next waivers from some that it was given, strikes itself from one that an operator has vouched for.
+func (s Self) PassesVouch(given, next Waivers) bool {
+	return s.isStorage() && slices.ContainsFunc(given, func(w Waiver) bool {
+		return w.Standing == Vouched && slices.Contains(w.Unheard, s.Node) && !s.Waivers.has(w) && next.has(w)
+	})
+}
+
 // HearWaivers is [Self.WithWaivers] for those of the members that have answered.
 func HearWaivers(self Self, answers Answers) Waivers {
 	for _, p := range newRound(self, answers).kin {

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
@@ -294,35 +293,74 @@ func TestAMemberThatMissedARecoveryKeepsItsWritesThoughItIsDamagedOrGivenUp(t *t
 	})
 }
 
+// lastWrites returns the lines that a machine has kept of its logs' tails.
+func lastWrites(m *Machine) (lines string) {
+	files := newDisk(m.Image())
+	for _, path := range filesUnder(files, Dir) {
+		if strings.HasPrefix(files.PathBase(path), "last-writes-") {
+			file := must.Get(files.Open(path))
+			lines += string(must.Get(io.ReadAll(file)))
+			must.Do(file.Close())
+		}
+	}
+	return lines
+}
+
 // The witness stops before it has saved any mark that the image lacks, unless some other write happens to come in between.
 func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 	needLongStories(t)
-	known.Bug(t, "witness-lacks-mark", func() (lost error) {
-		for seed := uint64(1); seed <= 8 && lost == nil; seed++ {
-			outcome := Try(t, Options{Seed: seed, Storage: 3}, func(c *Cluster) {
-				c.Clients.Rest(true)
-				c.addCounter("counter")
-				c.AwaitWhole()
-				time.Sleep(30 * time.Second)
-				witness, forgetful := c.Storage[0], c.Storage[1]
-				c.Storage[2].PowerOff()
-				c.count(c.Storage[:2], "kept", 4)
-				image := forgetful.Image()
-				c.count(c.Storage[:2], "lost", 1)
-				witness.PowerOff()
-				forgetful.PutBack(image)
-				witness.Harmed = true
-				c.goOnByAVouch(c.Storage[1:])
-				c.count(c.Storage[1:], "later", 2)
-				c.Mend()
-				if c.AwaitWhole(); c.rescued(witness, "counter") == "" {
-					lost = known.Broken("the witness has overwritten the count of 5")
+	for name, meanwhile := range map[string]func(*Cluster){
+		"its entry is replaced": func(*Cluster) {},
+		"it is sent a snapshot": func(c *Cluster) { time.Sleep(c.DeadAfter); c.CutLogs(outageTime) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed, unmarked := uint64(1), false; !unmarked && !t.Failed(); seed++ {
+				if seed > 16 {
+					t.Fatal("the witness always had a mark")
 				}
-			})
-			if err := outcome.Failure(); err != nil {
-				return err
+				Run(t, Options{Seed: seed, Storage: 3}, func(c *Cluster) {
+					c.restWithCounter()
+					witness, forgetful := c.Storage[0], c.Storage[1]
+					c.Storage[2].PowerOff()
+					c.count(c.Storage[:2], "kept", 4)
+					image := forgetful.Image()
+					c.count(c.Storage[:2], "lost", 1)
+					witness.PowerOff()
+					forgetful.PutBack(image)
+					witness.Harmed = true
+					c.goOnByAVouch(c.Storage[1:])
+					c.count(c.Storage[1:], "later", 2)
+					meanwhile(c)
+					c.Mend()
+					c.AwaitWhole()
+					if unmarked = c.rescued(witness, "counter") == ""; !unmarked {
+						c.mustHaveKeptFive(witness)
+						return
+					}
+					c.awaitLogged("last writes, so they are kept in a file")
+					if kept := lastWrites(witness); !strings.Contains(kept, `{"table":"counter","key":{"id":1},"row":`+strings.TrimSpace(countRow(1, 5))) {
+						c.Fatalf("the witness has overwritten the count of 5, and kept %q", kept)
+					}
+				})
 			}
+		})
+	}
+}
+
+func TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		c.restWithCounter()
+		c.count(c.Storage, "kept", 5)
+		late := Without(c.Storage, c.Oracle())[0] // which logs nothing that the meta leader lacks
+		time.Sleep(time.Second)
+		late.PowerOff()
+		time.Sleep(time.Second)
+		cutPower(0, Without(c.Storage, late)...)
+		c.goOnByAVouch(Without(c.Storage, late))
+		c.count(Without(c.Storage, late), "later", 2)
+		c.Mend()
+		if c.AwaitWhole(); !Await(failoverTime, func() bool { return lastWrites(late) == "" }) {
+			c.Fatalf("it has kept %q", lastWrites(late))
 		}
-		return lost
 	})
 }

@@ -51,7 +51,11 @@ func (n *node) becomeMember(ctx context.Context) (*member, error) {
 	}
 	n.membership.Identify(n.run)
 	close(n.joined)
-	return n.startMember(db)
+	m, err := n.startMember(db)
+	if err == nil {
+		go n.membership.KeepTails(m.host, n.FS)
+	}
+	return m, err
 }
 
 // start returns once the process may act as its node, with its run begun. A new store's first run follows no other.

@@ -45,7 +45,8 @@ func (s *Service) ask(ctx context.Context, q *question, addrs []string, methods 
 	body := statemachine.Encode(nil, q)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	answers, waived := identity.Answers{}, false
+	var given identity.Waivers
+	answers := identity.Answers{}
 	for _, addr := range addrs {
 		for _, method := range methods {
 			asking.Go(func() {
@@ -57,13 +58,13 @@ func (s *Service) ask(ctx context.Context, q *question, addrs []string, methods 
 				if err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					answers[addr], waived = r, waived || len(r.Waivers) > 0
+					answers[addr], given = r, append(given, r.Waivers...)
 				}
 			})
 		}
 	}
-	if asking.Wait(); waived {
-		s.changeWaivers(func(self identity.Self) identity.Waivers { return identity.HearWaivers(self, answers) })
+	if asking.Wait(); len(given) > 0 {
+		s.changeWaivers(given, func(self identity.Self) identity.Waivers { return identity.HearWaivers(self, answers) })
 	}
 	return answers
 }

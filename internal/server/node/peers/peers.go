@@ -65,5 +65,8 @@ type Service struct {
 
 // New returns a service whose work in the background ends with ctx.
 func New(ctx context.Context, cfg Config) *Service {
-	return &Service{cfg: cfg, life: ctx, callers: callers{called: make(chan struct{}, 1)}, unsaved: make(chan struct{}, 1)}
+	return &Service{
+		cfg: cfg, life: ctx, callers: callers{called: make(chan struct{}, 1)}, unsaved: make(chan struct{}, 1),
+		waivers: waivers{tailsWanted: make(chan struct{}, 1)},
+	}
 }

@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -16,6 +17,9 @@ type waivers struct {
 	mu       sync.Mutex
 	latest   identity.Waivers
 	settling sync.Map // the addresses that [Service.Settle] is asking
+
+	owesTails   atomic.Pointer[bool]
+	tailsWanted chan struct{}
 }
 
 // Waivers returns the latest that the node has. The caller must not change them.
@@ -35,10 +39,10 @@ func (s *Service) latestWaivers() identity.Waivers {
 
 // TakeWaivers takes in some more.
 func (s *Service) TakeWaivers(more identity.Waivers) {
-	s.changeWaivers(func(self identity.Self) identity.Waivers { return self.WithWaivers(more) })
+	s.changeWaivers(more, func(self identity.Self) identity.Waivers { return self.WithWaivers(more) })
 }
 
-func (s *Service) changeWaivers(change func(identity.Self) identity.Waivers) {
+func (s *Service) changeWaivers(given identity.Waivers, change func(identity.Self) identity.Waivers) {
 	log := s.cfg.Log()
 	if log == nil || s.cfg.Folder.Identity().Node == 0 {
 		return
@@ -50,7 +54,12 @@ func (s *Service) changeWaivers(change func(identity.Self) identity.Waivers) {
 	if next.Equal(self.Waivers) {
 		return
 	}
-	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers = next }); err != nil {
+	if self.PassesVouch(given, next) {
+		s.waivers.owesTails.Store(new(true))
+		wait.Signal(s.waivers.tailsWanted)
+	}
+	owes := s.OwesTails()
+	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers, id.OwesTails = next, owes }); err != nil {
 		s.cfg.Logger.Warn("could not record which nodes the cluster went on without", "error", err)
 	}
 	s.waivers.mu.Lock()
@@ -94,4 +103,23 @@ func (s *Service) Settle(addr string) {
 			_ = wait.For(s.life, RetryPause) // the call itself has it refused again
 		}()
 	}
+}
+
+// OwesTails returns the latest [folder.Identity.OwesTails].
+func (s *Service) OwesTails() bool {
+	if owes := s.waivers.owesTails.Load(); owes != nil {
+		return *owes
+	}
+	return s.cfg.Folder.Identity().OwesTails
+}
+
+// TailsWanted has a token once that has been set.
+func (s *Service) TailsWanted() <-chan struct{} { return s.waivers.tailsWanted }
+
+// NoteTailsKept clears it.
+func (s *Service) NoteTailsKept() {
+	s.waivers.changing.Lock()
+	defer s.waivers.changing.Unlock()
+	s.waivers.owesTails.Store(new(false))
+	_ = s.cfg.Folder.Update(func(id *folder.Identity) { id.OwesTails = false }) // at worst, the next start writes them out again
 }
