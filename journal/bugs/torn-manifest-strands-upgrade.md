@@ -6,7 +6,7 @@
 
 **Cause.** The node raised the folder's format before it opened the store.
 
-**Fix.** It checks the manifest just before it raises the format. A check at the very start lost, since it would change what a node tells its peers while they wait to upgrade.
+**Fix.** It checks the manifest just before it raises the format. A check at the very start lost, since it would change what a node tells its peers while they wait to upgrade. That was [a mistake](torn-manifest-strands-pair.md).
 
 **Cost.** The first start after the upgrade reads the manifest twice.
 

@@ -40,6 +40,12 @@ func (n *node) openData(ctx context.Context) (*store.Store, error) {
 			return nil, err
 		}
 	}
+	// Only the earlier release can mend a torn manifest, and only beside its peers. They would upgrade once this node had answered them.
+	if id.Node != 0 && !n.folder.IsMigrated() {
+		if err := store.Check(store.Config{FS: n.FS, Dir: n.folder.Data("store")}); err != nil {
+			return nil, err
+		}
+	}
 	var db *store.Store
 	if err = n.openLog(); err == nil {
 		err = n.start(ctx)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/server/node/carryover"
-	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -67,11 +66,6 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		n.directory.LiftRefusal()
 		return err
-	}
-	if !n.folder.IsMigrated() { // only the earlier release can mend a torn manifest, and it refuses the folder once a run has begun
-		if err := store.Check(store.Config{FS: n.FS, Dir: n.folder.Data("store")}); err != nil {
-			return err
-		}
 	}
 	n.inheritedTrust = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
 	n.run, err = n.membership.BeginRun(floor)
