@@ -82,23 +82,36 @@ func (c *Client) DeleteExport(ctx context.Context, id string) error {
 // FinishExport is [Client.DeleteExport] for a client that has checked all of the export's bytes, so that its [Delivery] shows as verified.
 // The cluster keeps their SHA-256, given in hexadecimal, so that a copy can be checked after the export has ended. It may be empty.
 func (c *Client) FinishExport(ctx context.Context, id, sha256 string) error {
+	return c.endExport(ctx, exportPath(id), verifiedQuery(sha256))
+}
+
+func verifiedQuery(sha256 string) string {
 	if sha256 == "" {
-		return c.endExport(ctx, exportPath(id), "verified=true")
+		return "verified=true"
 	}
-	return c.endExport(ctx, exportPath(id), "sha256="+url.QueryEscape(sha256))
+	return "sha256=" + url.QueryEscape(sha256)
 }
 
 // EndExportByURL ends an export by the right of its signed [Export.URL], which stays valid when the client's key is rotated.
 // With a SHA-256 it does as [Client.FinishExport], and with none as [Client.DeleteExport].
 func (c *Client) EndExportByURL(ctx context.Context, signedURL, sha256 string) error {
-	_, path := splitDownloadURL(signedURL)
-	switch {
-	case path == "":
-		return &Error{Code: BadRequest, Message: "that is not an export's URL"}
-	case sha256 == "":
-		return c.endExport(ctx, path, "")
+	if sha256 != "" {
+		return c.FinishExportByURL(ctx, signedURL, sha256)
 	}
-	return c.endExport(ctx, path, "sha256="+url.QueryEscape(sha256))
+	return c.endByURL(ctx, signedURL, "")
+}
+
+// FinishExportByURL is [Client.FinishExport] by the right of the export's signed URL.
+func (c *Client) FinishExportByURL(ctx context.Context, signedURL, sha256 string) error {
+	return c.endByURL(ctx, signedURL, verifiedQuery(sha256))
+}
+
+func (c *Client) endByURL(ctx context.Context, signedURL, query string) error {
+	_, path := splitDownloadURL(signedURL)
+	if path == "" {
+		return &Error{Code: BadRequest, Message: "that is not an export's URL"}
+	}
+	return c.endExport(ctx, path, query)
 }
 
 func (c *Client) endExport(ctx context.Context, path, query string) error {

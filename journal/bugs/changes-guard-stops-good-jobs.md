@@ -10,7 +10,8 @@
 
 **Test.** `pull.TestTheRecordOfChangesHasTheirPermissions`.
 
-## What is left
+## Two more jobs
 
-A base that is a hard link of `-o` is taken to be gone, so the changes must be removed before the next run. Comparing names would be unsafe where the copy is overwritten in place, or mounted twice. `pull.TestChangesFromAHardLinkOfTheCopyMayBeReplaced` shows it.
-An empty file in a folder that its user may not write can never receive changes, since it may be a copy with no rows, and cannot be removed. No fix was tried for either.
+A base that was a hard link of `-o` was taken to be gone, so the changes had to be removed before the next run. Comparing names beforehand would be unsafe where the copy is overwritten in place, or mounted twice. So the record is written as before, and is eased afterwards if the base has turned out to be another file. A kill in between errs on the safe side. `pull.TestChangesFromAHardLinkOfTheCopyMayBeReplaced` shows it.
+
+An empty file in a folder that its user may not write could never receive changes, since it might be a copy with no rows, and could not be removed. Such a file, or an empty mount point, is now filled, unless a label or a manifest says that it is a copy. `e2e.TestChangesFillAnEmptyFileThatTheirUserMayNotRemove` shows it.

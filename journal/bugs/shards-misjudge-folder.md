@@ -6,14 +6,13 @@
 
 **Cause.** Any parts that were numbered from 0 without a gap were taken for a whole copy. And a shard that waited with no part left no trace, so the last shard wrote a manifest as if the folder were its own.
 
-**Fix.** A folder has no whole copy if its manifest names a shard and lists parts that are not there. A copy that replaces a whole one gets a manifest that names no shard. A single part is a whole copy too if the manifest names a shard that does not own it.
+**The first fix** judged by the manifest and the parts' numbers, and left two cases. Two shards of three that had all of a small table waited for ever once it grew. And a copy of one part, whose manifest named the first shard, was removed by the second. A folder's looks cannot say who writes to it.
+
+**Fix.** Each shard signs in with an empty file, `.TABLE.shard-I-of-N-at-INSTANT`. A whole copy is replaced once every shard that brought it has come again. When all N have come, the manifest names no shard, and the files are removed.
+A shard that finds a whole copy which only some others brought cannot tell a shared folder with a failed night from a machine with a new number. It keeps its parts hidden, and fails with both remedies.
+
+A list in the manifest lost, since shards that end together would overwrite each other's names. Never replacing a whole copy by a part lost, since it stops a job of release 0.4 for good when its table grows.
 
 **Test.** `e2e.TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome`.
 
-**Cost.** A shard looks up each listed part once more.
-
-## What is left
-
-Nothing says which shards will write to a folder, so one that has all of a small copy is ambiguous. If two shards of more have had it all, and the table outgrows them, they wait for the others for ever. They may do so too if the manifest is of another table.
-If the manifest names the first shard, and the copy has one part, another shard takes the folder for its own and removes that part. Making it wait lost, since a machine that gets another number would then show an old part for ever.
-`e2e.TestAShardKnowsWhichOthersWriteToItsFolder` shows both.
+**Cost.** A shard writes one empty file for each table. A folder that release 0.4 filled has no such files, so a whole copy of several parts there is taken to be of all shards.

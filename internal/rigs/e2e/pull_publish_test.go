@@ -8,23 +8,34 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func TestACopyWhoseOwnerOrGroupCannotBeKeptIsStillReplacedInOneStep(t *testing.T) {
+// asUsers returns a folder, and a function that runs a script there as some user.
+func asUsers(t *testing.T) (dir string, as func(user, group uint32, script string)) {
 	if os.Getuid() != 0 {
 		t.Skip("only root can make another user's files")
 	}
 	t.Parallel()
 	f, dir := newPullFixture(t), must.Get(os.MkdirTemp("", "rights")) // t.TempDir is closed to other users
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	as := func(user, group uint32, script string) {
+	return dir, func(user, group uint32, script string) {
 		t.Helper()
 		cmd := f.shell(t, dir, script)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: group}}
 		mustRun(t, cmd)
 	}
+}
+
+func TestChangesFillAnEmptyFileThatTheirUserMayNotRemove(t *testing.T) {
+	_, as := asUsers(t)
+	as(0, 0, `chmod 777 .; cp "$(command -v tidemark)" .; mkdir -m 755 closed; touch closed/delta; chown 1001 closed/delta`)
+	as(1001, 2001, `export XDG_CACHE_HOME=$PWD/cache; touch old
+		./tidemark pull ledger --base old -o new --changes closed/delta; test $(wc -l < closed/delta) = $(wc -l < want)`)
+}
+
+func TestACopyWhoseOwnerOrGroupCannotBeKeptIsStillReplacedInOneStep(t *testing.T) {
+	dir, as := asUsers(t)
 	as(0, 0, `chmod 777 .; cp "$(command -v tidemark)" .
 		for file in own shared; do echo old > $file; ln $file $file.link; done
 		chown 1001:2002 own; chmod 640 own; chown 1003:2001 shared; chmod 660 shared`)
@@ -113,6 +124,12 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 			shard wednesday 2/2 '--where=id<-5'; holds tuesday`,
 		"a folder for two of the shards": `for night in monday tuesday; do shard $night 1/999; shard $night 2/999; done
 			holds tuesday --shard=1/999; holds tuesday --shard=2/999`,
+		"a table outgrows two shards": `for i in 1 2; do shard monday $i/3 '--where=id<-5'; done; shard tuesday 1/3; holds monday
+			shard tuesday 2/3; holds tuesday --shard=1/3; holds tuesday --shard=2/3`,
+		"a table outgrows the first of three that share": `for i in 0 1 2; do shard monday $i/3 '--where=id<-5'; done; test -z "$(find lake -name '.*')"
+			shard monday 1/3 '--where=id<-5'; shard tuesday 1/3; shard tuesday 2/3; holds monday; shard tuesday 3/3; holds tuesday`,
+		"the first shard had it all": `shard monday 1/2 '--where=id<-5'; if shard tuesday 2/2 2> said; then exit 1; fi; grep 'only other shards' said
+			holds monday; shard tuesday 1/2; holds tuesday`,
 		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
 		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
 	} {
@@ -120,29 +137,14 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 	}
 }
 
-func TestAShardKnowsWhichOthersWriteToItsFolder(t *testing.T) {
+func TestTheShardThatCompletesACopyReportsItAsVerified(t *testing.T) {
 	t.Parallel()
 	f := newPullFixture(t, smallParts)
-	for _, night := range []string{"monday", "tuesday"} {
-		takeSnapshotOf(t, f.client, "ledger", night)
-		f.change(t)
-	}
-	const functions = "shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3; }\n"
-	for name, c := range map[string]struct{ script, want string }{
-		"a table outgrows two shards": {`for i in 1 2; do shard monday $i/3 '--where=id<-5'; done; shard tuesday 1/3; shard tuesday 2/3`, "tuesday"},
-		"the first shard had it all":  {`shard monday 1/2 '--where=id<-5'; shard tuesday 2/2 '--where=id<-5'`, "monday"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			mustRun(t, f.shell(t, dir, functions+c.script))
-			known.Bug(t, "shards-misjudge-folder", func() error {
-				if !strings.Contains(readText(t, dir+"/lake/manifest.json"), c.want) {
-					return known.Broken("the folder's copy is not of %s", c.want)
-				}
-				return nil
-			})
-		})
-	}
+	takeSnapshotOf(t, f.client, "ledger", "monday")
+	mustRun(t, f.shell(t, t.TempDir(), `for i in 1 2; do
+		tidemark pull ledger -o lake/ --format parquet --snapshot monday --shard $i/2
+		test "$(tidemark deliveries --json | grep -o '"verified": *true' | wc -l)" -eq $((i-1))
+	done`))
 }
 
 func TestAPullThatIsKilledAmongItsRenamesIsCompletedWithNoCluster(t *testing.T) {

@@ -2,12 +2,17 @@ package e2e
 
 import (
 	"bytes"
+	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 // interruptPull kills a pull once it has a part file.
@@ -92,4 +97,41 @@ func TestDownloadsOutlastTheRotationOfTheirKey(t *testing.T) {
 	c := newCaller(t, f.cluster)
 	c.post(parts[0].URL+"/progress", `{"offset":1}`).fails(403, "forbidden")
 	c.get(strings.Replace(text.URL, text.ID, parquet.ID, 1) + "/pieces").is(403)
+}
+
+func TestATableThatWaitsForItsTurnOutlastsTheRotationOfItsKey(t *testing.T) {
+	t.Parallel()
+	f, ctx := newPullFixture(t, smallParts), t.Context()
+	mustRun(t, f.shell(t, t.TempDir(), "printf 'id\\n1\\n' > in.csv; tidemark load other in.csv --create --key id"))
+	key := must.Get(f.client.CreateKey(ctx, client.Key{Name: "acme", Role: "partner", Tables: []string{"ledger", "other"}, MaxExports: 2}))
+	var manifests manifestCounter
+	partner := must.Get(client.New(client.Config{URLs: f.cluster.URLs(), Key: key.Key, Transport: &manifests}))
+	defer partner.Close()
+	rotate := sync.OnceFunc(func() { // during the first table's download
+		for began := time.Now(); manifests.Load() < 2 && time.Since(began) < time.Minute; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		must.Get(f.client.RotateKey(ctx, "acme", 0))
+	})
+	var jobs []pull.Job
+	for _, table := range key.Tables {
+		jobs = append(jobs, pull.Job{
+			Client: partner, Request: client.ExportRequest{Table: table, Format: "parquet"}, Container: pull.Parts, Parallel: 1,
+			Notify: func(message string) { t.Error(message) }, Progress: func(int64, int64) { rotate() },
+		})
+	}
+	_, err := pull.ToFolder(ctx, t.TempDir()+"/", jobs)
+	noError(t, err)
+	mustRun(t, f.shell(t, t.TempDir(), `test "$(tidemark deliveries --json | grep -o '"verified": *true' | wc -l)" -eq 2`))
+}
+
+// manifestCounter is a transport that counts the manifests that it has brought.
+type manifestCounter struct{ atomic.Int32 }
+
+func (m *manifestCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK && strings.HasSuffix(request.URL.Path, "/manifest") {
+		m.Add(1)
+	}
+	return response, err
 }

@@ -99,6 +99,29 @@ func (r *run) keepChanges(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
+	return r.finishStopped(ctx)
+}
+
+// mayHaveToldChanges reports whether an earlier run wrote this run's changes, which are not there now, and left their base to be replaced by its part file.
+// Release 0.4 saved no plan, so those changes may have been put in place, applied and removed.
+func (r *run) mayHaveToldChanges(ctx context.Context) (file finished, told bool) {
+	if r.Changes == nil || r.state.Changes == nil || r.state.Finished == nil || !SameFile(r.Base, r.paths.target) {
+		return file, false
+	}
+	file.Content = *r.state.Finished
+	told, _ = file.isAt(ctx, r.paths.part) // one that cannot be read is fetched again
+	return file, told
+}
+
+// tellChangesAgain completes such a run, even if its export has ended. Applying the same changes twice does no harm.
+func (r *run) tellChangesAgain(ctx context.Context, file finished) (Result, error) {
+	if err := r.deliver(ctx, file); err != nil {
+		return Result{}, err
+	}
+	return r.finishStopped(ctx)
+}
+
+func (r *run) finishStopped(ctx context.Context) (Result, error) {
 	r.Notify(fmt.Sprintf("the last run was stopped after it had written %s, so this run only completes that; apply those changes, and run again for newer ones", r.Changes.Path))
 	return r.finish(ctx, r.state.Export.Bytes)
 }

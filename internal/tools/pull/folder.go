@@ -251,13 +251,15 @@ func (f *folderRun) ask(ctx context.Context) ([]client.Export, error) {
 func (f *folderRun) complete(ctx context.Context, exports []client.Export) (Manifest, error) {
 	m := f.manifest
 	tables, err := f.fetch(ctx, exports)
-	if err == nil {
-		err = f.publish(ctx, tables)
+	if err != nil {
+		return Manifest{}, err
 	}
+	whole, err := f.publish(ctx, tables)
 	if err != nil {
 		return Manifest{}, err
 	}
 	err = f.eachTable(func(_ int, r *run) error {
+		r.partial = !whole
 		_, err := r.finish(ctx, 0)
 		return err
 	})
@@ -286,35 +288,38 @@ func (r *run) join(fresh state) (err error) {
 }
 
 func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]ready, error) {
-	stored := make([]atomic.Bool, len(exports))
-	for i, r := range f.tables {
-		defer r.attend(ctx, exports[i], &stored[i])()
-	}
 	tables, fetchOne := make([]ready, len(exports)), f.fetchFile
 	if f.manifest.Container == Parts {
 		fetchOne = f.fetchParts
 	}
+	var attending sync.WaitGroup
+	defer attending.Wait()
 	ctx, fail := context.WithCancel(ctx)
 	defer fail()
+	queue := make([]*queued, len(exports))
+	for i, r := range f.tables {
+		queue[i] = &queued{first: exports[i], ready: make(chan struct{})}
+		attending.Go(func() { queue[i].attend(ctx, r, f.tableNames()) })
+	}
 	var first sync.Once
 	err := f.eachTable(func(i int, r *run) (cause error) {
-		table, err := fetchOne(ctx, r, exports[i])
+		table, err := fetchOne(ctx, r, queue[i])
 		if err != nil {
 			first.Do(func() { cause = err; fail() })
 			return cause
 		}
-		stored[i].Store(true)
+		queue[i].stored.Store(true)
 		tables[i] = table
 		return nil
 	})
 	return tables, err
 }
 
-func (f *folderRun) fetchFile(ctx context.Context, r *run, export client.Export) (ready, error) {
-	resumedFrom := r.state.Mark.Offset
-	if err := r.adopt(ctx, export); err != nil {
+func (f *folderRun) fetchFile(ctx context.Context, r *run, q *queued) (ready, error) {
+	if err := q.await(); err != nil {
 		return ready{}, err
 	}
+	resumedFrom := r.state.Mark.Offset
 	if r.state.Export.Bytes > smallExportBytes {
 		f.turn.Lock()
 		defer f.turn.Unlock()
@@ -357,37 +362,51 @@ func (j Job) keep(ctx context.Context, e client.Export, stored *atomic.Bool) (st
 	})
 }
 
-// publish puts the tables in place, unless they are a shard's that must wait for the others'.
-func (f *folderRun) publish(ctx context.Context, tables []ready) error {
+// publish puts the tables in place, unless they are a shard's that must wait for the others'. It reports whether the folder then has the whole copy.
+func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ error) {
 	m := f.manifest
+	manifest := manifestOf(tables, m.Shard, func(t ready) any { return t.entry })
+	sharded := m.Shard.N > 1
+	for _, table := range f.tableNames() {
+		if sharded {
+			if err := signIn(f.dir, table, m.Shard, manifest.SnapshotTS); err != nil {
+				return false, err
+			}
+		}
+	}
 	p, err := f.plan(ctx, tables)
-	if err != nil && m.Shard.N > 1 && m.finishPublishing(ctx, f.dir) == nil { // another shard may have been halfway
+	if err != nil && sharded && m.finishPublishing(ctx, f.dir) == nil { // another shard may have been halfway
 		p, err = f.plan(ctx, tables)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	manifest := manifestOf(tables, m.Shard, func(t ready) any { return t.entry })
 	old, _ := readManifest(m.paths.target) // without one, the parts' names decide
-	whole, displaces := true, p.displacesOthers(f.dir, old, m.Shard, manifest.SnapshotTS)
-	shared := old.SnapshotTS == manifest.SnapshotTS && old.Shard != m.Shard
-	for _, s := range p.Parts {
-		whole, shared = whole && s.missing == 0, shared || s.ofOthers > 0
-	}
-	if !whole && displaces {
+	found := turnout{f.dir, old, m.Shard, manifest.SnapshotTS, p.Parts}
+	if wait, err := found.mustWait(); err != nil {
+		return false, err
+	} else if wait {
 		m.Notify(fmt.Sprintf("shard %s has come, and stays hidden: %s keeps the copy that it has until the other shards have been pulled into it", m.Shard, f.dir))
-		return nil
+		return false, nil
 	}
-	if whole && (shared || displaces && m.Shard.N > 1) { // a shard that had no part, and waited, has left no trace
+	if sharded && found.isOfAll() {
 		manifest.Shard = noShard
 	}
 	if p.Manifest, err = encodeManifest(manifest); err != nil {
-		return err
+		return false, err
 	}
 	if err := f.withdrawLinkedManifests(p); err != nil {
-		return err
+		return false, err
 	}
-	return m.publish(ctx, f.dir, p)
+	if err := m.publish(ctx, f.dir, p); err != nil {
+		return false, err
+	}
+	for _, s := range p.Parts {
+		_ = forgetSignIns(f.dir, s.Table, func(instant client.Timestamp) bool { // a leftover is of a copy that is gone, or that the manifest says is of all
+			return !sharded || instant < manifest.SnapshotTS || instant == manifest.SnapshotTS && manifest.Shard == noShard
+		})
+	}
+	return found.isWhole(), nil
 }
 
 // withdrawLinkedManifests removes the manifests of other folders whose files a plan replaces by way of links.

@@ -8,8 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/client"
 )
@@ -32,8 +35,8 @@ func (j Job) recordFor(file finished) *changesRecord {
 	return &changesRecord{Content: file.Content}
 }
 
-// store writes a target's record, or removes it if c is nil. It is a step of a plan, so one that is cut short is written again.
-func (c *changesRecord) store(at paths) error {
+// store writes a target's record, or removes it if c is nil. changes is where those are now. It is a step of a plan, so one that is cut short is written again.
+func (c *changesRecord) store(at paths, changes string) error {
 	if err := removeIfThere(at.record); err != nil || c == nil {
 		return err
 	}
@@ -45,8 +48,8 @@ func (c *changesRecord) store(at paths) error {
 		return err
 	}
 	// Whoever may replace the changes must be able to read their record, whatever this run's umask is.
-	if info, err := os.Stat(at.part); err == nil && info.Mode()&0o400 != 0 {
-		_ = imitate(at.record, at.part, info) // it still serves this user
+	if info, err := os.Stat(changes); err == nil && info.Mode()&0o400 != 0 {
+		_ = imitate(at.record, changes, info) // it still serves this user
 	}
 	return nil
 }
@@ -95,12 +98,27 @@ func (r *run) checkReplaceable(ctx context.Context, byChanges bool) error {
 	case record != nil || !byChanges || isAbsent(r.paths.target):
 		return nil
 	}
-	for _, listed := range listingsOf(r.named) {
+	listings := listingsOf(r.named)
+	if len(listings) == 0 && isPlaceholder(r.paths.target) {
+		return nil
+	}
+	for _, listed := range listings {
 		if listed.Since != "" && listed.describes(ctx, r.paths.target) {
 			return nil
 		}
 	}
 	return errNotChanges(r.named)
+}
+
+// isPlaceholder reports whether a file is empty, and was put there for this user to fill: it is a mount point, or lies in a folder that is closed to them.
+// Any other empty file may be a copy with no rows, and can be removed if it is not.
+func isPlaceholder(path string) bool {
+	dir, _ := filepath.Split(path)
+	var file, folder unix.Stat_t
+	if label, _ := xattr(path, labelXattr); len(label) > 0 || unix.Stat(path, &file) != nil || unix.Stat(dir+".", &folder) != nil {
+		return false
+	}
+	return file.Size == 0 && (file.Dev != folder.Dev || unix.Access(dir+".", unix.W_OK) != nil)
 }
 
 // describes reports whether a file is the one that is listed. A pull with --no-sha256 lists only the length and checksum of its text.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -70,13 +69,7 @@ func TestChangesFromAHardLinkOfTheCopyMayBeReplaced(t *testing.T) {
 	p.nextNight(false)
 	p.must(os.Link(p.job.Base, p.paths.target))
 	p.finish(2, "")
-	known.Bug(t, "changes-guard-stops-good-jobs", func() error {
-		_, err := p.job.ToFile(t.Context(), p.paths.target)
-		if strings.Contains(fmt.Sprint(err), "cannot be told again") {
-			return known.Broken("the base is intact, yet %v", err)
-		}
-		return err
-	})
+	p.wantChanges(p.finish(3, ""), threeChanges)
 }
 
 // Release 0.4 saved no plan before it put the changes in place, and then the copy.
@@ -88,11 +81,7 @@ func TestARunThatLeftChangesAndNoPlanIsCompleted(t *testing.T) {
 	must.Do(os.Rename(p.paths.target, p.paths.part), os.WriteFile(p.paths.target, old, 0o600))
 	p.must(os.Remove(p.job.Changes.Path)) // they have been applied
 	p.cluster.SetPieces([][]byte{old})
-	result := must.Get(p.job.ToFile(t.Context(), p.paths.target))
-	known.Bug(t, "old-killed-changes", func() error {
-		if result.Changes.Rows == 0 {
-			return known.Broken("three rows have changed back, and the changes have none")
-		}
-		return nil
-	})
+	p.wantChanges(must.Get(p.job.ToFile(t.Context(), p.paths.target)), threeChanges)
+	p.must(os.Remove(p.job.Changes.Path))
+	must.Equal(t, "rows that have changed back", must.Get(p.job.ToFile(t.Context(), p.paths.target)).Changes.Rows, 3)
 }

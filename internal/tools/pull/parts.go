@@ -14,9 +14,7 @@ import (
 // partsRun gets one table's Parquet parts. The files are their own state: one with the right name and SHA-256 is not fetched again, whichever export it came from.
 type partsRun struct {
 	*run
-	folder   partsFolder
-	manifest client.Manifest // these two are set once the export is active
-	signed   client.SignedManifest
+	folder partsFolder
 
 	files             sync.Map     // the set of each [client.ManifestPart] that has been checked
 	found, got, total atomic.Int64 // bytes of parts
@@ -28,8 +26,8 @@ func describePart(p client.Part) client.ManifestPart {
 }
 
 // fetchParts stages the parts that the folder lacks.
-func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Export) (ready, error) {
-	r := &partsRun{run: table, folder: f.partsOf(table.Request)}
+func (f *folderRun) fetchParts(ctx context.Context, table *run, q *queued) (ready, error) {
+	r, export := &partsRun{run: table, folder: f.partsOf(table.Request)}, q.latest()
 	// A shard that is late leaves alone what the others have staged of a later instant.
 	if err := r.folder.sweep(func(name string) bool {
 		return instantOfPart(name) < export.SnapshotTS || instantOfPart(name) > export.SnapshotTS && r.Shard.N <= 1
@@ -46,10 +44,20 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Ex
 		return r.download(running, export, &f.turn)
 	})
 	group.Go(func() error {
-		if err := r.awaitManifest(running, export, f.tableNames()); err != nil {
-			return err
+		select {
+		case <-q.ready:
+		case <-running.Done():
+			return context.Cause(running)
 		}
-		defer r.confirm(running, *r.state.Export, &r.safe)()
+		if q.err != nil {
+			return q.err
+		}
+		var total int64
+		for _, p := range q.manifest.PartsOf(r.Shard) {
+			total += p.Bytes
+		}
+		r.total.Store(total)
+		defer r.confirm(running, q.active, &r.safe)()
 		<-fetched
 		return nil
 	})
@@ -59,34 +67,15 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, export client.Ex
 	r.state.SHA256 = new(Sums)
 	copied := r.describe(r.found.Load())
 	copied.File, copied.Rows, copied.Bytes = r.Request.Table+"/", 0, 0
-	for _, p := range r.manifest.PartsOf(r.Shard) {
+	for _, p := range q.manifest.PartsOf(r.Shard) {
 		if _, has := r.files.Load(p); !has {
 			return ready{}, fmt.Errorf("export %s does not list %.100q as its manifest does", export.ID, p.Name)
 		}
 		copied.Rows, copied.Bytes = copied.Rows+p.Rows, copied.Bytes+p.Bytes
 	}
-	belongs := namedIn(r.manifest.Parts)
+	belongs := namedIn(q.manifest.Parts)
 	err := r.folder.sweep(func(name string) bool { return r.Shard.N <= 1 && !belongs(name) })
-	return ready{copy: copied, entry: r.signed, parts: &r.manifest}, err
-}
-
-func (r *partsRun) awaitManifest(ctx context.Context, export client.Export, tables []string) error {
-	key, err := r.Client.PublicKey(ctx)
-	if err == nil {
-		err = r.adopt(ctx, export)
-	}
-	if err == nil {
-		r.signed, err = r.Client.Manifest(ctx, export.ID, tables...)
-	}
-	if err == nil {
-		r.manifest, err = r.signed.Verify(key)
-	}
-	var total int64
-	for _, p := range r.manifest.PartsOf(r.Shard) {
-		total += p.Bytes
-	}
-	r.total.Store(total)
-	return err
+	return ready{copy: copied, entry: q.signed, parts: &q.manifest}, err
 }
 
 // download waits for its turn once the export has turned out not to be small.

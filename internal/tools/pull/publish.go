@@ -219,7 +219,7 @@ func (r *run) place(ctx context.Context, dir string, f placement) error {
 		return err
 	}
 	r.inheritAccess(at)
-	if err := f.Changes.store(at); err != nil {
+	if err := f.Changes.store(at, at.part); err != nil {
 		return err
 	}
 	if err = durable.Rename(at.part, at.target); renameRefused(err) {

@@ -66,6 +66,7 @@ type Job struct {
 	Preparing func(done float64)
 	Where     Where
 
+	partial  bool                                      // it has put only some shards of a copy in place
 	wire     *atomic.Int64                             // counts for one run
 	openFile func(path string, flag int) (file, error) // nil but in tests
 }
@@ -214,6 +215,9 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 	} else if spent {
 		return r.keepChanges(ctx)
 	}
+	if file, told := r.mayHaveToldChanges(ctx); told {
+		return r.tellChangesAgain(ctx, file)
+	}
 	saved := *r.state.Export
 	current, err := r.Client.Export(ctx, saved.ID)
 	// An admin can see a partner's export, but must not take what that partner's grant leaves for the table.
@@ -331,18 +335,26 @@ func (r *run) complete(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	var files []stagedFile
-	if r.Changes != nil {
-		changes, err := r.stageChanges(ctx)
-		if err != nil {
-			return Result{}, err
-		}
-		files = append(files, changes)
-	}
-	if err := r.publishFiles(ctx, append(files, stagedFile{r, file, r.recordFor(file)})...); err != nil {
+	if err := r.deliver(ctx, file); err != nil {
 		return Result{}, err
 	}
 	return r.finish(ctx, resumedFrom)
+}
+
+// deliver puts a finished part file in place, with the changes that lead to it if the job wants those.
+func (r *run) deliver(ctx context.Context, file finished) error {
+	copied := stagedFile{r, file, r.recordFor(file)}
+	if r.Changes == nil {
+		return r.publishFiles(ctx, copied)
+	}
+	changes, err := r.stageChanges(ctx)
+	if err == nil {
+		err = r.publishFiles(ctx, changes, copied)
+	}
+	if err == nil && changes.record.BaseGone && !SameFile(r.Base, r.paths.target) && !isAbsent(r.Base) { // it was a hard link, and is intact
+		err = (&changesRecord{Content: changes.file.Content}).store(changes.paths, changes.paths.target)
+	}
+	return err
 }
 
 // fetch completes the part file, and has the state describe it.
@@ -385,15 +397,12 @@ func (j Job) release(ctx context.Context, export *client.Export, sums *Sums) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	var err error
-	var sum string
-	if sums == nil || j.Shard.N > 1 { // a shard is no whole copy
-		err = j.Client.DeleteExport(ctx, export.ID)
-	} else {
-		sum = sums.Export
-		err = j.Client.FinishExport(ctx, export.ID, sum)
-	}
-	if client.CodeOf(err) == client.Unauthorized { // the key has been rotated meanwhile
-		err = j.Client.EndExportByURL(ctx, export.URL, sum)
+	if sums == nil || j.partial {
+		if err = j.Client.DeleteExport(ctx, export.ID); client.CodeOf(err) == client.Unauthorized { // the key has been rotated meanwhile
+			err = j.Client.EndExportByURL(ctx, export.URL, "")
+		}
+	} else if err = j.Client.FinishExport(ctx, export.ID, sums.Export); client.CodeOf(err) == client.Unauthorized {
+		err = j.Client.FinishExportByURL(ctx, export.URL, sums.Export)
 	}
 	if err != nil && client.CodeOf(err) != client.ExportNotFound {
 		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))

@@ -18,14 +18,19 @@ type partsSwap struct {
 	// Changes names all the new parts if they are changes, for the folder's record.
 	Changes []string `json:"changes,omitempty"`
 
-	missing, ofOthers int // how many parts have not come, and how many have come from other shards
+	missing int                       // how many parts have not come
+	rolls   map[client.Timestamp]roll // who had signed in before those were counted
 }
 
 // swapTo returns the step that takes a folder from what it has now to a manifest's parts.
 func swapTo(dir, table string, parts []client.ManifestPart, own client.Shard) (partsSwap, error) {
 	folder := partsIn(dir, table)
-	shown, err := folder.shown() // first, so that if another shard has begun to remove these, all fresh parts are found
-	s := partsSwap{Table: table, Stale: slices.DeleteFunc(shown, namedIn(parts))}
+	rolls, err := rollsOf(dir, table)
+	if err != nil {
+		return partsSwap{}, err
+	}
+	shown, err := folder.shown() // before the count, so that if another shard has begun to remove these, all fresh parts are found
+	s := partsSwap{Table: table, Stale: slices.DeleteFunc(shown, namedIn(parts)), rolls: rolls}
 	for i, p := range parts {
 		switch has := folder.has(p); {
 		case !has && own.Has(i):
@@ -33,27 +38,10 @@ func swapTo(dir, table string, parts []client.ManifestPart, own client.Shard) (p
 		case !has:
 			s.missing++
 			continue
-		case !own.Has(i):
-			s.ofOthers++
 		}
 		s.Fresh = append(s.Fresh, p)
 	}
 	return s, err
-}
-
-// displacesOthers reports whether the stale parts are more than one shard may replace with its own: a whole copy,
-// or another shard's parts of a later instant. old is the folder's manifest, if it has one.
-func (p plan) displacesOthers(dir string, old folderListing, own client.Shard, instant client.Timestamp) bool {
-	if old.SnapshotTS > instant && old.Shard != own {
-		return slices.ContainsFunc(p.Parts, func(s partsSwap) bool { return len(s.Stale) > 0 })
-	}
-	lacksParts := func(s partsSwap) bool {
-		return slices.ContainsFunc(listingOf(old, s.Table).Parts, func(part client.ManifestPart) bool { return !partsIn(dir, s.Table).has(part) })
-	}
-	if old.Shard.N > 1 && slices.ContainsFunc(p.Parts, lacksParts) {
-		return false // only some shards write here, although they may have all of a small table
-	}
-	return slices.ContainsFunc(p.Parts, func(s partsSwap) bool { return s.removesWholeTable(old) })
 }
 
 func (s partsSwap) removesWholeTable(old folderListing) bool {
@@ -62,9 +50,8 @@ func (s partsSwap) removesWholeTable(old folderListing) bool {
 			return false
 		}
 	}
-	// No shard has two parts in a row. A single part may be the first shard's, in a folder of its own.
-	ofFirstShard := old.Shard.N > 1 && old.Shard.Has(0)
-	return len(s.Stale) > 1 || len(s.Stale) == 1 && !ofFirstShard && len(listingOf(old, s.Table).Parts) == 1
+	// No shard has two parts in a row, but a single part may be only the first shard's.
+	return len(s.Stale) > 1 || len(s.Stale) == 1 && len(listingOf(old, s.Table).Parts) == 1
 }
 
 func (s partsSwap) isConfined() bool {
