@@ -40,7 +40,11 @@ func (c *Client) Metrics(ctx context.Context) ([]byte, error) {
 
 // CreateKey creates an API key and returns it with its secret, which cannot be had again.
 func (c *Client) CreateKey(ctx context.Context, key Key) (Key, error) {
-	return exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once, admin: true}, key)
+	request := struct {
+		Key
+		Tables []string `json:"tables,omitzero"` // an empty list must not pass for none, which opens every table
+	}{key, key.Tables}
+	return exchange[Key](ctx, c, call{method: http.MethodPost, path: "/v1/keys", effect: once, admin: true}, request)
 }
 
 // Keys lists the API keys, without their secrets.

@@ -190,6 +190,9 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		return nil, linkFailure(n, err)
 	}
 	if f := pendingAnswer(n, resp, body); f != nil {
+		if call.accept != nil {
+			call.accept(body) // the change has been made, and a new secret may never be shown again
+		}
 		return nil, f
 	}
 	if call.accept == nil && resp.StatusCode != http.StatusNoContent || call.accept != nil && !call.accept(body) {

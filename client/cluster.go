@@ -66,13 +66,21 @@ func (s *nodeSet) exchange(n *node, req *http.Request) (*http.Response, error) {
 		n.claim.Store(new(said))
 	}
 	if n.given && said.name != "" && said.name != s.ownCluster() {
-		s.chooseCluster(said, resp.StatusCode < http.StatusInternalServerError && resp.StatusCode != http.StatusUnauthorized)
+		s.chooseCluster(said, accepts(req, resp.StatusCode))
 	}
 	if !s.isOurs(n, said.name) {
 		_ = resp.Body.Close()
 		return nil, &otherClusterError{refused: resp.StatusCode == http.StatusServiceUnavailable}
 	}
 	return resp, nil
+}
+
+// accepts reports whether an answer shows that its cluster knows the client's key, or has signed its URL. Every cluster answers the calls that need neither.
+func accepts(req *http.Request, status int) bool {
+	if strings.HasSuffix(req.URL.Path, "/healthz") || strings.HasSuffix(req.URL.Path, "/v1/public-key") {
+		return false
+	}
+	return status < http.StatusInternalServerError && status != http.StatusUnauthorized && status != http.StatusForbidden
 }
 
 // chooseCluster considers the name that a given URL has answered with.

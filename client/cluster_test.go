@@ -95,3 +95,21 @@ func TestAClientKeepsToItsCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestAClusterThatRefusesAClientsKeyDoesNotBecomeItsOwn(t *testing.T) {
+	fakecluster.Simulate(t, func(t *testing.T) {
+		m := &machines{Cluster: fakecluster.New(t, 3)}
+		c := m.Client(t, client.Config{URLs: []string{m.Nodes[0].URL, m.Nodes[1].URL}})
+		m.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			if r.URL.Path != "/healthz" { // the stranger answers only what needs no key
+				panic(http.ErrAbortHandler)
+			}
+			api.InCluster(serve, func() api.ClusterName { return api.ClusterName{Present: "b"} }).ServeHTTP(w, r)
+		})
+		if _, err := c.Status(t.Context()); err == nil {
+			t.Fatal("the stranger has served the client")
+		}
+		m.lead("a down down")
+		must.Get(c.Commit(t.Context(), client.Put("ledger", []byte(`{"id":1,"memo":""}`))))
+	})
+}

@@ -53,6 +53,7 @@ func (c *Client) ChangeKey(ctx context.Context, name string, change KeyChange) (
 }
 
 // RotateKey gives an API key a new secret, and returns the key with it. Its earlier secrets work for at most overlap, and its exports run on.
+// It returns the key with a [PendingError] too.
 func (c *Client) RotateKey(ctx context.Context, name string, overlap time.Duration) (Key, error) {
 	return exchange[Key](ctx, c, call{method: http.MethodPost, path: keyPath(name) + "/rotate", effect: idempotent, admin: true}, Rotation{overlap.Seconds()})
 }

@@ -1073,7 +1073,7 @@ paths:
                 overlap_s: {type: number, minimum: 0, default: 0, description: The longest that any earlier secret goes on working.}
       responses:
         "200": {$ref: "#/components/responses/NewKey"}
-        "202": {$ref: "#/components/responses/ChangedKey"}
+        "202": {$ref: "#/components/responses/NewKey"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/nodes/{id}:

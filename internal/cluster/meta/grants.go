@@ -107,16 +107,24 @@ func (m *Machine) endGrants(format base.Version, matches func(k *Key, table stri
 // endOrphanedGrants ends the grants that earlier formats kept when their tables were deleted.
 // Nothing tells those from grants on tables that are yet to come, unless no table was ever deleted.
 func (m *Machine) endOrphanedGrants() {
-	if int(m.Catalog.LastTable) > len(m.Catalog.Tables) {
+	if m.hasLostTables() {
 		m.endGrants(4, func(_ *Key, table string) bool { return m.table(table) == nil })
 	}
 }
+
+func (m *Machine) hasLostTables() bool { return int(m.Catalog.LastTable) > len(m.Catalog.Tables) }
 
 // endOutlivedGrants ends the partners' grants whose tables have been deleted since their keys last changed, and which passed to later tables before format 4.
 // Until format 5, a reader's or writer's list was meant to pass on, so it keeps the tables that it has now.
 func (m *Machine) endOutlivedGrants() {
 	m.endGrants(5, func(k *Key, table string) bool {
-		return m.history(subject("table", table)).Deleted > m.history(subject("key", k.Name)).Created && (k.Role == Partner || m.table(table) == nil)
+		deleted, key := m.history(subject("table", table)).Deleted, m.history(subject("key", k.Name))
+		if m.table(table) != nil {
+			return k.Role == Partner && deleted > key.Created
+		}
+		// A name with no table stays only if it is known to be of one to come. Formats 1 and 2 kept no history, and any change of a key hides its age.
+		ageKnown := key.Exists && k.Revision == 0
+		return deleted > key.Created || !ageKnown && m.hasLostTables()
 	})
 }
 

@@ -77,12 +77,15 @@ func TestTheUpgradeEndsGrantsThatPassedToLaterTables(t *testing.T) {
 	r.createTableNamed("kept")
 	change("4", Command{CreateKey: &Key{Name: "late", Role: Partner, Tables: []string{"t"}}})
 	change("5", Command{Format: 4, DeleteTable: "gone"})
+	change("6", Command{CreateKey: &Key{Name: "changed", Role: Reader, Tables: []string{"gone", "kept", "t"}}})
+	change("7", Command{ChangeKey: &KeyChange{Name: "changed", Tables: &[]string{"gone", "t"}}})
 	r.wantTables("early", "kept,t") // as the older log had them
 	r.wantTables("app", "coming,gone,t")
 
 	r.expect("", Command{Format: CurrentFormat})
 	r.wantTables("early", "kept")
 	r.wantTables("late", "t")
+	r.wantTables("changed", "gone (deleted),t")
 	r.wantTables("app", "coming,gone (deleted),t")
 }
 

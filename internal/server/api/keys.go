@@ -34,6 +34,8 @@ func (s *server) createKey(c *call) error {
 		return err
 	case key.Role == meta.Partner && len(key.Tables)+len(req.Grants) == 0:
 		return base.Errorf(base.BadRequest, `a partner's key needs at least one table in "tables" or "grants"`)
+	case (key.Role == meta.Reader || key.Role == meta.Writer) && req.Tables != nil && len(req.Tables) == 0:
+		return base.Errorf(base.BadRequest, `"tables" is empty: name some, or leave it out to open every table`)
 	}
 	if key.Role == meta.Partner && key.MaxExports == 0 {
 		key.MaxExports = defaultPartnerExports

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -139,6 +141,22 @@ func (r *restoring) open() (err error) {
 	return nil
 }
 
+// endNamesWithoutTables is for a backup of an earlier release, whose readers' and writers' keys kept the names of deleted tables.
+func (r *restoring) endNamesWithoutTables() {
+	for i, k := range r.settings.Keys {
+		if k.Role == "partner" {
+			continue
+		}
+		r.settings.Keys[i].Tables = base.MarkDeleted(k.Tables, func(name string) bool {
+			gone := !strings.HasSuffix(name, base.DeletedTable("")) && !slices.ContainsFunc(r.backup.Tables, func(t Table) bool { return t.Definition.Name == name })
+			if gone {
+				r.Notify(fmt.Sprintf("key %q loses table %q, which the backup lacks: 'tidemark keys update' can give it a later one", k.Name, name))
+			}
+			return gone
+		})
+	}
+}
+
 // share returns nil unless the restore is shared.
 func (r *restoring) share() *client.RestoreShard {
 	if r.Shard.N <= 1 || len(r.backup.Tables) == 0 {
@@ -186,6 +204,9 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 		return nil
 	case r.partial:
 		r.Notify("grants and schedules come back without the tables that are left out, and a later restore will not add them")
+	}
+	if r.backup.Drops == nil {
+		r.endNamesWithoutTables()
 	}
 	own, err := r.Client.Keys(ctx)
 	for _, k := range own {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -88,10 +89,10 @@ func newKeysRotateCommand(flags *clientFlags) *cobra.Command {
 		Args:    exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			key, err := c.RotateKey(cmd.Context(), args[0], overlap)
-			if err != nil {
+			if key.Key == "" {
 				return err
 			}
-			return printSecret(cmd, flags, key)
+			return cmp.Or(printSecret(cmd, flags, key), err) // a rotation that is pending has a secret too
 		}),
 	}
 	cmd.Flags().DurationVar(&overlap, "overlap", 0, "how long the old secret goes on working (by default it stops at once)")
