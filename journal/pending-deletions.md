@@ -57,6 +57,8 @@ A voter now counts only if it reports a confirmed replica, or has been given up.
 
 ## What no rule can tell
 
+This section assumed that a range's majority must serve by itself. That was a choice, and [a read now hears from the meta group's voters too](bugs/frozen-after-give-up.md).
+
 Let two of a range's three voters be frozen with their clocks, and wake out of the meta group's reach. They hold the same bits, and get the same messages, as two that were never frozen and whose meta leader has just died.
 Those must serve, or reads would wait for the meta group's elections. So the frozen two serve too, until they hear from the meta leader or their own clocks have counted 4 s.
 

@@ -17,3 +17,8 @@
 **Cost.** Two comparisons for each call, and a reading of the clock for a key that has an expiry or an old secret.
 
 **Test.** `whole.TestANodeThatIsCutOffAcceptsNoSecretPastItsTime`.
+
+## A meta leader that briefs and cannot log
+
+We found this while rewriting that test. With the disks of three voters of five stalled, their leader still answered heartbeats, so no node doubted anything, and it could not log the expiry. Both secrets worked on.
+A node now also doubts a secret that ended over a second ago, however lately it was briefed, and answers 503 if a fresh briefing still shows it. `whole.TestNoSecretOutlastsItsTimeWhileTheMetaGroupCannotLog` failed without that.

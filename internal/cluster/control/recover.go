@@ -214,7 +214,7 @@ func (l *Leader) finishRecoveries() {
 			}
 		}
 	})
-	if len(byFounder) == 0 || l.awaitNodes(l.ctx, version) != nil {
+	if len(byFounder) == 0 || l.awaitReaders(l.ctx, version) != nil {
 		return
 	}
 	var founders errgroup.Group

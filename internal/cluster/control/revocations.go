@@ -62,6 +62,25 @@ func awaitedBy(ranges []base.Descriptor, hearers func(base.RangeID, base.NodeID)
 	return slices.Compact(nodes)
 }
 
+// awaitedMetaVoters is [awaitedBy] for the meta group. It takes nobody's word that a node has stopped, since a group that has a leader has a quorum that runs.
+func (l *Leader) awaitedMetaVoters(members []meta.Node, version meta.CatalogVersion) []base.NodeID {
+	if l.Book.Transport.Version() < meta.MetaPollsSince {
+		return nil
+	}
+	running := slices.DeleteFunc(slices.Clone(members), meta.Node.HasStopped)
+	return awaitedBy([]base.Descriptor{l.replica.Descriptor()}, l.hearers(running, version))
+}
+
+// awaitReaders returns once every read that begins will learn of a version of the catalog.
+func (l *Leader) awaitReaders(ctx context.Context, version meta.CatalogVersion) error {
+	for l.awaitedMetaVoters(l.members(), version) != nil {
+		if err := wait.For(ctx, searchPause); err != nil {
+			return err
+		}
+	}
+	return l.awaitNodes(ctx, version)
+}
+
 func (l *Leader) revocationLoop() {
 	for {
 		select {
@@ -93,7 +112,10 @@ func (l *Leader) reviewRevocations() {
 		if earlier[r.Table] == nil { // or else it waits for those nodes too
 			earlier[r.Table] = awaitedBy(concerned[r.Table], l.hearers(members, r.Version))
 		}
-		if awaited[r.Version] = earlier[r.Table]; awaited[r.Version] == nil {
+		if awaited[r.Version] = earlier[r.Table]; awaited[r.Version] != nil {
+			continue
+		}
+		if awaited[r.Version] = l.awaitedMetaVoters(members, r.Version); awaited[r.Version] == nil {
 			complete = append(complete, r.Version)
 		}
 	}

@@ -40,6 +40,14 @@ func batchGap(nodes int) time.Duration {
 	return max(min(all/easyBatches, easyGap), all/mostBatches)
 }
 
+// QuestionGap returns the least time between two of one node's questions to a voter of the meta group, which every node's reads ask.
+func QuestionGap(nodes int) time.Duration {
+	if nodes <= fewNodes {
+		return 0
+	}
+	return time.Duration(nodes) * time.Second / mostBatches
+}
+
 // LastTimestamp returns the last timestamp that this node was given, or zero.
 func (c *Client) LastTimestamp() base.Timestamp { return base.Timestamp(c.last.Load()) }
 

@@ -6,8 +6,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// Revocation is a change that takes a right away or changes a table's columns, and is still pending. A point read hears only from a majority of its own range,
-// so the change is complete once a quorum of every range that it concerns has it.
+// MetaPollsSince is the version from which a point read hears from a majority of the meta group's voters.
+const MetaPollsSince base.Version = 5
+
+// Revocation is a change that takes a right away or changes a table's columns, and is still pending. A point read need not hear from the meta leader,
+// so the change is complete once a quorum of the meta group's voters, and of every range that it concerns, has been briefed on it.
 type Revocation struct {
 	Version CatalogVersion // the first that shows the change; it also names the revocation
 	Subject Subject

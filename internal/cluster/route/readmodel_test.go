@@ -50,7 +50,7 @@ const (
 	mapBeforeVersion      flaw = "a node takes in the map before the version"
 	keepsReplacedRow      flaw = "a reader keeps its row when it hears of a recovery"
 	anyGeneration         flaw = "a node that passes a read on asks voters that have since changed"
-	falseWord             flaw = "a node that was given up runs again"
+	falseWord             flaw = "a node that was given up runs again, and only its range is asked"
 )
 
 type scenario struct {
@@ -101,7 +101,7 @@ type model struct {
 }
 
 // step is told of each state that can follow, and of the event and the node that lead to it.
-type step func(event string, n base.NodeID, next state)
+type step = func(event string, n base.NodeID, next state)
 
 func (m model) steps(s state, to step) {
 	for n := range base.NodeID(mostNodes) {

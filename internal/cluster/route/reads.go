@@ -94,13 +94,13 @@ func (r *Router) fetch(key base.Key) (Reading, error) {
 	if !known || entry.Leader == 0 || entry.Leader == r.host.Node {
 		return r.askLeader(key, nil)
 	}
-	confirmed := make(chan readindex.Confirmation, 1)
+	confirmed, run := make(chan readindex.Confirmation, 1), r.book.Transport.Run(entry.Leader)
 	r.book.Confirmer.TryFor(r.host, entry.Descriptor, replica.Leadership{Node: entry.Leader, Term: entry.Term}, readindex.Into(confirmed))
 	got, err := r.askLeader(key, newTenure(entry))
 	if !got.provisional {
 		return got, err
 	}
-	if c, ok := <-confirmed; ok {
+	if c, ok := <-confirmed; ok && r.book.Transport.Run(entry.Leader) == run { // an answer may bring word that a clone has taken the leader's place
 		got.Revoked = max(got.Revoked, meta.CatalogVersion(c.Revoked))
 		return got, nil
 	}

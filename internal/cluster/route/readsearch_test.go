@@ -10,29 +10,33 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-// search returns how many states the model has, and the shortest way to a wrong read if there is one.
 func (m model) search() (states int, wrong []string) {
-	type visit struct {
-		state
-		from  int32
-		node  base.NodeID
-		event string
-	}
 	var first state
 	for n := range first.nodes {
 		first.nodes[n] = voter{term: 1, shown: 1}
 	}
-	visits, seen := []visit{{state: first}}, map[state]struct{}{first: {}}
+	return search(first, m.steps, m.serves)
+}
+
+// search returns how many states a model has, and the shortest way to a wrong read if there is one.
+func search[S comparable](first S, steps func(S, func(string, base.NodeID, S)), serves func(S) bool) (states int, wrong []string) {
+	type visit struct {
+		state S
+		from  int32
+		node  base.NodeID
+		event string
+	}
+	visits, seen := []visit{{state: first}}, map[S]struct{}{first: {}}
 	for i := 0; i < len(visits); i++ {
 		s := visits[i].state
-		if m.serves(s) {
+		if serves(s) {
 			for ; i != 0; i = int(visits[i].from) {
 				wrong = append(wrong, fmt.Sprint(visits[i].node, " ", visits[i].event))
 			}
 			slices.Reverse(wrong)
 			break
 		}
-		m.steps(s, func(event string, n base.NodeID, next state) {
+		steps(s, func(event string, n base.NodeID, next S) {
 			if next == s {
 				return
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -25,7 +24,7 @@ const (
 )
 
 // UnknownRevoked stands for a [Reading.Revoked] that only the meta leader knows.
-const UnknownRevoked meta.CatalogVersion = math.MaxUint64
+const UnknownRevoked meta.CatalogVersion = readindex.UnknownRevoked
 
 // Reading is the newest version of a row, as its range's leader gave it.
 type Reading struct {

@@ -2,7 +2,6 @@ package whole
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -28,31 +27,6 @@ func mustRefuse(t *testing.T, o Options, what string, story func(*Cluster) error
 		return known.Broken("%s is served", what)
 	}
 	return nil
-}
-
-func TestVotersThatWereOnlyFrozenWhenGivenUpServeNoDeletedTable(t *testing.T) {
-	needLongTests(t)
-	known.Bug(t, "frozen-after-give-up", func() error {
-		return mustRefuse(t, Options{Storage: 5}, "a row of a table whose deletion got 204", func(c *Cluster) error {
-			two, ids := c.countersMajority()
-			for _, m := range two {
-				m.Suspend()
-			}
-			time.Sleep(failoverTime)
-			for _, id := range ids {
-				c.GiveUp(uint32(id))
-			}
-			admin := c.adminAt(Without(c.Storage, two...)[0])
-			defer admin.Close()
-			c.check(admin.DeleteTable(context.Background(), "counter"))
-			c.Isolate(two...)
-			for _, m := range two {
-				m.Resume()
-				defer c.Retire(m)
-			}
-			return two[0].Call(http.MethodGet, counterRow, "", nil)
-		})
-	})
 }
 
 // While one node of three is down, a wrong clock is one of only two.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +32,8 @@ type disk struct {
 
 	fuse atomic.Int64 // how many more syncs are begun before blow is called; zero for no limit
 	blow func()
+
+	stalledTo atomic.Pointer[time.Time] // before which no sync ends
 }
 
 func newDisk(from Image) *disk {
@@ -133,6 +136,9 @@ func (f file) WriteAt(p []byte, at int64) (int, error) {
 func (f file) Sync() error {
 	if f.disk.fuse.Load() > 0 && f.disk.fuse.Add(-1) == 0 {
 		f.disk.blow()
+	}
+	if end := f.disk.stalledTo.Load(); end != nil {
+		time.Sleep(time.Until(*end))
 	}
 	return f.disk.change(f.File.Sync)
 }

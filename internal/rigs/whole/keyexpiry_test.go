@@ -11,9 +11,26 @@ import (
 
 // Reads go on for a while without the meta group, which is what would log that a secret has ended.
 func TestANodeThatIsCutOffAcceptsNoSecretPastItsTime(t *testing.T) {
+	secretsEndDuring(t, "has not heard from the meta group", func(leader *Machine, rest []*Machine) {
+		leader.Pause()
+		rest[0].Pause()
+		rest[1].StallDisk(6 * time.Second) // so it cannot vote for a successor
+	})
+}
+
+func TestNoSecretOutlastsItsTimeWhileTheMetaGroupCannotLog(t *testing.T) {
+	secretsEndDuring(t, "unavailable", func(leader *Machine, rest []*Machine) {
+		for _, m := range append(rest, leader) {
+			m.StallDisk(6 * time.Second)
+		}
+	})
+}
+
+// secretsEndDuring has two secrets end just after a fault, which is given the meta leader and two more nodes that a read does not need.
+func secretsEndDuring(t *testing.T, refusal string, fault func(leader *Machine, rest []*Machine)) {
 	Run(t, Options{Storage: 5}, func(c *Cluster) {
 		c.addCounter("counter")
-		two, _ := c.countersMajority()
+		two, leader, rest := c.besideTheMetaLeader()
 		m, end := two[0], time.Now().Add(2*time.Second)
 		secret := func(path, body string) string {
 			var key client.Key
@@ -34,7 +51,7 @@ func TestANodeThatIsCutOffAcceptsNoSecretPastItsTime(t *testing.T) {
 		time.Sleep(time.Until(end) - 100*time.Millisecond)
 		c.check(read(expiring))
 		c.check(read(rotated))
-		c.Isolate(two...)
+		fault(leader, rest)
 		time.Sleep(time.Until(overlapEnd) + 1100*time.Millisecond)
 		answers := make(chan error, 2)
 		for _, ended := range []string{expiring, rotated} {
@@ -42,7 +59,7 @@ func TestANodeThatIsCutOffAcceptsNoSecretPastItsTime(t *testing.T) {
 		}
 		c.check(read(successor))
 		for range 2 {
-			c.mustFail("a read with a secret that has ended", <-answers, "has not heard from the meta group")
+			c.mustFail("a read with a secret that has ended", <-answers, refusal)
 		}
 	})
 }

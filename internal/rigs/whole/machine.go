@@ -241,6 +241,11 @@ func (m *Machine) PowerOffInSync(nth int, limit time.Duration) {
 	m.PowerOff()
 }
 
+// StallDisk holds up the running process's syncs for some time, and returns at once.
+func (m *Machine) StallDisk(length time.Duration) {
+	m.do("stall the disk", func() { m.process.disk.stalledTo.Store(new(time.Now().Add(length))) })
+}
+
 // Stop asks the node to stop, as SIGTERM does, and waits until it has.
 func (m *Machine) Stop() {
 	const limit = 30 * time.Second

@@ -11,13 +11,27 @@ import (
 
 const counterRow = "/v1/tables/counter/row?id=1"
 
+// besideTheMetaLeader divides five nodes into a majority of the counter's range, the meta leader, and the rest.
+func (c *Cluster) besideTheMetaLeader() (two []*Machine, leader *Machine, rest []*Machine) {
+	for range 10 {
+		two, _ = c.countersMajority()
+		if leader = c.Oracle(); !slices.Contains(two, leader) {
+			return two, leader, Without(Without(c.Storage, two...), leader)
+		}
+		leader.Restart()
+		time.Sleep(failoverTime)
+	}
+	c.Fatalf("the counter's range always needs the meta leader")
+	return nil, nil, nil
+}
+
 func TestReadsGoOnWhileTheMetaGroupHasNoLeader(t *testing.T) {
 	Run(t, Options{Storage: 5, Export: 1}, func(c *Cluster) {
 		c.addCounter("counter")
-		two, _ := c.countersMajority()
-		for _, m := range Without(c.Storage, two...) {
-			m.Pause()
-		}
+		two, leader, rest := c.besideTheMetaLeader()
+		leader.Pause()
+		rest[0].Pause()
+		rest[1].StallDisk(4 * time.Second) // so it cannot vote for a successor
 		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 			for _, m := range slices.Concat(two, c.Export) {
 				began := time.Now()

@@ -41,14 +41,17 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 	}
 	var scratch [64]byte
 	hash := sha256.Sum256(append(scratch[:0], secret...))
-	if key := c.view.Key(hash); key == nil || s.Cluster.Doubts(key) {
+	key := c.view.Key(hash)
+	if key == nil || s.Cluster.Doubts(key) {
 		if err := s.refresh(c); err != nil {
 			return err
 		}
-	}
-	key := c.view.Key(hash)
-	if key == nil {
-		return errNoKey
+		if key = c.view.Key(hash); key == nil {
+			return errNoKey
+		}
+		if s.Cluster.Doubts(key) {
+			return base.Errorf(base.Unavailable, "the secret of key %q may have ended, and the cluster has yet to settle that: ask again", key.Name)
+		}
 	}
 	if !slices.Contains(roles, key.Role) {
 		return base.Errorf(base.Forbidden, "the key %q has the role %s, which may not make this call", key.Name, key.Role)

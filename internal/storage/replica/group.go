@@ -270,7 +270,9 @@ func (g *group) process() {
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
 		}
-		g.publishReadState()
+		if g.publishReadState(); g.rangeID == base.MetaRange {
+			g.publishMetaChange(rd.Entries)
+		}
 		for i := range rd.Messages {
 			g.dispatch(&rd.Messages[i], rd.MustSync)
 		}

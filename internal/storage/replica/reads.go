@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/replica/readindex"
@@ -62,11 +63,26 @@ func (g *group) publishReadState() {
 	}
 }
 
+// publishMetaChange takes the meta group's new entries, before they are acknowledged.
+// The first that a process gets counts as a change, since its log may have held one from before.
+func (g *group) publishMetaChange(entries []raftpb.Entry) {
+	for i := range entries {
+		if last := g.stepper.metaChange.Load(); last == 0 || entries[i].Type != raftpb.EntryNormal {
+			g.stepper.metaChange.Store(max(last, entries[i].Index))
+		}
+	}
+}
+
 // Confirmer confirms a node's leaders, and answers those of other nodes.
 type Confirmer struct{ poller *readindex.Poller }
 
 // NewConfirmer returns a confirmer. It runs no goroutine of its own.
 func NewConfirmer(peers readindex.Peers) *Confirmer { return &Confirmer{readindex.NewPoller(peers)} }
+
+// SetMetaGroup is [readindex.Poller.SetMetaGroup].
+func (cf *Confirmer) SetMetaGroup(d base.Descriptor, gap time.Duration) {
+	cf.poller.SetMetaGroup(d, gap)
+}
 
 // Try is [Confirmer.Confirm] for the usual case, and needs no goroutine. It calls done once and soon, perhaps before
 // it returns, and perhaps on a connection's reader, so done must not block. After false, only Confirm can tell.
@@ -81,8 +97,8 @@ func (cf *Confirmer) Try(r *Replica, done func(readindex.Confirmation, bool)) {
 // TryFor is the followers' half of [Confirmer.Try], for a node that passes a read on and asks them meanwhile. Its own replica may be one.
 // The leader's half is [Replica.ServesReads], and either may come first.
 func (cf *Confirmer) TryFor(h *Host, d base.Descriptor, lead Leadership, done func(readindex.Confirmation, bool)) {
-	request := readindex.Request{Descriptor: &d, Term: lead.Term, Leader: lead.Node, Done: done}
-	if own, member := d.On(h.Node); member && h.isInTerm(d.ID, own.ID, lead.Term) {
+	request := readindex.Request{Descriptor: &d, Term: lead.Term, Leader: lead.Node, Self: h.Node, Replicas: h, Done: done}
+	if own, member := d.On(h.Node); member && h.Agrees(d.ID, own.ID, lead.Term) {
 		request.Agreed = h.Node
 	}
 	cf.poller.AskQuickest(request)
@@ -182,17 +198,25 @@ func (ps openPolls) retry(ctx context.Context) (readindex.Confirmation, error) {
 }
 
 func (r *Replica) pollRequest(term uint64, done func(readindex.Confirmation, bool)) readindex.Request {
-	return readindex.Request{Descriptor: r.descriptor.Load(), Term: term, Leader: r.host.Node, Done: done}
+	return readindex.Request{Descriptor: r.descriptor.Load(), Term: term, Leader: r.host.Node, Self: r.host.Node, Replicas: r.host, Done: done}
 }
 
-// Answer says, for each replica that a question names, whether it is confirmed and in exactly the term given. It does not block.
+// Answer says, for each replica that a question names, whether it [Host.Agrees]. It does not block.
 func (cf *Confirmer) Answer(h *Host, question []byte) []byte {
-	return cf.poller.Answer(question, h.isInTerm)
+	return cf.poller.Answer(question, h.Agrees)
 }
 
-func (h *Host) isInTerm(of base.RangeID, id base.ReplicaID, term uint64) bool {
+// Agrees implements [readindex.Replicas].
+func (h *Host) Agrees(of base.RangeID, id base.ReplicaID, claim uint64) bool {
 	r := h.Replica(of)
-	return r != nil && r.id == id && r.Confirmed() && r.Leadership().Term == term
+	if r == nil || r.id != id || !r.Confirmed() {
+		return false
+	}
+	if claim&readindex.OfGeneration == 0 {
+		return r.Leadership().Term == claim
+	}
+	change := h.raft.metaChange.Load()
+	return change != 0 && r.Progress() >= change && claim == readindex.OfGeneration|uint64(r.descriptor.Load().Generation)
 }
 
 // Excerpt is [store.Buffer.Excerpt]. Call it only within [Replica.Inspect].

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,6 +37,9 @@ type stepper struct {
 	expulsions expulsions
 
 	neighbours []neighbour
+
+	// metaChange is no less than the index of the last change of members in the meta group's log, or else zero. Any goroutine may read it.
+	metaChange atomic.Uint64
 
 	// early holds vote requests for ranges that do not exist here yet.
 	// The leader of a range that splits often gets there before its followers.

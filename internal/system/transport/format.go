@@ -62,8 +62,9 @@ package transport
 //
 // Method 0x48 confirms reads. Its integers are big-endian, of 8 bytes. The request lists a range, a replica and a term for each
 // read. The reply has the last version of the catalog that took a right away, or all ones if the node does not know it, and then a
-// byte for each read: 1 if that replica is confirmed and in that term. Method 20 passes a read to its leader (Reading and tenure in
-// internal/cluster/route).
+// byte for each read: 1 if that replica is confirmed and in that term. From version 5, a term whose highest bit is set stands for a
+// generation of the meta group, and the byte is 1 if the replica is confirmed, has that generation, and has logged no later one.
+// Method 20 passes a read to its leader (Reading and tenure in internal/cluster/route).
 //
 // Method 9 asks about the copies of a lost range, reads one, or has a node found its successor (Question in
 // internal/cluster/recovery).

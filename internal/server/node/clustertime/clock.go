@@ -82,7 +82,7 @@ func (c *Clock) Boot() folder.Boot {
 	return folder.Boot{ID: c.machine.Boot(), Began: r.Time.Add(-c.machine.Uptime()), Era: r.Losses}
 }
 
-// secretGrace is how long after a briefing a node takes it that no secret has ended.
+// secretGrace is how long a node waits to be told that a secret has ended.
 const secretGrace = time.Second
 
 // Doubts reports whether a key's secret may have ended without the node's hearing of that. It counts on from the voters' clocks, since its own may be wrong.
@@ -93,7 +93,11 @@ func (c *Clock) Doubts(key *meta.Key) bool {
 	s := c.setting()
 	now := s.offset.Add(c.machine.Now())
 	unbriefed := now.Sub(s.told)
-	return unbriefed > secretGrace && (s.walls.Passed().IsZero() || key.SecretEndsBy(now, s.walls.Passed().Add(unbriefed)))
+	passed := s.walls.Passed()
+	if unbriefed > secretGrace {
+		return passed.IsZero() || key.SecretEndsBy(now, passed.Add(unbriefed))
+	}
+	return key.SecretEndsBy(now.Add(-secretGrace), passed.Add(unbriefed-secretGrace)) // a meta leader that cannot log still briefs
 }
 
 // UpToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.

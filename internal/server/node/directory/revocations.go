@@ -7,7 +7,7 @@ import (
 )
 
 // A machine whose clocks were frozen cannot tell how old its view is. So no read, commit or download is answered without a word that names
-// the last version of the catalog that took a right away. A read has that from a majority of its range, and the others from the meta leader.
+// the last version of the catalog that took a right away. A read has that from majorities of its range and of the meta group, and the others from the meta leader.
 
 // AwaitRevocations returns once the node's view has every deletion that was made before the call.
 // It outlasts an election, for as long as the view does.

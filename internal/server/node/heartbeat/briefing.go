@@ -32,6 +32,7 @@ func (s *Sender) absorb(b *control.Briefing) {
 	for _, mark := range b.Marks {
 		s.cfg.Host.Log.Learn(mark.Node, base.Mark{Run: mark.Run, Seq: mark.Seq}, mark.MadeUp)
 	}
+	s.pollMetaGroup(b)
 	s.cfg.Router.Map.Update(b.Ranges...)
 	s.mapSeen.Store(uint64(b.Map))
 	if b.Catalog == nil {
@@ -60,6 +61,18 @@ func (s *Sender) absorb(b *control.Briefing) {
 		s.cfg.Directory.RequestHeartbeat() // the leader waits to hear that every node knows
 		s.cfg.Keeper.Nudge()
 	}
+}
+
+// pollMetaGroup tells the node's reads which of the meta group's voters to hear from.
+func (s *Sender) pollMetaGroup(b *control.Briefing) {
+	if len(b.Ranges) == 0 || s.cfg.Book.Transport.Version() < meta.MetaPollsSince {
+		return
+	}
+	var nodes int
+	if view := s.cfg.Directory.Last(); view != nil {
+		nodes = len(view.Nodes)
+	}
+	s.cfg.Book.Confirmer.SetMetaGroup(b.Ranges[0].Descriptor, control.QuestionGap(nodes))
 }
 
 // sameTables reports whether two views have the same tables and columns. Counting is

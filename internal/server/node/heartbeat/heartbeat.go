@@ -185,9 +185,9 @@ func (s *Sender) heartbeat(activity []meta.Activity) outcome {
 	return current
 }
 
-// confirmedRanges returns the ranges for which this node has heard of a view's pending revocations. A clone's image may lack some that its original serves.
+// confirmedRanges returns the ranges for which this node has heard of a view's pending revocations and recoveries. A clone's image may lack some that its original serves.
 func (s *Sender) confirmedRanges(view *meta.View) (ranges []base.RangeID) {
-	if len(view.Revocations) == 0 {
+	if len(view.Revocations) == 0 && !slices.ContainsFunc(view.Recoveries, func(r meta.Recovery) bool { return !r.Done }) {
 		return nil
 	}
 	for _, r := range s.cfg.Host.Replicas() {

@@ -26,7 +26,9 @@ func (n *nodes) Question(to base.NodeID, question []byte, timeout time.Duration,
 		time.AfterFunc(timeout, func() { done(nil, context.DeadlineExceeded) })
 		return
 	}
-	done(NewPoller(&nodes{self: to}).Answer(question, func(_ base.RangeID, _ base.ReplicaID, term uint64) bool { return term == n.terms[to] }), nil)
+	done(NewPoller(&nodes{self: to}).Answer(question, func(_ base.RangeID, _ base.ReplicaID, claim uint64) bool {
+		return claim == n.terms[to] || claim == OfGeneration|3 && n.terms[to] == 5
+	}), nil)
 }
 
 func TestAPollNeedsAMajorityOfVotersInTheTerm(t *testing.T) {
@@ -53,4 +55,61 @@ func TestAPollNeedsAMajorityOfVotersInTheTerm(t *testing.T) {
 			must.Equal(t, name, []any{<-result, peers.questions.Load()}, []any{c.want, c.questions})
 		})
 	}
+}
+
+// everyReplica agrees with anything.
+type everyReplica struct{}
+
+func (everyReplica) Agrees(base.RangeID, base.ReplicaID, uint64) bool { return true }
+
+func votersOn(id base.RangeID, on ...base.NodeID) base.Descriptor {
+	d := base.Descriptor{ID: id, Generation: 3}
+	for _, node := range on {
+		d.Replicas = append(d.Replicas, base.Replica{ID: base.NewReplicaID(1, node)})
+	}
+	return d
+}
+
+// Node 1 leads a range on the nodes 1 to 3. A voter of the meta group agrees if its node's term is 5.
+func TestAPollHearsFromAMajorityOfTheMetaGroupOrSaysThatItHasNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		meta      []base.NodeID
+		terms     map[base.NodeID]uint64
+		revoked   uint64
+		questions int32
+	}{
+		"it has the same voters":  {[]base.NodeID{3, 2, 1}, map[base.NodeID]uint64{2: 5, 3: 5}, 2, 1},
+		"it has two more":         {[]base.NodeID{4, 5, 1, 2, 3}, map[base.NodeID]uint64{2: 5, 4: 5}, 4, 2},
+		"it has none of them":     {[]base.NodeID{4, 5, 6}, map[base.NodeID]uint64{2: 5, 4: 5, 5: 5}, 5, 3},
+		"one of those is silent":  {[]base.NodeID{4, 5, 6}, map[base.NodeID]uint64{2: 5, 5: 5, 6: 5}, 6, 4},
+		"one of those refuses":    {[]base.NodeID{4, 5, 6}, map[base.NodeID]uint64{2: 5, 4: 6, 5: 5, 6: 5}, 6, 4},
+		"two of those are silent": {[]base.NodeID{4, 5, 6}, map[base.NodeID]uint64{2: 5, 6: 5}, UnknownRevoked, 4},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			peers, result := &nodes{terms: c.terms, self: 1}, make(chan Confirmation, 1)
+			poller := NewPoller(peers)
+			poller.SetMetaGroup(votersOn(base.MetaRange, c.meta...), 0)
+			poller.AskQuickest(Request{Descriptor: new(votersOn(7, 1, 2, 3)), Term: 5, Leader: 1, Self: 1, Replicas: everyReplica{}, Done: Into(result)})
+			time.Sleep(2 * questionTime)
+			must.Equal(t, name, []any{<-result, peers.questions.Load()}, []any{Confirmation{3, c.revoked}, c.questions})
+		})
+	}
+}
+
+func TestReadsShareTheQuestionsThatAreSpaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, gap = 100, 3 * time.Millisecond
+		peers, confirmed := &nodes{terms: map[base.NodeID]uint64{4: 5}, self: 1}, new(atomic.Int32)
+		poller := NewPoller(peers)
+		poller.SetMetaGroup(votersOn(base.MetaRange, 4), gap)
+		for range reads {
+			poller.AskQuickest(Request{Descriptor: new(votersOn(7, 1)), Term: 5, Leader: 1, Self: 1, Done: func(c Confirmation, _ bool) {
+				if c.Revoked == 4 {
+					confirmed.Add(1)
+				}
+			}})
+		}
+		time.Sleep(2 * questionTime)
+		must.Equal(t, "reads and questions", []int32{confirmed.Load(), peers.questions.Load()}, []int32{reads, 2})
+	})
 }

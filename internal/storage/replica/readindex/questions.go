@@ -39,14 +39,12 @@ type respondent struct {
 	mu        sync.Mutex
 	waiting   []item      // for a question that has yet to leave
 	sent      []*question // oldest first
+	urgent    bool        // not all that are waiting are for the meta group
+	spacing   bool        // a timer will send those
+	sentAt    time.Time
 	usual     time.Duration
 	heardAt   time.Time
 	refusedAt time.Time
-}
-
-type item struct {
-	*poll
-	voter base.ReplicaID
 }
 
 type question struct {
@@ -81,26 +79,27 @@ func (r *respondent) delay(now time.Time) (d time.Duration) {
 	return d
 }
 
-func (r *respondent) ask(it item) {
+// ask takes one poll's items, of which that for its own range is the first.
+func (r *respondent) ask(items ...item) {
 	r.mu.Lock()
-	r.waiting = append(r.waiting, it)
+	r.waiting, r.urgent = append(r.waiting, items...), r.urgent || !items[0].isForMeta()
 	r.sendAndUnlock()
 }
 
 // sendAndUnlock sends a question with the items that are waiting, if there is room for it.
 func (r *respondent) sendAndUnlock() {
-	if len(r.waiting) == 0 || len(r.sent) == MostQuestions {
+	if len(r.waiting) == 0 || len(r.sent) == MostQuestions || !r.urgent && r.mustSpace() {
 		r.mu.Unlock()
 		return
 	}
 	q := &question{items: r.waiting, left: time.Now()}
-	r.waiting, r.sent = nil, append(r.sent, q)
+	r.waiting, r.urgent, r.sent, r.sentAt = nil, false, append(r.sent, q), q.left
 	r.mu.Unlock()
 	r.poller.keepLooking()
 
 	body := make([]byte, 0, itemBytes*len(q.items))
 	for _, it := range q.items {
-		for _, field := range [...]uint64{uint64(it.descriptor.ID), uint64(it.voter), it.term} {
+		for _, field := range [...]uint64{uint64(it.of.descriptor.ID), uint64(it.voter), it.of.claim} {
 			body = binary.BigEndian.AppendUint64(body, field)
 		}
 	}
@@ -110,6 +109,23 @@ func (r *respondent) sendAndUnlock() {
 		}
 		r.take(q, answer)
 	})
+}
+
+// mustSpace reports whether it is too soon to question a voter of the meta group again, and then sees to it that the question leaves later.
+func (r *respondent) mustSpace() bool {
+	gap := time.Duration(r.poller.metaGap.Load())
+	if gap == 0 || r.spacing {
+		return r.spacing
+	}
+	early := gap - time.Since(r.sentAt)
+	if r.spacing = early > 0; r.spacing {
+		time.AfterFunc(early, func() {
+			r.mu.Lock()
+			r.spacing = false
+			r.sendAndUnlock()
+		})
+	}
+	return r.spacing
 }
 
 // take acts on the answer to a question.
@@ -126,19 +142,28 @@ func (r *respondent) take(q *question, answer []byte) {
 	}
 	r.sent = slices.DeleteFunc(r.sent, func(other *question) bool { return other == q })
 	r.sendAndUnlock()
-	if len(q.items) > mostInline {
+	if q.reads() > mostInline {
 		go q.settle(answer)
 	} else {
 		q.settle(answer)
 	}
 }
 
+func (q *question) reads() (n int) {
+	for i, it := range q.items {
+		if i == 0 || it.poll != q.items[i-1].poll {
+			n++
+		}
+	}
+	return n
+}
+
 func (q *question) settle(answer []byte) {
 	for i, it := range q.items {
 		if answer[revokedBytes+i] == 0 {
-			it.fail()
+			it.miss()
 		} else {
-			it.agree(it.memberOn(it.voter.Node()), binary.BigEndian.Uint64(answer))
+			it.agree(binary.BigEndian.Uint64(answer))
 		}
 	}
 }
@@ -180,19 +205,19 @@ func (r *respondent) look() {
 	}
 	r.mu.Unlock()
 	for _, it := range slow {
-		it.askAll()
+		it.askOthers()
 	}
 	for _, it := range lost {
-		it.fail()
+		it.miss()
 	}
 }
 
-// Answer says, for each replica that a question names, whether it is in the term given. It does not block.
-func (pl *Poller) Answer(question []byte, isInTerm func(base.RangeID, base.ReplicaID, uint64) bool) []byte {
+// Answer says, for each replica that a question names, whether it agrees with the claim. It does not block.
+func (pl *Poller) Answer(question []byte, agrees func(base.RangeID, base.ReplicaID, uint64) bool) []byte {
 	answer := binary.BigEndian.AppendUint64(make([]byte, 0, revokedBytes+len(question)/itemBytes), pl.peers.Revoked())
 	for ; len(question) >= itemBytes; question = question[itemBytes:] {
 		var yes byte
-		if isInTerm(base.RangeID(binary.BigEndian.Uint64(question)), base.ReplicaID(binary.BigEndian.Uint64(question[8:])), binary.BigEndian.Uint64(question[16:])) {
+		if agrees(base.RangeID(binary.BigEndian.Uint64(question)), base.ReplicaID(binary.BigEndian.Uint64(question[8:])), binary.BigEndian.Uint64(question[16:])) {
 			yes = 1
 		}
 		answer = append(answer, yes)
