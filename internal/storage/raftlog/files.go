@@ -47,6 +47,7 @@ type files struct {
 
 	mu       sync.RWMutex
 	segments map[segmentID]*segment // nil once closed
+	clean    segmentID              // no file of an earlier segment is reused
 
 	janitor  sync.WaitGroup
 	sweeping sync.Mutex // one janitor at a time
@@ -224,6 +225,7 @@ func (f *files) install(s *segment, staging string) error {
 func (f *files) retire() {
 	var retired []*segment
 	f.mu.Lock()
+	clean := f.clean
 	for id, s := range f.segments {
 		if id < f.floor {
 			retired = append(retired, s)
@@ -240,7 +242,7 @@ func (f *files) retire() {
 		for _, s := range retired {
 			_ = s.close()
 			path := f.path(s.id.fileName())
-			if !f.hasSpare.Load() && f.fs.Rename(path, f.path(spareName)) == nil {
+			if s.id >= clean && !f.hasSpare.Load() && f.fs.Rename(path, f.path(spareName)) == nil {
 				f.hasSpare.Store(true)
 			} else {
 				_ = f.fs.Remove(path)

@@ -253,6 +253,14 @@ func (s *simulation) trim() {
 	if keep > 40<<10 {
 		name, cut = "Shed", func() error { return log.Shed(durable) }
 	}
+	if keep < 4<<10 {
+		name, cut = "Wipe", func() error {
+			if err := log.BeginWipe(); err != nil {
+				return err
+			}
+			return log.Wipe(durable)
+		}
+	}
 	s.attempt(name, s.now, false, cut)
 	if log == s.log && log.files.floor > floor {
 		s.seen["cut by "+name]++

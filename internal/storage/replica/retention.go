@@ -19,6 +19,9 @@ func (h *Host) SetSpillBudget(bytes int64) { h.retention.SetSpillBudget(bytes) }
 // SpilledBytes returns how much of that budget is used.
 func (h *Host) SpilledBytes() int64 { return h.retention.Spill().Bytes() }
 
+// WipeLog is [retention.Keeper.Wipe].
+func (h *Host) WipeLog() { h.retention.Wipe() }
+
 // longLog returns the replica's log together with what it has spilled.
 func (r *Replica) longLog() *raftlog.Spilled {
 	if r.spilled.Load() == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,6 +47,8 @@ const (
 type reclaimer struct {
 	store *Store
 	wake  chan struct{}
+
+	shredded atomic.Bool // see [Store.TakeShredded]
 
 	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
 	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it

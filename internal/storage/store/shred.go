@@ -44,6 +44,9 @@ func (s *Store) markedShreds() (shreds []shred) {
 	return shreds
 }
 
+// TakeShredded reports whether any records have been shredded since it was last called.
+func (s *Store) TakeShredded() bool { return s.reclaimer.shredded.Swap(false) }
+
 func (r *reclaimer) shred(shreds []shred) {
 	if len(shreds) == 0 {
 		return
@@ -53,6 +56,7 @@ func (r *reclaimer) shred(shreds []shred) {
 	for _, in := range shreds {
 		r.fresh, r.shreds = append(r.fresh, in.Interval), append(r.shreds, in)
 	}
+	r.shredded.Store(true)
 	r.nudge()
 }
 

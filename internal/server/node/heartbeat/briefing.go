@@ -60,7 +60,21 @@ func (s *Sender) absorb(b *control.Briefing) {
 		s.news.briefed.Prune(b.Catalog)
 		s.cfg.Directory.RequestHeartbeat() // the leader waits to hear that every node knows
 		s.cfg.Keeper.Nudge()
+		if dropsColumn(old, view) {
+			s.cfg.Host.WipeLog() // it may have the values even if no replica here does
+		}
 	}
+}
+
+// dropsColumn reports whether a view shows a column's drop that an earlier one, which may be nil, does not.
+func dropsColumn(old, view *meta.View) bool {
+	return slices.ContainsFunc(view.Tables, func(t meta.Table) bool {
+		var known base.Revision
+		if old != nil && old.TableByID(t.ID) != nil {
+			known = old.TableByID(t.ID).Schema.Revision()
+		}
+		return t.Revision() > known && view.TableByID(t.ID).Schema.LastDrop(t.Revision()) > known
+	})
 }
 
 // pollMetaGroup tells the node's reads which of the meta group's voters to hear from.

@@ -47,6 +47,7 @@ type Keeper struct {
 	logger *slog.Logger
 	budget int64
 	spill  spiller
+	wiper  wiper
 	// grown has a token when the log is due to be cut. That cannot wait for a timer: a bulk load
 	// could fill a small disk meanwhile, and cutting the log needs room to flush the store.
 	grown chan struct{}
@@ -84,6 +85,7 @@ func (k *Keeper) Run(ctx context.Context, every time.Duration) {
 		case <-grown:
 		case <-ticker.C:
 			k.reviewSpill()
+			k.tendWipe()
 			if saved := k.host.SaveDue(); flushed() {
 				durable, flushing, flushed = flushing, saved, k.store.Mark()
 			}
