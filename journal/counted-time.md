@@ -63,3 +63,7 @@ The stories in `rigs/whole/leases_test.go` run real nodes with wrong clocks thro
 ## Cost
 
 After a restart in which a voter stays away, the time is given out up to 2 s later. A briefing carries the voters' wall clocks. The golden clusters need nodes whose clocks are set back, so their test is now a long one.
+
+## Later
+
+The two expiries let one wrong clock lengthen a lease, so [each voter now has its own](bugs/lease-one-clock.md).

@@ -22,3 +22,8 @@
 
 We found this while rewriting that test. With the disks of three voters of five stalled, their leader still answered heartbeats, so no node doubted anything, and it could not log the expiry. Both secrets worked on.
 A node now also doubts a secret that ended over a second ago, however lately it was briefed, and answers 503 if a fresh briefing still shows it. `whole.TestNoSecretOutlastsItsTimeWhileTheMetaGroupCannotLog` failed without that.
+
+## One clock of two that is behind
+
+A key expires once most voters' clocks are past its time. With one voter of three down, one clock that was behind kept it alive. A node now accepts a key only while most clocks are before its expiry, and answers 503 while they are split.
+So one clock of two that is ahead now costs 503s, for the keys whose expiry it has passed. The two cases look the same. `whole.TestOneClockOfTwoThatIsBehindKeepsNoKeyAlive` shows it.

@@ -120,6 +120,9 @@ func (l *Leader) stamp(c *meta.Command) {
 	if c.Now, c.Gap, c.Passed = l.clock.at(elapsed), l.clock.gap, walls.Passed(); l.clock.settled {
 		c.Timers = l.timers.Read(elapsed)
 	}
+	if len(walls.Nodes) > 0 {
+		c.Walls = &walls
+	}
 	c.KeepTables, c.Format = true, l.Book.Transport.Version()
 }
 

@@ -70,6 +70,7 @@ type Leader struct {
 	placing *semaphore.Weighted // held from choosing the nodes for a part of a load until the range map has it
 
 	revocations revocations
+	counting    *semaphore.Weighted // held from reading the exports' counts until the log has them
 
 	pinner   pinner
 	waitlist waitlist
@@ -119,7 +120,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	}
 	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
 	l.inherited = c.told.Load().inherit(cfg.Host.Clock())
-	l.revocations.wanted = make(chan struct{}, 1)
+	l.revocations.wanted, l.counting = make(chan struct{}, 1), semaphore.NewWeighted(1)
 	l.pinner.wake, l.losing, l.placing = make(chan struct{}, 1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	for _, id := range cfg.Book.Down() {
 		l.nodes[id] = &nodeReport{}

@@ -58,7 +58,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Revocations:
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
-		err = l.logTimers(ctx)
+		err = l.logHeartbeat(ctx, req.Heartbeat)
 	case l.now() == 0:
 		err = errors.New("the clock is not set yet")
 	case req.Command != nil && req.Command.Join != nil:
@@ -84,6 +84,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Claim != nil:
 		resp.Result, err = l.claim(ctx, *req.Claim)
 	case req.Exports != nil:
+		err = l.logUse(ctx, req.Exports...)
 		resp.Exports = l.lookUp(req.Exports)
 	case req.Deliveries != nil:
 		resp.Deliveries = l.deliveries(*req.Deliveries)

@@ -86,17 +86,27 @@ func (l *Leader) carryOn(counts []meta.Sent) {
 	for _, count := range counts {
 		r := lookup(l.exports, count.ID)
 		r.speed.sent, r.speed.beganWith, r.via = count.Bytes, count.Bytes, slices.Clone(count.Via)
+		if r.loggedIdle = count.Idle; count.Idle > 0 {
+			r.lived = l.presence.now()
+			r.active = r.lived.Add(-count.Idle)
+		}
 	}
 }
 
 // countsToLog returns the exports' counts for the next leader and for their deliveries, or nil if the log has them already.
-func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent) (counts []meta.Sent) {
+func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent, version base.Version) (counts []meta.Sent) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ended := maps.Clone(l.exports)
 	for _, e := range active {
-		if r := l.exports[e.ID]; r != nil && (r.speed.beganWith > 0 || r.via != nil) {
-			counts = append(counts, meta.Sent{ID: e.ID, Bytes: r.speed.beganWith, Via: slices.Clone(r.via)}) // the bytes change only once a sample
+		if r := l.exports[e.ID]; r != nil {
+			count := meta.Sent{ID: e.ID, Bytes: r.speed.beganWith, Via: slices.Clone(r.via)} // the bytes change only once a sample
+			if version >= idleSince {
+				count.Idle = r.idleToLog(&e, l.presence.now())
+			}
+			if r.loggedIdle = max(r.loggedIdle, count.Idle); count.Bytes > 0 || count.Via != nil || r.loggedIdle > 0 {
+				counts = append(counts, count)
+			}
 		}
 		delete(ended, e.ID)
 	}
@@ -105,7 +115,9 @@ func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent) (counts [
 			counts = append(counts, meta.Sent{ID: id, Bytes: sent})
 		}
 	}
-	if slices.EqualFunc(counts, logged, func(a, b meta.Sent) bool { return a.ID == b.ID && a.Bytes == b.Bytes && slices.Equal(a.Via, b.Via) }) {
+	if slices.EqualFunc(counts, logged, func(a, b meta.Sent) bool {
+		return a.ID == b.ID && a.Bytes == b.Bytes && a.Idle == b.Idle && slices.Equal(a.Via, b.Via)
+	}) {
 		return nil
 	}
 	return counts

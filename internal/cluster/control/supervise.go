@@ -11,8 +11,6 @@ import (
 
 const (
 	superviseEvery = 500 * time.Millisecond
-	// idleSlack allows for the time that news of a download takes to get here.
-	idleSlack = 1500 * time.Millisecond
 	// overBudgetFor is how long an export must stay over its budget before it ends.
 	// The nodes need that time to hear of progress, and to report what it has freed.
 	overBudgetFor = 1500 * time.Millisecond
@@ -25,14 +23,17 @@ const (
 
 // exportReport is what the leader knows of an export's use. Its times are on the leader's [presence].
 type exportReport struct {
-	active    time.Time     // when a client last did anything
-	via       []base.NodeID // the nodes at which it has been used
-	excused   time.Time     // when a node that its client may be asking last could not serve it
-	overSince time.Time     // zero while it is within its budget
-	lived     time.Time     // when it was last seen not to have ended
-	held      holding       // as it was then
-	speed     speed
-	prepared  int // out of [meta.AllPrepared]
+	active  time.Time     // when a client last did anything
+	via     []base.NodeID // the nodes at which it has been used
+	excused time.Time     // from when it counts as idle, if a node that its client may be asking could not serve it
+	asked   time.Time     // when a node last asked about it, perhaps to serve it
+	// loggedIdle is the most idle time that the log has for it, or is about to have.
+	loggedIdle time.Duration
+	overSince  time.Time // zero while it is within its budget
+	lived      time.Time // when it was last seen not to have ended
+	held       holding   // as it was then
+	speed      speed
+	prepared   int // out of [meta.AllPrepared]
 	// preparedBy is the last such figure from each node.
 	preparedBy map[base.NodeID]int
 }
@@ -61,10 +62,9 @@ func (l *Leader) supervise() {
 		return
 	}
 	var active []meta.Export
-	var sent []meta.Sent // the machine replaces it whole
-	l.inspect(func(m *meta.Machine) { active, sent = activeExports(m), m.Sent })
+	l.inspect(func(m *meta.Machine) { active = activeExports(m) })
 	members := l.members()
-	commands := slices.Concat(l.overdue(active, members), []meta.Command{{Sent: l.countsToLog(active, sent)}}, l.forgettings(), l.spentExpulsions())
+	commands := slices.Concat(l.overdue(active, members), l.forgettings(), l.spentExpulsions())
 	for i := range commands {
 		if _, err := l.propose(l.ctx, &commands[i]); err != nil {
 			return
@@ -73,6 +73,7 @@ func (l *Leader) supervise() {
 			l.requestHeartbeats() // history grows until the ranges hear of it
 		}
 	}
+	_ = l.logCounts(l.ctx) // if this fails, the next round or the next leader does it
 }
 
 func activeExports(m *meta.Machine) []meta.Export {
@@ -89,11 +90,8 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	})
 	for _, e := range active {
 		r := lookup(l.exports, e.ID)
+		l.excuse(r, &e, unable, now)
 		r.lived, r.held = now, held[e.ID]
-		refused := e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls)
-		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, e, n) }) {
-			r.excused = now
-		}
 		if reason := r.judge(e, held[e.ID], now); reason != "" {
 			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
 		}
@@ -114,19 +112,6 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	return commands
 }
 
-// mayBeAsking reports whether an export's client may be asking a node that can neither serve it nor say so.
-// A partner with one URL stays with its node, however long that is away. The caller holds l.mu.
-func (l *Leader) mayBeAsking(r *exportReport, e meta.Export, n meta.Node) bool {
-	switch silence := l.silence(n.ID); {
-	case slices.Contains(r.via, n.ID), r.via == nil && n.ID == e.Via:
-		return true
-	case silence > l.lastTime.Sub(e.Created)+downAfter:
-		return false // it was down already when the export's URL was given out
-	default:
-		return silence <= l.deadAfter(n)
-	}
-}
-
 // evictions returns the pins that must end now for the sake of a node's disk.
 func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 	switch pins, pressure := r.survey.Evict, PressureOf(r.load); {
@@ -141,7 +126,7 @@ func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 // judge returns why an export must end, if it must.
 func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.EndReason {
 	if r.active.IsZero() || e.Preparing() {
-		r.active = now // a new leader cannot know how long it has been idle, and a client can do nothing while it is preparing
+		r.active = now // the log had no idle time for it, and a client can do nothing while it is preparing
 	}
 	r.speed.sample(now, r.active)
 	switch {
@@ -152,7 +137,7 @@ func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.En
 	case now.Sub(r.overSince) >= overBudgetFor && held.certain > e.Budget:
 		return base.EndBudget
 	}
-	if min(now.Sub(r.active), now.Sub(r.excused))-idleSlack > e.Idle {
+	if r.idleTime(now)-idleSlack > e.Idle {
 		return base.EndIdle
 	}
 	return ""

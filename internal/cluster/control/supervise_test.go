@@ -125,7 +125,7 @@ func TestANewLeaderKnowsWhichNodeAnExportMayBeAsking(t *testing.T) {
 			old, next := newIdleRig(), newIdleRig()
 			next.export.Via = c.createdAt
 			old.endsWithin(2*time.Second, c.before...)
-			next.carryOn(old.countsToLog([]meta.Export{*old.export}, nil))
+			next.carryOn(old.countsToLog([]meta.Export{*old.export}, nil, idleSince))
 			must.Equal(t, name+": it ends while node 2 is cut off", next.endsWithin(time.Hour, one, three), c.ends)
 			must.Equal(t, name+": it ends once that is back", next.endsWithin(8*time.Second, one, two, three), true)
 		})
@@ -158,5 +158,30 @@ func TestASilentNodeThatAnExportNeverUsedDoesNotKeepItFromIdling(t *testing.T) {
 		must.Equal(t, "it ends while in use", r.endsWithin(2*time.Second, one, two, threeInUse), false)
 		must.Equal(t, "it ends before --dead-after", r.endsWithin(r.DeadAfter, one, three), false)
 		must.Equal(t, "it ends", r.endsWithin(time.Hour, one, three), true)
+	})
+}
+
+func TestANewLeaderCountsOnFromTheLoggedIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := newIdleRig()
+		old.export.Idle = time.Hour
+		must.Equal(t, "it ends under the first leader", old.endsWithin(40*time.Minute, one, two, three), false)
+		next := newIdleRig()
+		next.export = old.export
+		next.carryOn(old.countsToLog([]meta.Export{*old.export}, nil, idleSince))
+		must.Equal(t, "it ends before its hour is up", next.endsWithin(20*time.Minute, one, two, three), false)
+		must.Equal(t, "it ends soon after", next.endsWithin(idleStep+2*idleSlack, one, two, three), true)
+	})
+}
+
+func TestANodeThatAnExportNeverUsedOnlyStopsItsIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newIdleRig()
+		r.export.Idle = time.Minute
+		r.endsWithin(time.Second, one, two, threeInUse)
+		r.endsWithin(40*time.Second, one, two, three)
+		must.Equal(t, "it ends while the node is away", r.endsWithin(50*time.Second, one, three), false)
+		must.Equal(t, "it ends before its minute is up", r.endsWithin(15*time.Second, one, two, three), false)
+		must.Equal(t, "it ends then", r.endsWithin(10*time.Second, one, two, three), true)
 	})
 }

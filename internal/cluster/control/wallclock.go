@@ -17,9 +17,13 @@ func (l *Leader) wallClock() (time.Time, bool) {
 	return agreedTime(l.wallClocks(members), len(meta.StorageNode.Among(members)))
 }
 
-// dateClaim sets the time of day from which a lease counts, since the asking node's own clock may be wrong. That is the median of
-// the members' clocks. A member that has gone down in this term still has a say, so that it can outvote a wrong clock of two.
+// dateClaim sets the time of day from which a lease counts, since the asking node's own clock may be wrong. That is what most voters' clocks show,
+// or else the median of the members'. A member that has gone down in this term still has a say, so that it can outvote a wrong clock of two.
 func (l *Leader) dateClaim(c *meta.Claim) {
+	if now, agreed := l.voterClocks().Agreed(); agreed && len(l.voters()) > 1 {
+		c.WallTime = now
+		return
+	}
 	members := l.members()
 	ids := make([]base.NodeID, len(members))
 	for i, n := range members {
@@ -77,10 +81,14 @@ func (l *Leader) clocksOf(voters []base.NodeID) meta.WallClocks {
 	walls := meta.WallClocks{Voters: len(voters)}
 	for _, id := range voters {
 		if r := l.nodes[id]; r != nil && !r.wall.IsZero() {
-			walls.Readings = append(walls.Readings, l.wallOf(r))
+			reading := l.wallOf(r)
+			i, _ := slices.BinarySearchFunc(walls.Readings, reading, time.Time.Compare)
+			walls.Readings, walls.Nodes = slices.Insert(walls.Readings, i, reading), slices.Insert(walls.Nodes, i, id)
 		}
 	}
-	slices.SortFunc(walls.Readings, time.Time.Compare)
+	if walls.Nodes != nil && l.Book.Transport.Version() < meta.ExpiriesSince {
+		walls.Nodes = nil
+	}
 	return walls
 }
 

@@ -171,6 +171,7 @@ type Snapshot struct {
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
 	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
+	Expiries   Expiries      `msg:",omitempty" since:"5"`
 }
 
 // ExportID names an export. It has a stem, which all repeats of a request share, and then a random ending.
@@ -232,7 +233,8 @@ type Export struct {
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
 	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
-	Lapsed     bool          `msg:"-"`          // only in a node's cache; see [View.At]
+	Expiries   Expiries      `msg:",omitempty" since:"5"`
+	Lapsed     bool          `msg:"-"` // only in a node's cache; see [View.At]
 }
 
 // ExportSpec asks for an export.

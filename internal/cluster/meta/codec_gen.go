@@ -2329,8 +2329,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(68)
-	var zb0001Mask [2]uint64 /* 68 bits */
+	zb0001Len := uint32(69)
+	var zb0001Mask [2]uint64 /* 69 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2551,6 +2551,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SiftTrail == nil {
 		zb0001Len--
 		zb0001Mask[1] |= 0x8
+	}
+	if z.Walls == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3325,6 +3329,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "SiftTrail", "Keep", za0010)
 						return
 					}
+				}
+			}
+		}
+		if (zb0001Mask[1] & 0x10) == 0 { // if not omitted
+			// string "Walls"
+			o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
+			if z.Walls == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Walls.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Walls")
+					return
 				}
 			}
 		}
@@ -4616,6 +4633,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Walls":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Walls = nil
+			} else {
+				if z.Walls == nil {
+					z.Walls = new(WallClocks)
+				}
+				bts, err = z.Walls.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Walls")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4855,6 +4889,12 @@ func (z *Command) Msgsize() (s int) {
 		for za0010 := range z.SiftTrail.Keep {
 			s += z.SiftTrail.Keep[za0010].Msgsize()
 		}
+	}
+	s += 6
+	if z.Walls == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Walls.Msgsize()
 	}
 	return
 }
@@ -6836,11 +6876,160 @@ func (z *Expel) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Expiries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z[za0001].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Node")
+			return
+		}
+		// string "At"
+		o = append(o, 0xa2, 0x41, 0x74)
+		o = msgp.AppendTime(o, z[za0001].At)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Expiries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Expiries, zb0002)
+	}
+	for zb0001 := range *z {
+		var field []byte
+		_ = field
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			zb0003--
+			field, bts, err = msgp.ReadMapKeyZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			switch msgp.UnsafeString(field) {
+			case "Node":
+				bts, err = (*z)[zb0001].Node.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Node")
+					return
+				}
+			case "At":
+				(*z)[zb0001].At, bts, err = msgp.ReadTimeBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "At")
+					return
+				}
+			default:
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Expiries) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0004 := range z {
+		s += 1 + 5 + z[zb0004].Node.Msgsize() + 3 + msgp.TimeSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Expiry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "At"
+	o = append(o, 0xa2, 0x41, 0x74)
+	o = msgp.AppendTime(o, z.At)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Expiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "At":
+			z.At, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Expiry) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 3 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -6901,6 +7090,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Doubt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.Expiries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7111,6 +7304,24 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "Expiries"
+			o = append(o, 0xa8, 0x45, 0x78, 0x70, 0x69, 0x72, 0x69, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expiries)))
+			for za0001 := range z.Expiries {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Expiries[za0001].Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expiries", za0001, "Node")
+					return
+				}
+				// string "At"
+				o = append(o, 0xa2, 0x41, 0x74)
+				o = msgp.AppendTime(o, z.Expiries[za0001].At)
+			}
 		}
 	}
 	return
@@ -7403,6 +7614,54 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Doubt")
 				return
 			}
+		case "Expiries":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiries")
+				return
+			}
+			if cap(z.Expiries) >= int(zb0005) {
+				z.Expiries = (z.Expiries)[:zb0005]
+			} else {
+				z.Expiries = make(Expiries, zb0005)
+			}
+			for za0001 := range z.Expiries {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expiries", za0001)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expiries", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Expiries[za0001].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0001, "Node")
+							return
+						}
+					case "At":
+						z.Expiries[za0001].At, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0001, "At")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0001)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7429,7 +7688,10 @@ func (z *Export) Msgsize() (s int) {
 	} else {
 		s += z.Measured.Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Encoder.Msgsize() + 6 + msgp.IntSize + 10 + msgp.Int64Size + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
+	s += 5 + msgp.Int64Size + 5 + z.Size.Msgsize() + 8 + z.Encoder.Msgsize() + 6 + msgp.IntSize + 10 + msgp.Int64Size + 4 + z.Via.Msgsize() + 8 + z.Created.Msgsize() + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 6 + z.Needs.Msgsize() + 6 + z.Ended.Msgsize() + 7 + msgp.StringPrefixSize + len(z.SHA256) + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 5 + msgp.Int64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Expiries {
+		s += 1 + 5 + z.Expiries[za0001].Node.Msgsize() + 3 + msgp.TimeSize
+	}
 	return
 }
 
@@ -11386,20 +11648,60 @@ func (z *NodeUsage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OldSecret) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Hash"
-	o = append(o, 0x83, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendBytes(o, (z.Hash)[:])
-	// string "Deadline"
-	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
-	o, err = z.Deadline.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Deadline")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Expiries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "ExpiresAt"
-	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-	o = msgp.AppendTime(o, z.ExpiresAt)
+	if z.CrossedGap == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Hash"
+		o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, (z.Hash)[:])
+		// string "Deadline"
+		o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+		o, err = z.Deadline.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		// string "ExpiresAt"
+		o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+		o = msgp.AppendTime(o, z.ExpiresAt)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Expiries"
+			o = append(o, 0xa8, 0x45, 0x78, 0x70, 0x69, 0x72, 0x69, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expiries)))
+			for za0002 := range z.Expiries {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Expiries[za0002].Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expiries", za0002, "Node")
+					return
+				}
+				// string "At"
+				o = append(o, 0xa2, 0x41, 0x74)
+				o = msgp.AppendTime(o, z.Expiries[za0002].At)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "CrossedGap"
+			o = append(o, 0xaa, 0x43, 0x72, 0x6f, 0x73, 0x73, 0x65, 0x64, 0x47, 0x61, 0x70)
+			o = msgp.AppendBool(o, z.CrossedGap)
+		}
+	}
 	return
 }
 
@@ -11439,6 +11741,60 @@ func (z *OldSecret) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiresAt")
 				return
 			}
+		case "Expiries":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiries")
+				return
+			}
+			if cap(z.Expiries) >= int(zb0002) {
+				z.Expiries = (z.Expiries)[:zb0002]
+			} else {
+				z.Expiries = make(Expiries, zb0002)
+			}
+			for za0002 := range z.Expiries {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expiries", za0002)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expiries", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Expiries[za0002].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0002, "Node")
+							return
+						}
+					case "At":
+						z.Expiries[za0002].At, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0002, "At")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0002)
+							return
+						}
+					}
+				}
+			}
+		case "CrossedGap":
+			z.CrossedGap, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CrossedGap")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11453,7 +11809,11 @@ func (z *OldSecret) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OldSecret) Msgsize() (s int) {
-	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize
+	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Expiries {
+		s += 1 + 5 + z.Expiries[za0002].Node.Msgsize() + 3 + msgp.TimeSize
+	}
+	s += 11 + msgp.BoolSize
 	return
 }
 
@@ -15231,12 +15591,16 @@ func (z *SeenTable) Msgsize() (s int) {
 func (z *Sent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Via == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Idle == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -15260,6 +15624,11 @@ func (z *Sent) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Idle"
+			o = append(o, 0xa4, 0x49, 0x64, 0x6c, 0x65)
+			o = msgp.AppendDuration(o, z.Idle)
 		}
 	}
 	return
@@ -15318,6 +15687,12 @@ func (z *Sent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Idle":
+			z.Idle, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Idle")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15336,6 +15711,7 @@ func (z *Sent) Msgsize() (s int) {
 	for za0001 := range z.Via {
 		s += z.Via[za0001].Msgsize()
 	}
+	s += 5 + msgp.DurationSize
 	return
 }
 
@@ -15562,8 +15938,8 @@ func (z *Slowness) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -15584,6 +15960,10 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Doubt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Expiries == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -15644,6 +16024,24 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Doubt"
 			o = append(o, 0xa5, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendDuration(o, z.Doubt)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Expiries"
+			o = append(o, 0xa8, 0x45, 0x78, 0x70, 0x69, 0x72, 0x69, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expiries)))
+			for za0002 := range z.Expiries {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.Expiries[za0002].Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expiries", za0002, "Node")
+					return
+				}
+				// string "At"
+				o = append(o, 0xa2, 0x41, 0x74)
+				o = msgp.AppendTime(o, z.Expiries[za0002].At)
+			}
 		}
 	}
 	return
@@ -15740,6 +16138,54 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Doubt")
 				return
 			}
+		case "Expiries":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiries")
+				return
+			}
+			if cap(z.Expiries) >= int(zb0003) {
+				z.Expiries = (z.Expiries)[:zb0003]
+			} else {
+				z.Expiries = make(Expiries, zb0003)
+			}
+			for za0002 := range z.Expiries {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expiries", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expiries", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.Expiries[za0002].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0002, "Node")
+							return
+						}
+					case "At":
+						z.Expiries[za0002].At, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0002, "At")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Expiries", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15758,7 +16204,10 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize
+	s += 9 + z.Deadline.Msgsize() + 10 + msgp.TimeSize + 8 + msgp.TimeSize + 9 + msgp.StringPrefixSize + len(z.Schedule) + 11 + msgp.BoolSize + 7 + msgp.DurationSize + 6 + msgp.DurationSize + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Expiries {
+		s += 1 + 5 + z.Expiries[za0002].Node.Msgsize() + 3 + msgp.TimeSize
+	}
 	return
 }
 
@@ -17030,33 +17479,28 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Walls"
 	o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
-	// map header, size 2
-	// string "Readings"
-	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Walls.Readings)))
-	for za0001 := range z.Walls.Readings {
-		o = msgp.AppendTime(o, z.Walls.Readings[za0001])
+	o, err = z.Walls.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Walls")
+		return
 	}
-	// string "Voters"
-	o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendInt(o, z.Walls.Voters)
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0002 := range z.Nodes {
-		o, err = z.Nodes[za0002].MarshalMsg(o)
+	for za0001 := range z.Nodes {
+		o, err = z.Nodes[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0002)
+			err = msgp.WrapError(err, "Nodes", za0001)
 			return
 		}
 	}
 	// string "Exports"
 	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0003 := range z.Exports {
-		o, err = z.Exports[za0003].MarshalMsg(o)
+	for za0002 := range z.Exports {
+		o, err = z.Exports[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0003)
+			err = msgp.WrapError(err, "Exports", za0002)
 			return
 		}
 	}
@@ -17072,10 +17516,10 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Outages"
 	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
-	for za0004 := range z.Outages {
-		o, err = z.Outages[za0004].MarshalMsg(o)
+	for za0003 := range z.Outages {
+		o, err = z.Outages[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0004)
+			err = msgp.WrapError(err, "Outages", za0003)
 			return
 		}
 	}
@@ -17134,88 +17578,46 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Walls":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Walls.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Walls")
 				return
 			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Walls")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Readings":
-					var zb0003 uint32
-					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Walls", "Readings")
-						return
-					}
-					if cap(z.Walls.Readings) >= int(zb0003) {
-						z.Walls.Readings = (z.Walls.Readings)[:zb0003]
-					} else {
-						z.Walls.Readings = make([]time.Time, zb0003)
-					}
-					for za0001 := range z.Walls.Readings {
-						z.Walls.Readings[za0001], bts, err = msgp.ReadTimeBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Walls", "Readings", za0001)
-							return
-						}
-					}
-				case "Voters":
-					z.Walls.Voters, bts, err = msgp.ReadIntBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Walls", "Voters")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Walls")
-						return
-					}
-				}
-			}
 		case "Nodes":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0004) {
-				z.Nodes = (z.Nodes)[:zb0004]
+			if cap(z.Nodes) >= int(zb0002) {
+				z.Nodes = (z.Nodes)[:zb0002]
 			} else {
-				z.Nodes = make([]NodeUsage, zb0004)
+				z.Nodes = make([]NodeUsage, zb0002)
 			}
-			for za0002 := range z.Nodes {
-				bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
+			for za0001 := range z.Nodes {
+				bts, err = z.Nodes[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0002)
+					err = msgp.WrapError(err, "Nodes", za0001)
 					return
 				}
 			}
 		case "Exports":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Exports")
 				return
 			}
-			if cap(z.Exports) >= int(zb0005) {
-				z.Exports = (z.Exports)[:zb0005]
+			if cap(z.Exports) >= int(zb0003) {
+				z.Exports = (z.Exports)[:zb0003]
 			} else {
-				z.Exports = make([]ExportUsage, zb0005)
+				z.Exports = make([]ExportUsage, zb0003)
 			}
-			for za0003 := range z.Exports {
-				bts, err = z.Exports[za0003].UnmarshalMsg(bts)
+			for za0002 := range z.Exports {
+				bts, err = z.Exports[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Exports", za0003)
+					err = msgp.WrapError(err, "Exports", za0002)
 					return
 				}
 			}
@@ -17238,33 +17640,33 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Outages":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outages")
 				return
 			}
-			if cap(z.Outages) >= int(zb0006) {
-				z.Outages = (z.Outages)[:zb0006]
+			if cap(z.Outages) >= int(zb0004) {
+				z.Outages = (z.Outages)[:zb0004]
 			} else {
-				z.Outages = make([]Outage, zb0006)
+				z.Outages = make([]Outage, zb0004)
 			}
-			for za0004 := range z.Outages {
-				bts, err = z.Outages[za0004].UnmarshalMsg(bts)
+			for za0003 := range z.Outages {
+				bts, err = z.Outages[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Outages", za0004)
+					err = msgp.WrapError(err, "Outages", za0003)
 					return
 				}
 			}
 		case "Repair":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Repair")
 				return
 			}
-			for zb0007 > 0 {
-				zb0007--
+			for zb0005 > 0 {
+				zb0005--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Repair")
@@ -17329,17 +17731,17 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 15 + z.ClusterVersion.Msgsize() + 4 + z.Now.Msgsize() + 6 + 1 + 9 + msgp.ArrayHeaderSize + (len(z.Walls.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Nodes {
-		s += z.Nodes[za0002].Msgsize()
+	s = 1 + 15 + z.ClusterVersion.Msgsize() + 4 + z.Now.Msgsize() + 6 + z.Walls.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Nodes {
+		s += z.Nodes[za0001].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Exports {
-		s += z.Exports[za0003].Msgsize()
+	for za0002 := range z.Exports {
+		s += z.Exports[za0002].Msgsize()
 	}
 	s += 7 + msgp.IntSize + 16 + msgp.IntSize + 20 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Outages {
-		s += z.Outages[za0004].Msgsize()
+	for za0003 := range z.Outages {
+		s += z.Outages[za0003].Msgsize()
 	}
 	s += 7 + 1 + 9 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
@@ -17932,16 +18334,41 @@ func (z *Verdicts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WallClocks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Readings"
-	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
-	for za0001 := range z.Readings {
-		o = msgp.AppendTime(o, z.Readings[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Nodes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Voters"
-	o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendInt(o, z.Voters)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Readings"
+		o = append(o, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
+		for za0001 := range z.Readings {
+			o = msgp.AppendTime(o, z.Readings[za0001])
+		}
+		// string "Voters"
+		o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendInt(o, z.Voters)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Nodes"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+			for za0002 := range z.Nodes {
+				o, err = z.Nodes[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0002)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -17988,6 +18415,25 @@ func (z *WallClocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Voters")
 				return
 			}
+		case "Nodes":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes")
+				return
+			}
+			if cap(z.Nodes) >= int(zb0003) {
+				z.Nodes = (z.Nodes)[:zb0003]
+			} else {
+				z.Nodes = make([]base.NodeID, zb0003)
+			}
+			for za0002 := range z.Nodes {
+				bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18002,7 +18448,10 @@ func (z *WallClocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WallClocks) Msgsize() (s int) {
-	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize
+	s = 1 + 9 + msgp.ArrayHeaderSize + (len(z.Readings) * (msgp.TimeSize)) + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Nodes {
+		s += z.Nodes[za0002].Msgsize()
+	}
 	return
 }
 

@@ -108,6 +108,8 @@ type Command struct {
 
 	FileAccount *FileAccount `msg:",omitempty" since:"5"`
 	SiftTrail   *SiftTrail   `msg:",omitempty" since:"5"`
+	// Walls are the clocks from which Passed was taken.
+	Walls *WallClocks `msg:",omitempty" since:"5"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.
@@ -159,7 +161,8 @@ type Confirm struct {
 type Sent struct {
 	ID    ExportID
 	Bytes int64
-	Via   []base.NodeID `msg:",omitempty"` // the nodes at which it has been used
+	Via   []base.NodeID `msg:",omitempty"`           // the nodes at which it has been used
+	Idle  time.Duration `msg:",omitempty" since:"5"` // for at least how long it has not been
 }
 
 // CreateTable adds a table, with one range.

@@ -152,7 +152,8 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
 		Table: table, TableName: spec.Table, Format: spec.Format, Encoder: spec.Encoder, TS: ts, TakenAt: c.TakenAt,
 		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease), Leeway: c.Leeway,
-		Idle: spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
+		Expiries: m.walls.expiries(c.WallTime, c.Leeway, spec.Lease),
+		Idle:     spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
 	}
 	if spec.CountOnly {
 		e.Rows = m.Catalog.Pinned(ts, table).Totals.Rows

@@ -10,7 +10,7 @@ import (
 // A lease ends when the cluster's time reaches its Deadline. That time counts only what nodes have counted, so it may leave an outage out.
 // A lease that has crossed such a [Gap] therefore also goes by the wall clocks of the meta group's voters. It is served only
 // while most of those are before its ExpiresAt, ends once most are past it, and otherwise is neither served nor ended.
-// If the clocks were evenly split when it was granted, it has two expiries, a Leeway apart. It is served by either, and ends by the later.
+// If no majority agreed when it was granted, it goes by [Expiries]. Before version 5 it had two expiries, a Leeway apart, and is served by either.
 // A node that has run through the outage also brings the Deadline forward: see [Timers].
 
 // Gap says what a new leader knows of the time since the last one.
@@ -50,6 +50,10 @@ func (m *Machine) crossGap(term uint64, gap Gap) {
 	for i := range m.Catalog.Snapshots {
 		m.Catalog.Snapshots[i].CrossedGap = true
 	}
+	m.changeOldSecrets(func(s *OldSecret) bool {
+		s.CrossedGap = true
+		return m.Format >= ExpiriesSince
+	})
 	m.changed()
 }
 
@@ -58,14 +62,15 @@ func (m *Machine) expireByWall(passed time.Time) {
 	if passed.IsZero() {
 		return
 	}
-	m.endSnapshots(base.EndLease, func(s Snapshot) bool { return s.CrossedGap && !passed.Before(s.ExpiresAt.Add(s.Leeway)) })
-	m.endExports(base.EndLease, func(e Export) bool { return e.CrossedGap && !passed.Before(e.ExpiresAt.Add(e.Leeway)) })
+	m.endSnapshots(base.EndLease, func(s Snapshot) bool { return s.CrossedGap && m.hasPassed(s.ExpiresAt.Add(s.Leeway), s.Expiries) })
+	m.endExports(base.EndLease, func(e Export) bool { return e.CrossedGap && m.hasPassed(e.ExpiresAt.Add(e.Leeway), e.Expiries) })
 }
 
 // WallClocks are the times of day of the meta group's voters, at one moment.
 type WallClocks struct {
 	Readings []time.Time // of those that have been heard, earliest first
 	Voters   int
+	Nodes    []base.NodeID `msg:",omitempty" since:"5"` // whose each reading is
 }
 
 // Passed returns the latest time that most of the clocks have reached, or zero if too few have been heard.
@@ -74,6 +79,14 @@ func (w WallClocks) Passed() time.Time {
 		return w.Readings[i]
 	}
 	return time.Time{}
+}
+
+// mayHavePassed returns the latest time that most of the clocks may have reached, or zero if none has been heard.
+func (w WallClocks) mayHavePassed() time.Time {
+	if len(w.Readings) == 0 {
+		return time.Time{}
+	}
+	return w.Readings[min(w.Voters/2, len(w.Readings)-1)]
 }
 
 // allow reports whether most of the clocks are before an expiry, of which the cluster's time leaves so much. One that has gone back does not count.
@@ -89,8 +102,16 @@ func (w WallClocks) allow(expiry time.Time, left time.Duration) bool {
 
 // LapsesBy reports whether an export is still active although its lease may have run out.
 func (e *Export) LapsesBy(now base.Time, walls WallClocks) bool {
-	left := e.Deadline.Sub(now)
-	return e.Ended == "" && (left <= -lapseSlack || e.CrossedGap && !walls.allow(e.ExpiresAt, left) && !walls.allow(e.ExpiresAt.Add(e.Leeway), left))
+	switch left := e.Deadline.Sub(now); {
+	case e.Ended != "":
+		return false
+	case left <= -lapseSlack:
+		return true
+	case len(e.Expiries) > 0:
+		return e.CrossedGap && !e.Expiries.allow(walls, 0, left)
+	default:
+		return e.CrossedGap && !walls.allow(e.ExpiresAt, left) && !walls.allow(e.ExpiresAt.Add(e.Leeway), left)
+	}
 }
 
 // LeaseLeft returns how long an export has before it ends.

@@ -9,6 +9,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,8 @@ type Machine struct {
 
 	commits       map[ranges.TxnID]base.Timestamp
 	confirmations confirmations
-	passed        time.Time // of the command that is being applied
+	passed        time.Time  // of the command that is being applied
+	walls         WallClocks // likewise
 }
 
 // Genesis returns the state of a new cluster with one node and one key.
@@ -159,6 +161,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	}
 	before := m.Now
 	m.Now, m.passed, m.KeepTables = max(m.Now, c.Now), c.Passed, m.KeepTables || c.KeepTables
+	m.walls = *cmp.Or(c.Walls, &WallClocks{})
 	m.logged.Store(int64(m.Now))
 	m.sweepDeliveries(before)
 	m.storeOldCommits(before)
@@ -169,6 +172,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.expireByWall(c.Passed)
 	m.expireSecrets()
 	m.hearTimers(c.Timers)
+	m.settleExpiries()
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
 	c.DeleteSnapshot = m.ownName(c.DeleteSnapshot)

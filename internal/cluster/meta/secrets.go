@@ -29,6 +29,9 @@ type OldSecret struct {
 	Hash      [32]byte
 	Deadline  base.Time
 	ExpiresAt time.Time // Deadline by the wall clocks, as they were at the rotation
+
+	Expiries   Expiries `msg:",omitempty" since:"5"`
+	CrossedGap bool     `msg:",omitempty" since:"5"`
 }
 
 func (m *Machine) rotateKey(r *Rotation, o *Origin) Result {
@@ -41,11 +44,12 @@ func (m *Machine) rotateKey(r *Rotation, o *Origin) Result {
 	case r.Overlap > 0 && len(k.OldSecrets) >= maxOldSecrets:
 		return failure(base.InUse, "key %q has %d earlier secrets that still work: wait for one to end, or rotate it with no overlap", k.Name, maxOldSecrets)
 	}
-	last := OldSecret{k.Hash, m.Now.Add(r.Overlap), r.WallTime.Add(r.Overlap)}
+	last := OldSecret{Hash: k.Hash, Deadline: m.Now.Add(r.Overlap), ExpiresAt: r.WallTime.Add(r.Overlap), Expiries: m.walls.expiries(r.WallTime, 0, r.Overlap)}
 	old := append(slices.Clone(k.OldSecrets), last)
 	for i, s := range old {
 		if s.Deadline > last.Deadline {
-			old[i].Deadline, old[i].ExpiresAt = last.Deadline, last.ExpiresAt
+			old[i] = last
+			old[i].Hash = s.Hash
 		}
 	}
 	k.Hash, k.Seed, k.OldSecrets = r.Hash, "", old
@@ -56,7 +60,7 @@ func (m *Machine) rotateKey(r *Rotation, o *Origin) Result {
 
 // expireSecrets ends the keys and the overlaps whose time has come.
 func (m *Machine) expireSecrets() {
-	over := func(s OldSecret) bool { return s.endsBy(m.Now, m.passed) }
+	over := func(s OldSecret) bool { return s.Deadline <= m.Now || m.hasPassed(s.ExpiresAt, s.Expiries) }
 	for i := range m.Catalog.Keys {
 		k := &m.Catalog.Keys[i]
 		expires := !k.Expired && k.expiresBy(m.passed)
@@ -74,13 +78,33 @@ func (m *Machine) expireSecrets() {
 
 func (k *Key) expiresBy(t time.Time) bool { return !k.ExpiresAt.IsZero() && !t.Before(k.ExpiresAt) }
 
-func (s OldSecret) endsBy(now base.Time, passed time.Time) bool {
-	return s.Deadline <= now || !passed.Before(s.ExpiresAt)
+// changeOldSecrets gives change a copy of each old secret, and keeps that if it reports true.
+func (m *Machine) changeOldSecrets(change func(*OldSecret) bool) {
+	for i := range m.Catalog.Keys {
+		k := &m.Catalog.Keys[i]
+		for j, s := range k.OldSecrets {
+			if change(&s) {
+				k.OldSecrets = slices.Replace(slices.Clone(k.OldSecrets), j, j+1, s)
+			}
+		}
+	}
 }
 
-// SecretEndsBy reports whether the secret by which a [View] found a key has ended by a time of the cluster, or a time of day.
-func (k *Key) SecretEndsBy(now base.Time, passed time.Time) bool {
-	return k.expiresBy(passed) || slices.ContainsFunc(k.OldSecrets, func(s OldSecret) bool { return s.Hash == k.Hash && s.endsBy(now, passed) })
+// SecretMayEndBy reports whether the secret by which a [View] found a key may have ended by a time of the cluster, which is some time after the clocks were read.
+func (k *Key) SecretMayEndBy(now base.Time, walls WallClocks, after time.Duration) bool {
+	passed := walls.mayHavePassed().Add(after)
+	return k.expiresBy(passed) || slices.ContainsFunc(k.OldSecrets, func(s OldSecret) bool {
+		switch left := s.Deadline.Sub(now); {
+		case s.Hash != k.Hash:
+			return false
+		case len(s.Expiries) > 0:
+			return left <= 0 || s.CrossedGap && !s.Expiries.allow(walls, after, left)
+		case s.CrossedGap:
+			return left <= 0 || !passed.Before(s.ExpiresAt)
+		default:
+			return left <= 0 || !walls.Passed().Add(after).Before(s.ExpiresAt)
+		}
+	})
 }
 
 // bySecret indexes the keys that have not expired. An old secret finds a copy of its key that has its own hash, so that looking that up again shows when it has ended.

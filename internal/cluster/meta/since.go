@@ -126,6 +126,7 @@ func notCovered(s *Snapshot, table string) *Result {
 
 // endWith makes a new export end no later than a snapshot's lease.
 func (e *Export) endWith(named *Snapshot) {
+	e.Expiries = e.Expiries.earliest(e.ExpiresAt, named.Expiries, named.ExpiresAt)
 	if named.Deadline < e.Deadline {
 		e.Deadline = named.Deadline
 		if !e.CrossedGap {

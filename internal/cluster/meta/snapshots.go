@@ -139,6 +139,7 @@ func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.Table
 	s := Snapshot{
 		Name: c.Snapshot.Name, TS: ts, Tables: tables, TakenAt: c.TakenAt,
 		Deadline: m.Now.Add(c.Snapshot.Lease), ExpiresAt: c.WallTime.Add(c.Snapshot.Lease), Leeway: c.Leeway,
+		Expiries: m.walls.expiries(c.WallTime, c.Leeway, c.Snapshot.Lease),
 	}
 	if firing := c.Snapshot.Firing; firing != nil {
 		s.Schedule = firing.Schedule

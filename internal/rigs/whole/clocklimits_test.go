@@ -1,52 +1,75 @@
 package whole
 
 import (
-	"cmp"
-	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/client"
 )
 
-// mustRefuse runs a story that ends with a request, and says that a promise is broken if that is served.
-// The story may leave the rig's own tables without their nodes, so the rig's verdict does not count.
-func mustRefuse(t *testing.T, o Options, what string, story func(*Cluster) error) error {
-	var asked, served bool
-	outcome := Try(t, o, func(c *Cluster) {
-		c.Clients.Rest(true)
-		c.addCounter("counter")
-		asked, served = true, story(c) == nil
-		c.Clients.Rest(false)
-	})
-	switch {
-	case !asked:
-		return cmp.Or(outcome.Err, errors.New("the story did not end"))
-	case served:
-		return known.Broken("%s is served", what)
-	}
-	return nil
+// splitClocks leaves two nodes of three, of which one has a wrong clock. The meta leader has never heard the third.
+func (c *Cluster) splitClocks(skew time.Duration) (wrong, away *Machine) {
+	c.addCounter("counter")
+	away = c.Oracle()
+	wrong = Without(c.Storage, away)[0]
+	wrong.SetSkew(skew)
+	away.PowerOff()
+	time.Sleep(failoverTime)
+	return wrong, away
 }
 
-// While one node of three is down, a wrong clock is one of only two.
+// The outage ends within the lease as the wrong clock dated that.
 func TestOneClockThatIsAheadAtTheGrantLengthensNoLease(t *testing.T) {
 	needLongTests(t)
-	known.Bug(t, "lease-one-clock", func() error {
-		return mustRefuse(t, Options{Storage: 3}, "an export whose lease has run out", func(c *Cluster) error {
-			const length, skew, outage = 40 * time.Second, 50 * time.Second, time.Minute // it ends within the lease as the wrong clock dated that
-			away := c.Oracle()
-			wrong := Without(c.Storage, away)[0]
-			wrong.SetSkew(skew)
-			away.PowerOff()
-			time.Sleep(failoverTime)
+	for _, setRight := range []bool{false, true} {
+		Run(t, Options{Storage: 3}, func(c *Cluster) {
+			const length, skew, outage = 40 * time.Second, 50 * time.Second, time.Minute
+			wrong, _ := c.splitClocks(skew)
 			path := c.lease(length)
+			if setRight {
+				time.AfterFunc(outage/2, func() { wrong.SetSkew(0) })
+			}
+			c.Clients.Rest(true)
 			cutPower(outage, c.Storage...)
-			defer wrong.SetSkew(0)
-			defer c.release(path)
-			var err error
-			Await(length, func() bool { err = away.Call(http.MethodGet, path, "", nil); return err == nil })
-			return err
+			c.wantLease(path, map[bool]string{false: ended, true: unsure}[setRight])
+			c.Clients.Rest(false)
+			time.Sleep(length)
+			c.wantLease(path, ended)
+			wrong.SetSkew(0)
 		})
+	}
+}
+
+func TestALeaseThatWasGrantedUnderSplitClocksIsSettledByTheThird(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		wrong, away := c.splitClocks(-6 * time.Hour)
+		path, end := c.lease(50*time.Second), time.Now().Add(50*time.Second)
+		away.Start()
+		c.AwaitWhole()
+		time.Sleep(time.Second)
+		wrong.SetSkew(0)
+		cutPower(10*time.Second, c.Storage...)
+		c.wantLeaseToEndAt(path, end)
+	})
+}
+
+func TestOneClockOfTwoThatIsBehindKeepsNoKeyAlive(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		wrong, away := c.splitClocks(-time.Hour)
+		var key client.Key
+		c.check(wrong.Change(http.MethodPost, "/v1/keys", fmt.Sprintf(`{"name":"brief","role":"writer","expires_at":%q}`, time.Now().Add(2*time.Second).Format(time.RFC3339Nano)), &key))
+		read := func() error {
+			return wrong.Call(http.MethodGet, counterRow, "", nil, "Authorization", "Bearer "+key.Key)
+		}
+		c.check(read())
+		time.Sleep(3100 * time.Millisecond)
+		c.mustFail("a read while the clocks are split", read(), unsure)
+		away.Start()
+		c.AwaitWhole()
+		time.Sleep(time.Second)
+		c.mustFail("a read once the third clock is heard", read(), ": 401 ")
+		wrong.SetSkew(0)
 	})
 }

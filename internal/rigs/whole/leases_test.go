@@ -93,7 +93,7 @@ func TestALeaseThatWasGrantedUnderOneWrongClockOfTwoOutlastsAnOutage(t *testing.
 			short, long := c.lease(20*time.Second), c.lease(time.Hour)
 			cutPower(25*time.Second, c.Storage...)
 			c.wantLease(long, served)
-			c.wantLease(short, map[bool]string{true: ended, false: unsure}[skew < 0])
+			c.wantLease(short, ended)
 			c.release(long)
 			c.release(short)
 			wrong.SetSkew(0)

@@ -3,6 +3,7 @@ package whole
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,13 +48,28 @@ func TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging(t *testing.T) {
 			time.Sleep(12 * time.Second)
 		}
 		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/exports/"+e.ID, "", &e) })
-		known.Bug(t, "soft-budget", func() error {
-			if e.State == "active" {
-				return known.Broken("an export with an idle limit of 20 s is active after 48 s without use")
-			}
-			return nil
-		})
+		if e.State == "active" {
+			c.Fatalf("an export with an idle limit of 20 s is active after 48 s without use")
+		}
 		c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+e.ID, "", nil) })
+	})
+}
+
+// The node that serves the request is the meta leader, and dies before it has reported anything.
+func TestAUseJustBeforeAFailoverStartsTheIdleTimeAgain(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		leader := c.Oracle()
+		var e client.Export
+		c.check(Without(c.Storage, leader)[0].Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":30}`, &e))
+		_, rest, _ := strings.Cut(e.URL, "/download/")
+		path := "/download/" + rest
+		time.Sleep(28 * time.Second)
+		c.check(leader.Call(http.MethodGet, path, "", nil))
+		cutPower(0, leader)
+		time.Sleep(25 * time.Second)
+		c.wantLease(path, served)
+		c.release(path)
 	})
 }
 

@@ -93,11 +93,10 @@ func (c *Clock) Doubts(key *meta.Key) bool {
 	s := c.setting()
 	now := s.offset.Add(c.machine.Now())
 	unbriefed := now.Sub(s.told)
-	passed := s.walls.Passed()
 	if unbriefed > secretGrace {
-		return passed.IsZero() || key.SecretEndsBy(now, passed.Add(unbriefed))
+		return s.walls.Passed().IsZero() || key.SecretMayEndBy(now, s.walls, unbriefed)
 	}
-	return key.SecretEndsBy(now.Add(-secretGrace), passed.Add(unbriefed-secretGrace)) // a meta leader that cannot log still briefs
+	return key.SecretMayEndBy(now.Add(-secretGrace), s.walls, unbriefed-secretGrace) // a meta leader that cannot log, or cannot tell, still briefs
 }
 
 // UpToNow returns a view that serves no export past its lease, even if the meta group is slow to end it.
