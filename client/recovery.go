@@ -69,3 +69,55 @@ func (c *Client) Recover(ctx context.Context, table, plan string) (Recovery, err
 	defer c.routes.Delete(table)
 	return exchange[Recovery](ctx, c, call{method: http.MethodPost, path: recoveryPath(table), effect: idempotent, admin: true}, map[string]string{"plan": plan})
 }
+
+// MetaRecovery says what a recovery of the meta group does.
+type MetaRecovery struct {
+	// Plan names the rest, for [Client.RecoverMeta]. It is empty if the group has its majority.
+	Plan string `json:"plan,omitempty"`
+	Done bool   `json:"done"`
+	// Source is the node whose replica the group goes on from. The nodes in Gone are given up.
+	Source uint32   `json:"source,omitempty"`
+	Gone   []uint32 `json:"gone"`
+	// Keys has every API key that will work. One may have been deleted, rotated or limited since any running node last heard.
+	Keys         []KeptKey   `json:"keys"`
+	Tables       []string    `json:"tables"`
+	TableChanges []TableFate `json:"table_changes"`
+	// InDoubt has the transactions that were under way, and may be torn.
+	InDoubt       []PreparedWrites `json:"in_doubt"`
+	EndsExports   []string         `json:"ends_exports"`
+	EndsSnapshots []string         `json:"ends_snapshots"`
+}
+
+// KeptKey is an API key that outlasts a recovery of the meta group.
+type KeptKey struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+}
+
+// TableFate is a table whose replicas show the catalog to be out of date.
+type TableFate struct {
+	Table string `json:"table"`
+	// Change is "deleted", "found", "altered", or "set_aside" for rows that are kept under a new name.
+	Change string `json:"change"`
+}
+
+// PreparedWrites is one range's part of a transaction.
+type PreparedWrites struct {
+	Transaction string          `json:"transaction"`
+	Table       string          `json:"table"`
+	FirstKey    json.RawMessage `json:"first_key"`
+	LastKey     json.RawMessage `json:"last_key"`
+}
+
+const metaRecoveryPath = "/v1/recovery"
+
+// PlanMetaRecovery finds out whether the meta group has lost its majority for good, and changes nothing. The client's key must then
+// be a [SecretProof]. It fails with [InUse] while a member is down, and has not been given up.
+func (c *Client) PlanMetaRecovery(ctx context.Context) (MetaRecovery, error) {
+	return exchange[MetaRecovery](ctx, c, call{method: http.MethodGet, path: metaRecoveryPath, rescue: true}, nil)
+}
+
+// RecoverMeta carries out a plan. It fails with [Conflict], and changes nothing, if that no longer holds. A repeat gets an answer without a plan.
+func (c *Client) RecoverMeta(ctx context.Context, plan string) (MetaRecovery, error) {
+	return exchange[MetaRecovery](ctx, c, call{method: http.MethodPost, path: metaRecoveryPath, effect: idempotent, rescue: true}, map[string]string{"plan": plan})
+}

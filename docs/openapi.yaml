@@ -1144,6 +1144,25 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/GivenUp"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/recovery:
+    get:
+      operationId: planMetaRecovery
+      summary: Say whether the meta group has lost its majority, and what a recovery would do (admin)
+      description: While that group is down, the bearer must be the proof of the cluster's secret that init takes. It gets 409 while a member is down and has not been given up.
+      responses:
+        "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/MetaRecovery"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: recoverMeta
+      summary: Recover the meta group (admin)
+      description: It takes the same bearer. It gets 409 `conflict` if the plan no longer holds. A repeat gets an answer without a plan.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [plan], properties: {plan: {type: string}}}}}
+      responses:
+        "200": {description: What was done., content: {application/json: {schema: {$ref: "#/components/schemas/MetaRecovery"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/nodes/vouch:
     get:
       operationId: listRuns
@@ -1387,6 +1406,35 @@ components:
         ends_exports: {type: array, items: {type: string}}
         ends_snapshots: {type: array, items: {type: string}}
         recovered: {type: array, items: {$ref: "#/components/schemas/LostRange"}, description: "The ranges of all plans that have begun, the oldest first."}
+
+    MetaRecovery:
+      type: object
+      additionalProperties: false
+      required: [done, gone, keys, tables, table_changes, in_doubt, ends_exports, ends_snapshots]
+      properties:
+        plan: {type: string, description: Names the rest. It is absent if the meta group has its majority.}
+        done: {type: boolean}
+        source: {type: integer, description: The node whose replica the group goes on from.}
+        gone: {type: array, items: {type: integer}, description: The nodes that are given up.}
+        keys:
+          type: array
+          description: Every API key that will work. One may have been deleted, rotated or limited since any running node last heard.
+          items: {type: object, additionalProperties: false, required: [name, role], properties: {name: {type: string}, role: {type: string}}}
+        tables: {type: array, items: {type: string}}
+        table_changes:
+          type: array
+          description: The tables whose replicas show the catalog to be out of date. One that is `set_aside` has a new name, since it may be an unfinished load.
+          items: {type: object, additionalProperties: false, required: [table, change], properties: {table: {type: string}, change: {type: string, enum: [deleted, found, altered, set_aside]}}}
+        in_doubt:
+          type: array
+          description: Each range's part of the transactions that were under way, and may be torn.
+          items:
+            type: object
+            additionalProperties: false
+            required: [transaction, table, first_key, last_key]
+            properties: {transaction: {type: string}, table: {type: string}, first_key: {type: object}, last_key: {type: object}}
+        ends_exports: {type: array, items: {type: string}}
+        ends_snapshots: {type: array, items: {type: string}}
 
     LostRange:
       type: object

@@ -153,6 +153,579 @@ func (z *Answer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GroupAnswer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Err"
+	o = append(o, 0x83, 0xa3, 0x45, 0x72, 0x72)
+	if z.Err == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Err.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Err")
+			return
+		}
+	}
+	// string "Testimony"
+	o = append(o, 0xa9, 0x54, 0x65, 0x73, 0x74, 0x69, 0x6d, 0x6f, 0x6e, 0x79)
+	if z.Testimony == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Testimony.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Testimony")
+			return
+		}
+	}
+	// string "Report"
+	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
+	o, err = z.Report.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Report")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Err":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Err = nil
+			} else {
+				if z.Err == nil {
+					z.Err = new(base.Error)
+				}
+				bts, err = z.Err.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Err")
+					return
+				}
+			}
+		case "Testimony":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Testimony = nil
+			} else {
+				if z.Testimony == nil {
+					z.Testimony = new(Testimony)
+				}
+				bts, err = z.Testimony.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Testimony")
+					return
+				}
+			}
+		case "Report":
+			bts, err = z.Report.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Report")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupAnswer) Msgsize() (s int) {
+	s = 1 + 4
+	if z.Err == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Err.Msgsize()
+	}
+	s += 10
+	if z.Testimony == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Testimony.Msgsize()
+	}
+	s += 7 + z.Report.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GroupQuestion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Token"
+	o = append(o, 0x83, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendString(o, z.Token)
+	// string "Refound"
+	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendBool(o, z.Refound)
+	// string "Plan"
+	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendString(o, z.Plan)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "Refound":
+			z.Refound, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refound")
+				return
+			}
+		case "Plan":
+			z.Plan, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GroupQuestion) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Plan)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 10
+	// string "Plan"
+	o = append(o, 0x8a, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendString(o, z.Plan)
+	// string "Done"
+	o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendBool(o, z.Done)
+	// string "Source"
+	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o, err = z.Source.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Source")
+		return
+	}
+	// string "Gone"
+	o = append(o, 0xa4, 0x47, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
+	for za0001 := range z.Gone {
+		o, err = z.Gone[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Gone", za0001)
+			return
+		}
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o, err = z.Keys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0002)
+			return
+		}
+	}
+	// string "Tables"
+	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0003 := range z.Tables {
+		o = msgp.AppendString(o, z.Tables[za0003])
+	}
+	// string "Fates"
+	o = append(o, 0xa5, 0x46, 0x61, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fates)))
+	for za0004 := range z.Fates {
+		o, err = z.Fates[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fates", za0004)
+			return
+		}
+	}
+	// string "InDoubt"
+	o = append(o, 0xa7, 0x49, 0x6e, 0x44, 0x6f, 0x75, 0x62, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.InDoubt)))
+	for za0005 := range z.InDoubt {
+		o, err = z.InDoubt[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "InDoubt", za0005)
+			return
+		}
+	}
+	// string "Exports"
+	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+	for za0006 := range z.Exports {
+		o, err = z.Exports[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exports", za0006)
+			return
+		}
+	}
+	// string "Snapshots"
+	o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
+	for za0007 := range z.Snapshots {
+		o = msgp.AppendString(o, z.Snapshots[za0007])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Plan":
+			z.Plan, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+		case "Done":
+			z.Done, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Done")
+				return
+			}
+		case "Source":
+			bts, err = z.Source.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		case "Gone":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gone")
+				return
+			}
+			if cap(z.Gone) >= int(zb0002) {
+				z.Gone = (z.Gone)[:zb0002]
+			} else {
+				z.Gone = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.Gone {
+				bts, err = z.Gone[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gone", za0001)
+					return
+				}
+			}
+		case "Keys":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0003) {
+				z.Keys = (z.Keys)[:zb0003]
+			} else {
+				z.Keys = make([]meta.Key, zb0003)
+			}
+			for za0002 := range z.Keys {
+				bts, err = z.Keys[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0002)
+					return
+				}
+			}
+		case "Tables":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0004) {
+				z.Tables = (z.Tables)[:zb0004]
+			} else {
+				z.Tables = make([]string, zb0004)
+			}
+			for za0003 := range z.Tables {
+				z.Tables[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0003)
+					return
+				}
+			}
+		case "Fates":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fates")
+				return
+			}
+			if cap(z.Fates) >= int(zb0005) {
+				z.Fates = (z.Fates)[:zb0005]
+			} else {
+				z.Fates = make([]meta.TableFate, zb0005)
+			}
+			for za0004 := range z.Fates {
+				bts, err = z.Fates[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fates", za0004)
+					return
+				}
+			}
+		case "InDoubt":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InDoubt")
+				return
+			}
+			if cap(z.InDoubt) >= int(zb0006) {
+				z.InDoubt = (z.InDoubt)[:zb0006]
+			} else {
+				z.InDoubt = make([]InDoubt, zb0006)
+			}
+			for za0005 := range z.InDoubt {
+				bts, err = z.InDoubt[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "InDoubt", za0005)
+					return
+				}
+			}
+		case "Exports":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports")
+				return
+			}
+			if cap(z.Exports) >= int(zb0007) {
+				z.Exports = (z.Exports)[:zb0007]
+			} else {
+				z.Exports = make([]meta.ExportID, zb0007)
+			}
+			for za0006 := range z.Exports {
+				bts, err = z.Exports[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Exports", za0006)
+					return
+				}
+			}
+		case "Snapshots":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshots")
+				return
+			}
+			if cap(z.Snapshots) >= int(zb0008) {
+				z.Snapshots = (z.Snapshots)[:zb0008]
+			} else {
+				z.Snapshots = make([]string, zb0008)
+			}
+			for za0007 := range z.Snapshots {
+				z.Snapshots[za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Snapshots", za0007)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupReport) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Plan) + 5 + msgp.BoolSize + 7 + z.Source.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Gone {
+		s += z.Gone[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += z.Keys[za0002].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Tables {
+		s += msgp.StringPrefixSize + len(z.Tables[za0003])
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0004 := range z.Fates {
+		s += z.Fates[za0004].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.InDoubt {
+		s += z.InDoubt[za0005].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Exports {
+		s += z.Exports[za0006].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.Snapshots {
+		s += msgp.StringPrefixSize + len(z.Snapshots[za0007])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InDoubt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Txn"
+	o = append(o, 0x84, 0xa3, 0x54, 0x78, 0x6e)
+	o, err = z.Txn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn")
+		return
+	}
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Table)
+	// string "First"
+	o = append(o, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendBytes(o, z.First)
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendBytes(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InDoubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Txn":
+			bts, err = z.Txn.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn")
+				return
+			}
+		case "Table":
+			z.Table, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "First":
+			z.First, bts, err = msgp.ReadBytesBytes(bts, z.First)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		case "Last":
+			z.Last, bts, err = msgp.ReadBytesBytes(bts, z.Last)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InDoubt) Msgsize() (s int) {
+	s = 1 + 4 + z.Txn.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Table) + 6 + msgp.BytesPrefixSize + len(z.First) + 5 + msgp.BytesPrefixSize + len(z.Last)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1090,6 +1663,219 @@ func (z *Report) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0005 := range z.Accounts {
 		s += z.Accounts[za0005].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Self"
+	o = append(o, 0x87, 0xa4, 0x53, 0x65, 0x6c, 0x66)
+	o, err = z.Self.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Self")
+		return
+	}
+	// string "Members"
+	o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = z.Members[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
+	// string "LastNode"
+	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.LastNode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastNode")
+		return
+	}
+	// string "GivenUp"
+	o = append(o, 0xa7, 0x47, 0x69, 0x76, 0x65, 0x6e, 0x55, 0x70)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.GivenUp)))
+	for za0002 := range z.GivenUp {
+		o, err = z.GivenUp[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "GivenUp", za0002)
+			return
+		}
+	}
+	// string "Meta"
+	o = append(o, 0xa4, 0x4d, 0x65, 0x74, 0x61)
+	o, err = z.Meta.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Meta")
+		return
+	}
+	// string "Catalogs"
+	o = append(o, 0xa8, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Catalogs)))
+	for za0003 := range z.Catalogs {
+		o, err = z.Catalogs[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Catalogs", za0003)
+			return
+		}
+	}
+	// string "Replicas"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+	for za0004 := range z.Replicas {
+		o, err = z.Replicas[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0004)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Self":
+			bts, err = z.Self.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Self")
+				return
+			}
+		case "Members":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members")
+				return
+			}
+			if cap(z.Members) >= int(zb0002) {
+				z.Members = (z.Members)[:zb0002]
+			} else {
+				z.Members = make([]meta.Node, zb0002)
+			}
+			for za0001 := range z.Members {
+				bts, err = z.Members[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0001)
+					return
+				}
+			}
+		case "LastNode":
+			bts, err = z.LastNode.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastNode")
+				return
+			}
+		case "GivenUp":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GivenUp")
+				return
+			}
+			if cap(z.GivenUp) >= int(zb0003) {
+				z.GivenUp = (z.GivenUp)[:zb0003]
+			} else {
+				z.GivenUp = make([]base.NodeID, zb0003)
+			}
+			for za0002 := range z.GivenUp {
+				bts, err = z.GivenUp[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GivenUp", za0002)
+					return
+				}
+			}
+		case "Meta":
+			bts, err = z.Meta.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Meta")
+				return
+			}
+		case "Catalogs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Catalogs")
+				return
+			}
+			if cap(z.Catalogs) >= int(zb0004) {
+				z.Catalogs = (z.Catalogs)[:zb0004]
+			} else {
+				z.Catalogs = make([]meta.Catalog, zb0004)
+			}
+			for za0003 := range z.Catalogs {
+				bts, err = z.Catalogs[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Catalogs", za0003)
+					return
+				}
+			}
+		case "Replicas":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas")
+				return
+			}
+			if cap(z.Replicas) >= int(zb0005) {
+				z.Replicas = (z.Replicas)[:zb0005]
+			} else {
+				z.Replicas = make([]meta.Sighting, zb0005)
+			}
+			for za0004 := range z.Replicas {
+				bts, err = z.Replicas[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replicas", za0004)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Testimony) Msgsize() (s int) {
+	s = 1 + 5 + z.Self.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
+	s += 9 + z.LastNode.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.GivenUp {
+		s += z.GivenUp[za0002].Msgsize()
+	}
+	s += 5 + z.Meta.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Catalogs {
+		s += z.Catalogs[za0003].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.Replicas {
+		s += z.Replicas[za0004].Msgsize()
 	}
 	return
 }

@@ -75,3 +75,52 @@ type Report struct {
 	// Accounts has one for each of Begun, and then for each of Lost.
 	Accounts []meta.Account `msg:",omitempty" since:"5"`
 }
+
+// GroupQuestion is for a member while the meta group is lost. It asks for its [Testimony], or else has it found the group again.
+type GroupQuestion struct {
+	Token   string // of the store that it is meant for
+	Refound bool
+	Plan    string // to which the operator has agreed. Without it, nothing is changed.
+}
+
+// GroupAnswer answers a [GroupQuestion].
+type GroupAnswer struct {
+	Err       *base.Error
+	Testimony *Testimony
+	Report    GroupReport
+}
+
+// Testimony is one member's part of the [meta.Evidence].
+type Testimony struct {
+	Self     meta.Node
+	Members  []meta.Node
+	LastNode base.NodeID
+	GivenUp  []base.NodeID
+	// Meta is its replica of the meta group, or the zero value. That is Stuck unless all of it can be read.
+	Meta     Replica
+	Catalogs []meta.Catalog
+	Replicas []meta.Sighting
+}
+
+// GroupReport says what a recovery of the meta group does. It is empty if the group is not lost.
+type GroupReport struct {
+	Plan   string
+	Done   bool
+	Source base.NodeID
+	Gone   []base.NodeID
+	// Keys and Tables are all that there will be.
+	Keys    []meta.Key
+	Tables  []string
+	Fates   []meta.TableFate
+	InDoubt []InDoubt
+	// These end.
+	Exports   []meta.ExportID
+	Snapshots []string
+}
+
+// InDoubt is the part of a transaction that one range has prepared, with its first and last key as JSON.
+type InDoubt struct {
+	Txn         ranges.TxnID
+	Table       string
+	First, Last []byte
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -71,6 +72,34 @@ func TestRangesThatHaveLostTwoNodesAreRecoveredFromTheThird(t *testing.T) {
 	r.revive() // with a majority of the old ranges
 	r.raiseBalances()
 	r.holdsBalances(5)
+}
+
+func TestAClusterThatHasLostTwoOfThreeDisksIsRecoveredFromTheThird(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	r.raiseBalances()
+	export, lost := r.export(""), r.Nodes()[1:]
+	ids := []int{r.storeID(lost[0]), r.storeID(lost[1])}
+	wantSaid(t, r.bySecret("ranges", "recover", "--yes"), "has not lost its majority")
+	r.awaitWhole()
+	time.Sleep(time.Second) // for the first node to have every write
+	killNodes(lost...)
+	wantSaid(t, r.bySecret("status"), "tidemark ranges recover")
+	var giving sync.WaitGroup
+	for _, id := range ids {
+		giving.Go(func() { r.bySecret("nodes", "give-up", fmt.Sprint(id)) })
+	}
+	giving.Wait()
+	out := r.bySecret("ranges", "recover", "--yes")
+	t.Log(out)
+	wantSaid(t, out, "The tables will be: t", "These API keys will work", "These exports will end", "recovered the meta group")
+	out, err := r.recover("", "--yes")
+	noError(t, err)
+	wantSaid(t, out, "recovered 4 ranges")
+	r.insist(r.running()[0], http.MethodGet, export, "").is(410).has("error.reason", "recovered")
+	r.raiseBalances()
+	r.holdsBalances(3)
 }
 
 func TestARowInABadBlockOnEveryNodeIsAllThatARecoveryLoses(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -127,4 +128,6 @@ type Rescue interface {
 	Vouch(ctx context.Context, runs map[base.NodeID]int64) (map[base.NodeID]int64, error)
 	// GiveUpNode acts on the word that a node will never run again, and reports whether the meta group has recorded that yet.
 	GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, err error)
+	// RecoverMeta says what a recovery of the meta group would do. Given that plan, it carries it out.
+	RecoverMeta(ctx context.Context, plan string) (recovery.GroupReport, error)
 }

@@ -31,15 +31,22 @@ func (s *server) planRecovery(c *call) error {
 	return c.reply(http.StatusOK, describeRecovery(t, report))
 }
 
-func (s *server) beginRecovery(c *call) error {
+// agreedPlan reads the body of a request for a recovery.
+func (s *server) agreedPlan(c *call) (string, error) {
 	var req struct {
 		Plan string `json:"plan"`
 	}
-	if err := s.decode(c, &req); err != nil {
-		return err
+	err := s.decode(c, &req)
+	if err == nil && req.Plan == "" {
+		err = base.Errorf(base.BadRequest, `a recovery may lose writes, so it needs the "plan" that a GET of this path gives`)
 	}
-	if req.Plan == "" {
-		return base.Errorf(base.BadRequest, `a recovery may lose writes, so it needs the "plan" that a GET of this path gives`)
+	return req.Plan, err
+}
+
+func (s *server) beginRecovery(c *call) error {
+	plan, err := s.agreedPlan(c)
+	if err != nil {
+		return err
 	}
 	if err := s.refresh(c); err != nil {
 		return err
@@ -50,15 +57,15 @@ func (s *server) beginRecovery(c *call) error {
 		return err
 	}
 	end := func(_ bool, err error, _ ...any) error { return err }
-	if !slices.ContainsFunc(c.view.Recoveries, func(r meta.Recovery) bool { return r.Plan == req.Plan }) { // otherwise it only asks for news
-		end = s.beginChange(c, "ranges recovered", "table", name, "plan", req.Plan)
+	if !slices.ContainsFunc(c.view.Recoveries, func(r meta.Recovery) bool { return r.Plan == plan }) { // otherwise it only asks for news
+		end = s.beginChange(c, "ranges recovered", "table", name, "plan", plan)
 	}
-	report, began, err := s.Cluster.Recover(c.ctx(), t.ID, req.Plan)
+	report, began, err := s.Cluster.Recover(c.ctx(), t.ID, plan)
 	if end(began, err) != nil {
 		return err
 	}
 	status := http.StatusOK
-	if slices.ContainsFunc(report.Begun, func(r meta.Recovery) bool { return r.Plan == req.Plan && !r.Done }) {
+	if slices.ContainsFunc(report.Begun, func(r meta.Recovery) bool { return r.Plan == plan && !r.Done }) {
 		status = http.StatusAccepted
 	}
 	return c.reply(status, describeRecovery(t, report))
@@ -98,6 +105,42 @@ func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery
 	return client.Recovery{
 		Plan: report.Plan, Lost: mapped(report.Lost, describe), Recovered: recovered,
 		EndsExports: mapped(report.Exports, func(id meta.ExportID) string { return string(id) }), EndsSnapshots: append([]string{}, report.Snapshots...),
+	}
+}
+
+func (s *server) planMetaRecovery(c *call) error {
+	report, err := s.Cluster.RecoverMeta(c.ctx(), "")
+	if err != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, describeMetaRecovery(report))
+}
+
+func (s *server) recoverMeta(c *call) error {
+	plan, err := s.agreedPlan(c)
+	if err != nil {
+		return err
+	}
+	end := s.beginChange(c, "meta group recovered", "plan", plan)
+	report, err := s.Cluster.RecoverMeta(c.ctx(), plan)
+	if end(report.Done, err) != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, describeMetaRecovery(report))
+}
+
+func describeMetaRecovery(r recovery.GroupReport) client.MetaRecovery {
+	return client.MetaRecovery{
+		Plan: r.Plan, Done: r.Done, Source: uint32(r.Source), Gone: mapped(r.Gone, func(id base.NodeID) uint32 { return uint32(id) }),
+		Keys:   mapped(r.Keys, func(k meta.Key) client.KeptKey { return client.KeptKey{Name: k.Name, Role: string(k.Role)} }),
+		Tables: append([]string{}, r.Tables...),
+		TableChanges: mapped(r.Fates, func(f meta.TableFate) client.TableFate {
+			return client.TableFate{Table: f.Name, Change: string(f.Fate)}
+		}),
+		InDoubt: mapped(r.InDoubt, func(d recovery.InDoubt) client.PreparedWrites {
+			return client.PreparedWrites{Transaction: d.Name(), Table: d.Table, FirstKey: d.First, LastKey: d.Last}
+		}),
+		EndsExports: mapped(r.Exports, func(id meta.ExportID) string { return string(id) }), EndsSnapshots: append([]string{}, r.Snapshots...),
 	}
 }
 

@@ -32,3 +32,20 @@ func TestARecoveryNeedsItsPlan(t *testing.T) {
 	n.do("POST", path, `{"plan":"done"}`).want(200)
 	n.do("GET", "/v1/tables/absent/recovery", "").wantError(404, base.TableNotFound, "absent")
 }
+
+func (f *fakeCluster) RecoverMeta(_ context.Context, plan string) (recovery.GroupReport, error) {
+	return recovery.GroupReport{
+		Plan: "p", Done: plan != "", Source: 3, Gone: []base.NodeID{1, 2}, Keys: []meta.Key{{Name: "app", Role: meta.Writer}}, Tables: []string{"t"},
+		Fates: []meta.TableFate{{Name: "t", Fate: meta.TableFound}}, InDoubt: []recovery.InDoubt{{Table: "t", First: []byte(`{"id":1}`), Last: []byte(`{"id":2}`)}},
+	}, nil
+}
+
+func TestARecoveryOfTheMetaGroupNeedsItsPlan(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	must.Equal(t, "the plan", strings.TrimSpace(string(n.do("GET", "/v1/recovery", "").want(200).body)),
+		`{"plan":"p","done":false,"source":3,"gone":[1,2],"keys":[{"name":"app","role":"writer"}],"tables":["t"],"table_changes":[{"table":"t","change":"found"}],`+
+			`"in_doubt":[{"transaction":"0-0","table":"t","first_key":{"id":1},"last_key":{"id":2}}],"ends_exports":[],"ends_snapshots":[]}`)
+	n.do("POST", "/v1/recovery", `{}`).wantError(400, base.BadRequest, `needs the "plan"`)
+	n.do("POST", "/v1/recovery", `{"plan":"p"}`).want(200)
+}

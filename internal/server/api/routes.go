@@ -125,6 +125,8 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/nodes/{id}/uncordon", roles: admins, handle: s.uncordon},
 		{pattern: "POST /v1/upgrade/finish", roles: admins, handle: s.finishUpgrade},
 		{pattern: "POST /v1/nodes/{id}/give-up", roles: admins, bySecret: true, handle: s.operated(s.giveUpNode)},
+		{pattern: "GET /v1/recovery", roles: admins, bySecret: true, handle: s.operated(s.planMetaRecovery)},
+		{pattern: "POST /v1/recovery", roles: admins, bySecret: true, handle: s.operated(s.recoverMeta)},
 		{pattern: "GET /v1/nodes/vouch", roles: admins, bySecret: true, handle: s.operated(s.listRuns)},
 		{pattern: "POST /v1/nodes/vouch", roles: admins, bySecret: true, handle: s.operated(s.vouch)},
 		{pattern: "GET /v1/nodes/can-stop", roles: monitors, handle: s.refreshed(s.canStop)},

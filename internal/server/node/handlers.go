@@ -18,6 +18,7 @@ func (n *node) handlePeers() {
 	t.Handle(route.MethodInit, n.joiner.ServeInit)
 	t.Handle(route.MethodGuest, n.peers.ServeGuest)
 	t.Handle(route.MethodOrder, n.operator.ServeOrder)
+	t.Handle(route.MethodRefound, n.operator.ServeRecovery)
 	t.Handle(route.MethodRecovery, n.serveRecovery)
 	t.Handle(route.MethodLeases, n.leases.Serve)
 	t.Handle(route.MethodPoke, func([]byte, func([]byte, error)) { n.directory.RequestHeartbeat() })

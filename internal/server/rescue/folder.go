@@ -63,9 +63,13 @@ type reader struct {
 
 func (r reader) writeAll(ctx context.Context, to string, done func(Replica)) error {
 	// As a damaged one, the store compacts nothing, and reads around bad blocks.
-	db, err := store.Open(store.Config{
+	cfg := store.Config{
 		FS: r.files, Dir: r.files.PathJoin(r.data, "store"), MustExist: true, CacheBytes: cacheBytes, Damaged: true, Logger: slog.New(slog.DiscardHandler), Fail: r.fail,
-	})
+	}
+	if err := store.RestoreMarkers(cfg); err != nil {
+		return err
+	}
+	db, err := store.Open(cfg)
 	if err != nil {
 		return err
 	}

@@ -2332,6 +2332,150 @@ func (z *Outcome) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Pending) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Txn"
+	o = append(o, 0x82, 0xa3, 0x54, 0x78, 0x6e)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Txn.Coordinator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Coordinator")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Txn.Serial)
+	o, err = z.Txn.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Txn", "Began")
+		return
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Keys.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys", "First")
+		return
+	}
+	o, err = z.Keys.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys", "Last")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pending) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Txn":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txn")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Txn.Coordinator.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Txn", "Coordinator")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Txn.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Txn", "Serial")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Txn.Began.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Txn", "Began")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "Keys":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Keys.First.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", "First")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Keys.Last.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", "Last")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pending) Msgsize() (s int) {
+	s = 1 + 4 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + 5 + 1 + z.Keys.First.Msgsize() + z.Keys.Last.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -4512,6 +4656,162 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Table"
+	o = append(o, 0x86, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	// string "Changes"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0001 := range z.Changes {
+		o, err = z.Changes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0001)
+			return
+		}
+	}
+	// string "Closed"
+	o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Closed)
+	// string "Now"
+	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+	o, err = z.Now.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
+	}
+	// string "Highest"
+	o = append(o, 0xa7, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74)
+	o, err = z.Highest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Highest")
+		return
+	}
+	// string "Pending"
+	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+	for za0002 := range z.Pending {
+		o, err = z.Pending[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Changes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+			if cap(z.Changes) >= int(zb0002) {
+				z.Changes = (z.Changes)[:zb0002]
+			} else {
+				z.Changes = make([]schema.Change, zb0002)
+			}
+			for za0001 := range z.Changes {
+				bts, err = z.Changes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes", za0001)
+					return
+				}
+			}
+		case "Closed":
+			z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Closed")
+				return
+			}
+		case "Now":
+			bts, err = z.Now.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Now")
+				return
+			}
+		case "Highest":
+			bts, err = z.Highest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Highest")
+				return
+			}
+		case "Pending":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending")
+				return
+			}
+			if cap(z.Pending) >= int(zb0003) {
+				z.Pending = (z.Pending)[:zb0003]
+			} else {
+				z.Pending = make([]Pending, zb0003)
+			}
+			for za0002 := range z.Pending {
+				bts, err = z.Pending[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Summary) Msgsize() (s int) {
+	s = 1 + 6 + z.Table.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Changes {
+		s += z.Changes[za0001].Msgsize()
+	}
+	s += 7 + msgp.BoolSize + 4 + z.Now.Msgsize() + 8 + z.Highest.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Pending {
+		s += z.Pending[za0002].Msgsize()
+	}
 	return
 }
 

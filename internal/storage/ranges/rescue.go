@@ -61,3 +61,47 @@ func Touches(command []byte) (keys []string, depends bool) {
 	}
 	return keys, depends
 }
+
+// Summary is what a replica can tell a meta group that has lost its last entries.
+type Summary struct {
+	Table   schema.Definition // as it was created
+	Changes []schema.Change
+	Closed  bool
+	Now     base.Time
+	Highest base.Timestamp // of its writes and pins
+	Pending []Pending
+}
+
+// Pending is an attempt that is prepared, and not known to be decided.
+type Pending struct {
+	Txn  TxnID
+	Keys Bounds
+}
+
+// Summarize takes a replica's encoded state, and those of the ranges that its log splits off.
+func Summarize(states [][]byte) (all Summary, _ error) {
+	var pending []Pending
+	for _, encoded := range states {
+		s, err := decodeState(encoded)
+		if err != nil {
+			return all, err
+		}
+		all = Summary{Table: s.Table, Changes: s.Changes, Closed: s.Closed, Now: s.Now, Highest: max(s.HighestWrite, s.LastArmed)}.With(all)
+		for _, txn := range s.Prepared {
+			if txn.TS == 0 && len(txn.Writes) > 0 {
+				pending = append(pending, Pending{txn.Txn, Bounds{txn.Writes[0].Key, txn.Writes[len(txn.Writes)-1].Key}})
+			}
+		}
+	}
+	all.Pending = pending
+	return all, nil
+}
+
+// With adds what another replica knows of the same table, but for its attempts.
+func (s Summary) With(o Summary) Summary {
+	if len(o.Changes) > len(s.Changes) {
+		s.Changes = o.Changes
+	}
+	s.Closed, s.Now, s.Highest = s.Closed || o.Closed, max(s.Now, o.Now), max(s.Highest, o.Highest)
+	return s
+}

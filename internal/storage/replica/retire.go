@@ -62,7 +62,7 @@ func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(k
 
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
-	if !slices.Equal(h.Overlapping(d.Span), retired) || h.HasHad(d) {
+	if !h.isInPlaceOf(d, retired) {
 		return errChanged
 	}
 	for _, r := range retired {
@@ -78,6 +78,14 @@ func (h *Host) Found(d base.Descriptor, retired []*Replica, fill func(set func(k
 	h.add(d.ID, rec).start(h.Node)
 	h.Logger.Info("founded a recovered range", "range", d.ID)
 	return nil
+}
+
+// isInPlaceOf reports whether a recovered range has yet to be founded here, and just some replicas are in its way. The meta group keeps its id.
+func (h *Host) isInPlaceOf(d base.Descriptor, retired []*Replica) bool {
+	if d.ID == base.MetaRange {
+		return slices.Equal(retired, []*Replica{h.Replica(d.ID)})
+	}
+	return slices.Equal(retired, h.Overlapping(d.Span)) && !h.HasHad(d)
 }
 
 // Abandon drops the log of a range that has been recovered, if its replica here is missing. Nothing would ever cut that log.

@@ -35,22 +35,37 @@ func newRangesCommand() *cobra.Command {
 func newRecoverCommand(flags *clientFlags) *cobra.Command {
 	var yes bool
 	cmd := &cobra.Command{
-		Use:   "recover TABLE",
-		Short: "Rebuild a table's lost ranges from the best replicas that are left",
+		Use:   "recover [TABLE]",
+		Short: "Rebuild a table's lost ranges, or the meta group, from the best replicas that are left",
 		Long: `Recover rebuilds each range that has lost its majority for good, or that has bad blocks on every replica.
 It lists the keys whose last writes may be lost, and asks before it changes anything.
 A node that is down counts as gone once it has been given up or removed, or has been silent for --dead-after.
-A recovery that has begun goes on if the command is interrupted.`,
+A recovery that has begun goes on if the command is interrupted.
+
+Without a table, it recovers a meta group that has lost its majority. That needs --secret-file, and every node must be running or given up.`,
 		Example: `  tidemark nodes give-up 4 && tidemark nodes give-up 5
-  tidemark ranges recover ledger`,
-		Args: exactArgs("TABLE"),
+  tidemark ranges recover ledger
+  tidemark ranges recover --secret-file /etc/tidemark/secret   # the meta group`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if !cmd.Flags().Changed("secret-file") {
+				return exactArgs("TABLE")(cmd, args)
+			}
+			if len(args) > 0 {
+				return usageErrorf("--secret-file recovers the meta group, and takes no table. A table is recovered afterwards, with an admin's key")
+			}
+			return nil
+		},
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "accept the loss without being asked")
-	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-		table, listing := args[0], cmd.OutOrStdout()
+	cmd.RunE = flags.connectedBySecret(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		listing := cmd.OutOrStdout()
 		if flags.json {
 			listing = cmd.ErrOrStderr()
 		}
+		if len(args) == 0 {
+			return recoverMeta(cmd, flags, c, listing, yes)
+		}
+		table := args[0]
 		planned, err := c.PlanRecovery(cmd.Context(), table)
 		if err != nil {
 			return err
@@ -99,13 +114,17 @@ func sameLoss(a, b client.LostRange) bool {
 func printPlan(w io.Writer, table string, plan client.Recovery) error {
 	fmt.Fprintf(w, "%s has lost %s. The last writes to these keys may be lost too:\n", table, rangeCount(len(plan.Lost)))
 	err := printLosses(w, plan.Lost)
-	if len(plan.EndsExports) > 0 {
-		fmt.Fprintln(w, "These exports will end:", strings.Join(plan.EndsExports, ", "))
-	}
-	if len(plan.EndsSnapshots) > 0 {
-		fmt.Fprintln(w, "These snapshots will end:", strings.Join(plan.EndsSnapshots, ", "))
-	}
+	printEndings(w, plan.EndsExports, plan.EndsSnapshots)
 	return err
+}
+
+func printEndings(w io.Writer, exports, snapshots []string) {
+	if len(exports) > 0 {
+		fmt.Fprintln(w, "These exports will end:", strings.Join(exports, ", "))
+	}
+	if len(snapshots) > 0 {
+		fmt.Fprintln(w, "These snapshots will end:", strings.Join(snapshots, ", "))
+	}
 }
 
 func printLosses(w io.Writer, lost []client.LostRange) error {

@@ -67,6 +67,9 @@ func describeOutageAmong(o client.Outage, members []client.Node) string {
 	if len(o.WaitingFor) > 1 && !mayReturn && !o.Vouch && o.Table != "" && len(o.LostState) == 0 {
 		return describeOutage(o) + ", which are gone for good: see 'tidemark ranges recover'"
 	}
+	if o.Table == "" && len(o.WaitingFor) > 0 && !o.Vouch && !o.GiveUp && len(o.WentBack)+len(o.LostState) == 0 {
+		return describeOutage(o) + ". If those disks are lost for good, see 'tidemark ranges recover --help'"
+	}
 	return describeOutage(o)
 }
 

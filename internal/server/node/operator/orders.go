@@ -12,6 +12,8 @@ type orders struct {
 	mu      sync.Mutex
 	vouched bool
 	givenUp []base.NodeID
+
+	refounding sync.Mutex // held while the meta group is being recovered
 }
 
 func (o *orders) vouch() {

@@ -1,0 +1,105 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+//msgp:ignore Evidence
+
+// A meta group that has lost its majority is founded again from one replica, which may lack any number of the last entries.
+// So it takes in what the other nodes can show of those, ends what they may have ended, and leaps over all that they may have given out.
+const (
+	ceilingLeap = windowSize << 16
+	versionLeap = 1 << 32
+	idLeap      = 1 << 16
+	nodeLeap    = 1000
+	eraLeap     = 16
+)
+
+// Evidence is what the running nodes know, besides the replica from which the meta group is founded again.
+type Evidence struct {
+	Running  []Node      // each as it describes itself
+	LastNode base.NodeID // that any of them has heard of
+	// Catalogs are committed ones: those that the nodes have cached, and those of their replicas of the meta group.
+	Catalogs []Catalog
+	Replicas []Sighting
+}
+
+// Sighting is one replica of a table's range.
+type Sighting struct {
+	Range          Range
+	ranges.Summary `msg:"Summary"`
+}
+
+// Refound makes the machine that of a new group with one member. It returns what it has done to the tables.
+func (m *Machine) Refound(d base.Descriptor, e Evidence) []TableFate {
+	reached := m.Catalog.Version
+	m.abandonPins()
+	m.endSnapshots(base.EndRecovered, func(Snapshot) bool { return true })
+	m.endExports(base.EndRecovered, func(Export) bool { return true })
+	m.State.Descriptor, m.GapTerm, m.DoubtTerm, m.Sent = d, 0, 0, nil
+	m.takeCatalog(e.Catalogs, reached)
+	m.takeMembers(e)
+	m.passTimestamps(e)
+	fates := m.takeTables(e)
+	m.LastNode, m.LastKey, m.Catalog.LastTable = m.LastNode+nodeLeap, m.LastKey+idLeap, m.Catalog.LastTable+idLeap
+	m.Catalog.Version += versionLeap
+	m.Catalog.Era = Era{m.Catalog.Era.Number + eraLeap, m.Now}
+	m.MapVersion += versionLeap
+	for i := range m.Ranges {
+		m.MapVersion++
+		m.Ranges[i].Version = m.MapVersion
+	}
+	m.changed()
+	return fates
+}
+
+// takeCatalog takes the definitions from the latest of some catalogs, unless the machine's own log had reached a later version.
+func (m *Machine) takeCatalog(catalogs []Catalog, reached CatalogVersion) {
+	for _, c := range catalogs {
+		if own := m.Catalog; c.Version >= reached {
+			c.Pins, c.Snapshots, c.Exports, c.Sizing = own.Pins, own.Snapshots, own.Exports, own.Sizing // these go with records
+			c.Ceiling, c.LastTable = max(c.Ceiling, own.Ceiling), max(c.LastTable, own.LastTable)
+			m.Catalog, reached = c, c.Version
+		}
+	}
+	for _, k := range m.Catalog.Keys {
+		m.LastKey = max(m.LastKey, k.ID)
+	}
+}
+
+// takeMembers adds the nodes that have joined unseen, and gives up all that are not running.
+func (m *Machine) takeMembers(e Evidence) {
+	for _, n := range e.Running {
+		if !slices.ContainsFunc(m.Catalog.Nodes, func(known Node) bool { return known.ID == n.ID }) {
+			m.Catalog.Nodes = append(m.Catalog.Nodes, n)
+		}
+	}
+	slices.SortFunc(m.Catalog.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+	m.Catalog.Replicas = max(m.Catalog.Replicas, min(m.staying(), MaxReplicas))
+	for i := range m.Catalog.Nodes {
+		n := &m.Catalog.Nodes[i]
+		if m.LastNode = max(m.LastNode, e.LastNode, n.ID); !e.runs(n.ID) {
+			n.Lost, n.Draining, n.Presumed = true, true, false
+		}
+	}
+}
+
+func (e Evidence) runs(id base.NodeID) bool {
+	return slices.ContainsFunc(e.Running, func(n Node) bool { return n.ID == id })
+}
+
+// passTimestamps raises the ceiling over all that were issued. The trail cannot vouch for any of those.
+func (m *Machine) passTimestamps(e Evidence) {
+	for _, s := range e.Replicas {
+		m.Catalog.Ceiling, m.Now = max(m.Catalog.Ceiling, s.Highest), max(m.Now, s.Now)
+	}
+	m.Catalog.Ceiling += ceilingLeap
+	if m.Verdicts.Highest = m.Catalog.Ceiling; m.Trail != nil {
+		m.Trail.Untraced = m.Catalog.Ceiling
+	}
+}

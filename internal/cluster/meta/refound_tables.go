@@ -1,0 +1,142 @@
+package meta
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
+)
+
+// TableFate says how a table's replicas have shown the catalog to be out of date.
+type TableFate struct {
+	Name string
+	Fate Fate
+}
+
+// Fate is what [Machine.Refound] does about that.
+type Fate string
+
+// The fates.
+const (
+	TableDeleted  Fate = "deleted"   // it had been deleted or replaced
+	TableFound    Fate = "found"     // it had been created or loaded
+	TableAltered  Fate = "altered"   // its columns had changed
+	TableSetAside Fate = "set_aside" // it may be an unfinished load, or have been deleted, so it is kept under a new name
+)
+
+// takeTables makes the catalog and the range map agree with the replicas. It drops no rows that are not known to have been deleted.
+func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
+	seen, deleted := map[base.TableID]ranges.Summary{}, map[base.TableID]bool{}
+	for _, s := range e.Replicas {
+		id := s.Range.Descriptor.Span.Start.Table()
+		seen[id] = s.With(seen[id])
+	}
+	for id, s := range seen { // first, since one of the catalogs may share its lists with the machine's
+		deleted[id] = s.Closed || slices.ContainsFunc(e.Catalogs, func(c Catalog) bool { return c.Deleted(id) })
+	}
+	for _, t := range slices.Clone(m.Catalog.Tables) {
+		if seen[t.ID].Closed {
+			m.unname(t)
+			m.Catalog.Closing, fates = append(m.Catalog.Closing, t), append(fates, TableFate{t.Definition.Name, TableDeleted})
+		}
+	}
+	before := m.Catalog
+	before.Tables, m.Catalog.Loads = slices.Clone(before.Tables), nil
+	for _, id := range slices.Sorted(maps.Keys(seen)) {
+		if m.Catalog.LastTable = max(m.Catalog.LastTable, id); !deleted[id] && !slices.ContainsFunc(before.Tables, hasID(id)) {
+			fates = append(fates, m.adopt(id, seen, !before.Deleted(id))...)
+		}
+	}
+	for i := range m.Catalog.Tables {
+		if t := m.Catalog.Tables[i]; m.takeColumns(t, seen[t.ID]) && slices.ContainsFunc(before.Tables, hasID(t.ID)) {
+			fates = append(fates, TableFate{t.Definition.Name, TableAltered})
+		}
+	}
+	m.takeRanges(e)
+	return fates
+}
+
+// unname frees a table's name, and ends all that went by it.
+func (m *Machine) unname(t Table) {
+	name := t.Definition.Name
+	m.forgetPredecessors(name)
+	m.endGrants(m.Format, func(_ *Key, table string) bool { return table == name })
+	m.Catalog.Schedules = slices.DeleteFunc(m.Catalog.Schedules, func(s Schedule) bool { return slices.Contains(s.Tables, name) })
+	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(t.ID))
+	m.noteChange(&Origin{}, subject("table", name), true)
+}
+
+// adopt enters a table that has replicas and no name. Only a table with a name is sent commands, so it gets its own if it has had one since any other of that name.
+func (m *Machine) adopt(id base.TableID, seen map[base.TableID]ranges.Summary, mayHaveName bool) (fates []TableFate) {
+	t := Table{ID: id, Definition: seen[id].Table, Created: m.Now, Loaded: seen[id].Highest}
+	m.Catalog.Closing = slices.DeleteFunc(m.Catalog.Closing, hasID(id))
+	rival := m.table(t.Definition.Name)
+	if !mayHaveName || seen[id].Now == 0 || rival != nil && seen[rival.ID].Now >= seen[id].Now {
+		return []TableFate{m.setAside(t)}
+	}
+	if rival != nil {
+		old := *rival
+		m.unname(old)
+		fates = append(fates, m.setAside(old))
+	}
+	m.nameTable(t)
+	m.noteChange(&Origin{}, subject("table", t.Definition.Name), false)
+	return append(fates, TableFate{t.Definition.Name, TableFound})
+}
+
+func (m *Machine) setAside(t Table) TableFate {
+	name := fmt.Sprintf("%.40s_recovered_%d", t.Definition.Name, t.ID)
+	for m.table(name) != nil {
+		name += "_"
+	}
+	if t.Definition.Name = name; t.Evolution != nil {
+		t.Evolution = new(*t.Evolution)
+		t.Evolution.First.Name = name
+	}
+	m.nameTable(t)
+	m.noteChange(&Origin{}, subject("table", name), false)
+	return TableFate{name, TableSetAside}
+}
+
+// takeColumns makes the changes that a table's replicas have had. Grants on some of its columns or rows end, since they may have been changed for that.
+func (m *Machine) takeColumns(t Table, s ranges.Summary) (changed bool) {
+	name := t.Definition.Name
+	for _, change := range s.Changes[min(int(t.Revision()), len(s.Changes)):] {
+		m.endGrants(m.Format, func(k *Key, table string) bool { return table == name && k.grantOn(table) != nil })
+		m.alterTable(&AlterTable{name, change}, &Origin{IfMatch: []ETag{}})
+		changed = true
+	}
+	return changed
+}
+
+// takeRanges enters the replicas in the map. Keys that have none are put on a node that never comes, so their range is lost like any other.
+func (m *Machine) takeRanges(e Evidence) {
+	var seen RangeMap
+	for _, s := range slices.SortedFunc(slices.Values(e.Replicas), func(a, b Sighting) int {
+		return cmp.Compare(a.Range.Descriptor.Generation, b.Range.Descriptor.Generation)
+	}) {
+		seen.Update(s.Range)
+		m.updateRanges(s.Range)
+	}
+	m.Ranges.Prune(&m.Catalog)
+	nobody := FirstReplicas([]base.NodeID{m.LastNode + 1}, nil)
+	for i := range m.Ranges {
+		if r := &m.Ranges[i]; len(seen.Overlapping(r.Descriptor.Span)) == 0 {
+			r.Descriptor.Replicas, r.Descriptor.Generation, r.Leader = nobody, r.Descriptor.Generation+1, 0
+		}
+	}
+	for _, t := range m.Catalog.Tables {
+		rest := base.TableSpan(t.ID)
+		for _, next := range append(slices.Clone(m.Ranges.Overlapping(rest)), Range{Descriptor: base.Descriptor{Span: base.Span{Start: rest.End}}}) {
+			if gap := (base.Span{Start: rest.Start, End: next.Descriptor.Span.Start}); gap.Start < gap.End {
+				id := base.RangeID(binary.BigEndian.Uint64(AppendMark(nil, gap)) >> 1)
+				m.updateRanges(Range{Descriptor: base.Descriptor{ID: id, Span: gap, Generation: base.FirstGeneration, Replicas: nobody}})
+			}
+			rest.Start = next.Descriptor.Span.End
+		}
+	}
+}

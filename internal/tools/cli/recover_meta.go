@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+var tableFates = map[string]string{
+	"deleted":   "had been deleted or replaced, and is dropped with its grants and schedules",
+	"found":     "is entered, since its replicas show that it had been created or loaded",
+	"altered":   "takes the columns that its replicas have, and loses its grants on slices",
+	"set_aside": "has the rows of an unfinished load, or of a table that may have been deleted",
+}
+
+func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listing io.Writer, yes bool) error {
+	planned, err := c.PlanMetaRecovery(cmd.Context())
+	if err != nil {
+		return err
+	}
+	if planned.Plan == "" {
+		defer reportRemainingOutages(cmd, c)
+		return printDone(cmd, flags, planned, "the meta group has not lost its majority. To recover a table's ranges, name the table")
+	}
+	if err := errors.Join(printMetaPlan(listing, planned), confirmLoss(cmd, yes)); err != nil {
+		return err
+	}
+	done, err := c.RecoverMeta(cmd.Context(), planned.Plan)
+	if err != nil {
+		return err
+	}
+	if !done.Done { // the answer to a first try was lost, or the old group has come back
+		return printDone(cmd, flags, done, "the meta group has a majority again. 'tidemark status' shows the tables that need 'tidemark ranges recover TABLE'")
+	}
+	return printDone(cmd, flags, done, "recovered the meta group. 'tidemark status' shows the tables that need 'tidemark ranges recover TABLE'")
+}
+
+func printMetaPlan(w io.Writer, plan client.MetaRecovery) error {
+	fmt.Fprintf(w, "The meta group has lost its majority. It goes on from the replica on node %d, without %s.\n", plan.Source, nameNodes(plan.Gone))
+	fmt.Fprintln(w, "The last changes to keys, grants, tables and schedules are lost, if no running node has heard of them.")
+	fmt.Fprintln(w, "The tables will be:", strings.Join(plan.Tables, ", "))
+	for _, t := range plan.TableChanges {
+		fmt.Fprintln(w, " ", t.Table, tableFates[t.Change])
+	}
+	fmt.Fprintln(w, "These API keys will work. If one was lately deleted, rotated or limited, do that again at once:")
+	rows := [][]string{{"KEY", "ROLE"}}
+	for _, k := range plan.Keys {
+		rows = append(rows, []string{k.Name, k.Role})
+	}
+	err := printColumns(w, rows)
+	if len(plan.InDoubt) > 0 {
+		fmt.Fprintln(w, "These transactions were under way, and may be torn:")
+		rows = [][]string{{"TRANSACTION", "TABLE", "FIRST KEY", "LAST KEY"}}
+		for _, d := range plan.InDoubt[:min(len(plan.InDoubt), mostShown)] {
+			rows = append(rows, []string{d.Transaction, d.Table, string(d.FirstKey), string(d.LastKey)})
+		}
+		if err = errors.Join(err, printColumns(w, rows)); len(plan.InDoubt) > mostShown {
+			fmt.Fprintf(w, "and %d more, which --json lists\n", len(plan.InDoubt)-mostShown)
+		}
+	}
+	printEndings(w, plan.EndsExports, plan.EndsSnapshots)
+	return err
+}
