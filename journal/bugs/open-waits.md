@@ -1,10 +1,9 @@
-# Five waits that are still open
+# Waits that are still open
 
 No fix was tried for these. Each costs time and no data, and has a test that is marked as expected to fail.
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| aborted-move-locks-original | A model-run tester | It has not been traced. The original folder starts, but the two live nodes of three commit nothing until the third returns. | `whole.TestTwoOfThreeNodesServeOnceAMoveIsGivenUp` |
 | node-waits-after-moves | A model's reading of the code | [A lineage lists only the last move's folders](../identity.md#a-node-that-a-move-leaves-out). | `whole.TestANodeThatHeldNothingFollowsTwoMoves` |
 | load-second-fault | A model's reading of the code | [A node that restarts during a load begins its later replicas unconfirmed](../bulk-ingest.md#what-it-gives-up). | `whole.TestALoadGoesOnWhenOneNodeHasRestartedAndAnotherIsDown` |
 | catalog-slow-link | A model's reading of the code | [A node gets 256 KiB of the catalog in each round trip, and stops serving once it is 4 s behind](catalog-slow-link.md). | `whole.TestANodeOnASlowLinkServesWhileTheCatalogGrowsByMegabytes` |

@@ -6,8 +6,11 @@
 
 **Cause.** The page has an API key, which no node can check without the meta group.
 
-**Fix.** This is open. The page now points to `status --secret-file`, warns of disks that have gone back, and shows a finished download as sent. Only the first of those is tested. Showing the outage itself would mean putting the cluster's secret in a browser, or trusting a key that may have been deleted.
+**Fix.** A node's 503 itself shows that it is out of touch with the meta group. The page now lists that as an outage, hides the figures that it can no longer vouch for, and points to `status --secret-file`.
+It does not name the nodes that are awaited. That would mean putting the cluster's secret in a browser, or trusting a key that may have been deleted.
 
-**Test.** `e2e.TestStatusPageInAnOutageOfTheMetaGroup`, whose last check is expected to fail.
+**Test.** `e2e.TestStatusPageInAnOutageOfTheMetaGroup`.
 
-**Cost.** None.
+**Cost.** The charts cannot be seen during such an outage.
+
+**What is left.** A download that was killed shows as running for 20 s, since the page averages its speed over that time.

@@ -158,6 +158,7 @@ func (l *Leader) objectToLoss(node base.NodeID, since heardSince, by proof) *bas
 		return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d until a lost range has been rebuilt from it", node)
 	}
 	s := l.situation()
+	abandoned := l.abandonedRanges(s)
 	l.mu.Lock()
 	live, sound := l.livenessSince(s, since, node), map[base.NodeID]bool{}
 	for _, n := range s.storage {
@@ -169,6 +170,12 @@ func (l *Leader) objectToLoss(node base.NodeID, since heardSince, by proof) *bas
 	for _, r := range s.ranges {
 		if _, member := r.Descriptor.On(node); !member && node != 0 {
 			continue
+		}
+		if left := abandoned[r.Descriptor.ID]; left != nil && !left.pinned {
+			continue
+		} else if left != nil && slices.ContainsFunc(left.keepers, func(k base.Replica) bool { return k.ID.Node() == node }) {
+			return base.Errorf(base.InUse, "the cluster cannot spare the data of node %d: it has the last replica of a range of a replaced table, which snapshots or exports still hold. "+
+				"Start it with its data, or delete those. If that is gone for good, run 'tidemark nodes give-up %d'", node, node)
 		}
 		if live.Serves(r.Descriptor) {
 			question := trial{node, r.Descriptor.ID, r.Descriptor.Generation, votersOn(r.Descriptor, live.Up)}

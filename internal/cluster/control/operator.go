@@ -41,12 +41,11 @@ func (l *Leader) outagesWithout(ctx context.Context, stopped []base.NodeID) (*me
 
 	s := l.situation()
 	abandoned := l.abandonedRanges(s)
-	s.ranges = slices.DeleteFunc(s.ranges, func(r meta.Range) bool { return abandoned[r.Descriptor.ID] })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	live := l.livenessSince(s, since, stopped...)
 	l.discountLaggards(s, live)
-	return &meta.Usage{Outages: summarize(l.unavailable(s.ranges, live), live, s.tables)}, nil
+	return &meta.Usage{Outages: summarize(abandoned.missed(l.unavailable(s.ranges, live), live), live, s.tables)}, nil
 }
 
 // callRollOfAll waits for a heartbeat from each member that is up.

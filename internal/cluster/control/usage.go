@@ -24,7 +24,7 @@ func (l *Leader) usage() *meta.Usage {
 	for _, d := range out {
 		unavailable[d.ID] = true
 	}
-	u.Outages = summarize(slices.DeleteFunc(out, func(d base.Descriptor) bool { return abandoned[d.ID] }), live, s.tables)
+	u.Outages = summarize(abandoned.missed(out, live), live, s.tables)
 	for _, n := range s.members {
 		r := l.nodes[n.ID]
 		sound[n.ID] = l.up(n) && r != nil && !r.load.Damaged // a replica there may be stalled, though it has the whole log
@@ -36,7 +36,7 @@ func (l *Leader) usage() *meta.Usage {
 		if live.Up[r.Leader] && !unavailable[r.Descriptor.ID] {
 			leaders[r.Leader]++
 		}
-		if l.soundReplicas(r, sound, live) < s.want(r) && !abandoned[r.Descriptor.ID] {
+		if l.soundReplicas(r, sound, live) < s.want(r) && abandoned[r.Descriptor.ID] == nil {
 			u.UnderReplicated++
 			u.MetaUnderReplicated = u.MetaUnderReplicated || r.Descriptor.ID == base.MetaRange
 		}
@@ -113,17 +113,4 @@ func describeMember(n meta.Node, up bool) meta.NodeUsage {
 		node.State = meta.Draining
 	}
 	return node
-}
-
-// abandonedRanges returns the lost ranges of tables that have been deleted or replaced. Nothing can repair them, and nobody needs to.
-func (l *Leader) abandonedRanges(s situation) map[base.RangeID]bool {
-	hopeful, abandoned := l.mayAnswer(s.members), map[base.RangeID]bool{}
-	l.inspect(func(m *meta.Machine) {
-		for _, t := range m.Catalog.Closing {
-			for _, r := range m.Ranges.Overlapping(base.TableSpan(t.ID)) {
-				abandoned[r.Descriptor.ID] = !mayServeAgain(r.Descriptor, hopeful)
-			}
-		}
-	})
-	return abandoned
 }

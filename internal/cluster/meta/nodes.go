@@ -128,7 +128,7 @@ func (m *Machine) isDeserted(d base.Descriptor) bool {
 	stays := func(id base.NodeID) bool {
 		return slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Staying() })
 	}
-	return m.Format >= 4 && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.isPinned(table) && !m.Catalog.MayBeRead(table) && !d.HasQuorum(stays)
+	return m.Format >= 4 && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.IsPinned(table) && !m.Catalog.MayBeRead(table) && !d.HasQuorum(stays)
 }
 
 func (m *Machine) forget(id base.NodeID, keepOut bool) {

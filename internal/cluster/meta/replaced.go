@@ -31,18 +31,19 @@ func (m *Machine) forgetPredecessors(name string) {
 	}
 }
 
-func (c *Catalog) isPinned(table base.TableID) bool {
+// IsPinned reports whether a snapshot or an export holds an instant of a table.
+func (c *Catalog) IsPinned(table base.TableID) bool {
 	return slices.ContainsFunc(c.Pins, func(p Pin) bool { return c.Pinned(p.TS, table) != nil })
 }
 
 // holdsName reports whether a pin has the table of a name, or one that it has replaced.
 func (c *Catalog) holdsName(name string) bool {
-	return slices.ContainsFunc(c.Stored(), func(t Table) bool { return t.Definition.Name == name && c.isPinned(t.ID) })
+	return slices.ContainsFunc(c.Stored(), func(t Table) bool { return t.Definition.Name == name && c.IsPinned(t.ID) })
 }
 
 // Needs reports whether a table that is closing must keep its ranges, even if they hold no decision. Once it is false, it stays so.
 func (m *Machine) Needs(closing Table) bool {
-	return m.Now < closing.Until || m.Catalog.isPinned(closing.ID) || m.Catalog.MayBeRead(closing.ID)
+	return m.Now < closing.Until || m.Catalog.IsPinned(closing.ID) || m.Catalog.MayBeRead(closing.ID)
 }
 
 // pinnedTable returns a table that is pinned, and so cannot have been deleted.

@@ -15,7 +15,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -218,10 +217,8 @@ func TestStatusPageInAnOutageOfTheMetaGroup(t *testing.T) {
 	b.awaitText("#totals", "3 of 3")
 	killNodes(cluster.Nodes()[1:]...)
 	b.awaitText("#problem", "tidemark status --secret-file")
-	known.Bug(t, "status-page-hides-outage", func() error {
-		if outages := evaluate[string](b, `document.querySelector("#outages").innerText`); !strings.Contains(outages, "meta group") {
-			return known.Broken("the page's outages are %q", outages)
-		}
-		return nil
-	})
+	b.awaitText("#outages", "meta group")
+	if shown := evaluate[string](b, `document.body.innerText`); strings.Contains(shown, "3 of 3") || !strings.Contains(shown, "serves no table") {
+		t.Errorf("the page shows %q", shown)
+	}
 }

@@ -118,32 +118,3 @@ func TestARangeWhoseRowsAreIntactOutlastsItsSavedState(t *testing.T) {
 		return serves(c.Storage[0], "/v1/tables/wide/row?id=1")
 	}, prepare))
 }
-
-func TestALostRangeOfAReplacedTableKeepsNoNewDiskOut(t *testing.T) {
-	known.Bug(t, "replaced-lost-range-blocks-node", shownBy(t, Options{Storage: 5}, func(c *Cluster) error {
-		var list struct{ Tables []struct{ Name string } }
-		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables", "", &list) })
-		for _, table := range list.Tables {
-			if table.Name != "counter" { // or it could lose a range too
-				c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, "/v1/tables/"+table.Name, "", nil) })
-			}
-		}
-		time.Sleep(time.Minute)
-		holders := c.holdersOf("counter")
-		last, ids := holders[2], []uint32{c.ID(holders[0]), c.ID(holders[1])}
-		holders[0].PowerOff()
-		holders[1].PowerOff()
-		time.Sleep(10 * time.Second)
-		for i, id := range ids {
-			c.GiveUp(id)
-			holders[i].Wipe()
-			holders[i].Start()
-		}
-		c.check(swapCounter(c.Storage, 1))
-		c.check(c.WholeWithin(2 * time.Minute))
-		last.PowerOff()
-		last.Wipe()
-		last.Start()
-		return serves(last, counterRow)
-	}))
-}

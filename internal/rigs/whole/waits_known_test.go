@@ -30,12 +30,19 @@ func TestTwoOfThreeNodesServeOnceAMoveIsGivenUp(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		c.Retire(moved)
 		a.Start()
-		known.Bug(t, "aborted-move-locks-original", func() error {
+		known.Bug(t, "waits-for-operator", func() error {
 			if !c.Clients.Write(time.Minute) {
 				return known.Broken("two of three nodes have run on their own folders for a minute, and nothing commits")
 			}
 			return nil
 		})
+		var status client.Status
+		c.check(a.callWithSecret(http.MethodGet, "/v1/status", "", &status))
+		if len(status.Outages) == 0 || !status.Outages[0].Vouch {
+			c.Fatalf("status asks for no vouch: %+v", status.Outages)
+		}
+		c.Vouch()
+		c.MustServe(10 * time.Second)
 	})
 }
 

@@ -121,6 +121,14 @@ function showProblem(error) {
   }
 }
 
+/** Without the meta group a node can check no key, so it tells nothing more, and the last figures may all be false by now. */
+function showCutOff() {
+  byId("status").hidden = true;
+  byId("health").hidden = byId("outages").hidden = false;
+  byId("health").replaceChildren(badge("bad", "unavailable"));
+  byId("outages").replaceChildren(element("li", "", "This node is out of touch with the meta group, so it serves no table."));
+}
+
 /** @param {Status} status */
 function showStatus(status) {
   const up = status.nodes.filter((n) => n.state !== "down");
@@ -364,13 +372,14 @@ function useKey(key) {
   byId("sign-out").hidden = !key;
   byId("deliveries-card").hidden = true;
   deliveriesAt = -Infinity;
-  byId("status").hidden = byId("health").hidden = true; // until the key has worked
+  byId("status").hidden = byId("health").hidden = byId("outages").hidden = true; // until the key has worked
 }
 
 /** @param {unknown} error */
 function showNoAnswer(error) {
   unanswered = true;
   byId("health").replaceChildren(badge("bad", "no answer"));
+  if (error instanceof Refusal && error.status === 503) showCutOff();
   showProblem(error);
 }
 

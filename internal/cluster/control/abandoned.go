@@ -1,0 +1,47 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/placement"
+)
+
+// abandoned has the lost ranges of tables that have been deleted or replaced. Nothing repairs them, and none needs a quorum again.
+type abandoned map[base.RangeID]*remains
+
+// remains is what still matters of an abandoned range. Any one replica serves a pinned instant.
+type remains struct {
+	pinned  bool
+	keepers []base.Replica // if it is pinned, its voters that are up or may return
+}
+
+func (l *Leader) abandonedRanges(s situation) abandoned {
+	hopeful, found := l.mayAnswer(s.members), abandoned{}
+	l.inspect(func(m *meta.Machine) {
+		for _, t := range m.Catalog.Closing {
+			pinned := m.Catalog.IsPinned(t.ID)
+			useless := func(r base.Replica) bool { return !pinned || r.Learner || !hopeful[r.ID.Node()] }
+			for _, r := range m.Ranges.Overlapping(base.TableSpan(t.ID)) {
+				if d := r.Descriptor; !mayServeAgain(d, hopeful) {
+					found[d.ID] = &remains{pinned, slices.DeleteFunc(slices.Clone(d.Replicas), useless)}
+				}
+			}
+		}
+	})
+	return found
+}
+
+// missed returns those of some ranges without a quorum that a user could miss. An abandoned one waits only for its keepers.
+func (a abandoned) missed(out []base.Descriptor, live placement.Liveness) (missed []base.Descriptor) {
+	for _, d := range out {
+		if left := a[d.ID]; left != nil {
+			if d.Replicas = left.keepers; len(d.Replicas) == 0 || votersOn(d, live.Up) > 0 {
+				continue
+			}
+		}
+		missed = append(missed, d)
+	}
+	return missed
+}
