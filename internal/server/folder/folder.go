@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,8 +35,9 @@ type Folder struct {
 	lock io.Closer
 	role meta.NodeRole
 
-	mu       sync.Mutex
+	mu       sync.Mutex // held while the identity is loaded or saved
 	identity Identity
+	settled  atomic.Pointer[Identity] // a copy of it, for readers
 }
 
 // ErrDamaged marks data that must be set aside, and rebuilt from other nodes.
@@ -92,17 +94,19 @@ func (f *Folder) Data(name ...string) string {
 	return filepath.Join(append([]string{f.dir, "data"}, name...)...)
 }
 
-// Identity returns the identity as it was last loaded or saved.
+// Identity returns the identity as it was last loaded or saved. It never waits for the disk, since heartbeats need it.
 func (f *Folder) Identity() Identity {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.identity
+	if id := f.settled.Load(); id != nil {
+		return *id
+	}
+	return Identity{}
 }
 
 // Load reads the identity, or makes one for an empty folder.
 func (f *Folder) Load() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	defer func() { f.settled.Store(new(f.identity)) }()
 	var err error
 	switch f.identity, err = f.read(); {
 	case errors.Is(err, fs.ErrNotExist) && !f.exists(f.Data("log")) && !f.exists(f.Data("store")):

@@ -191,5 +191,6 @@ func (f *Folder) write(id Identity) error {
 		}
 	}
 	f.identity = id
+	f.settled.Store(&id)
 	return nil
 }
