@@ -75,6 +75,8 @@ On real nodes with three flipped bits each, under writes and with snapshots held
 
 ## What mending leaves
 
+This section and the next are of release 0.4. [Most of these cases are now mended](mending-stalls.md).
+
 A replica stays stalled, with its data in place, if every peer that is ahead fails it in one of these ways. With six flipped bits on each of three nodes, and more kills meanwhile, that happened in 4 of 8 runs. With two on each node of a pair, it happened in 1 of 8.
 
 - Their bad blocks hide the same keys. A block hides every key from the one before it to its last, also those that only other files have.

@@ -120,3 +120,22 @@ func (r *Range) dropOldEpochs() {
 	}
 	r.dropLasting()
 }
+
+// Recalls returns the keys under which a command may look for an earlier outcome.
+func Recalls(encoded []byte) (keys []string) {
+	var c Command
+	var at receipt
+	switch {
+	case c.decode(encoded) != nil:
+	case c.OnePhase != nil:
+		at = receipt{c.Key, c.OnePhase.Repeat}
+	case c.Prepare != nil:
+		at = c.Prepare.receipt()
+	case c.Decide != nil:
+		at = receipt{c.Key, c.Decide.Repeat}
+	}
+	for now, i := Epoch(c.Now/base.Time(epochLength)), Epoch(0); at.repeat != "" && i < 3; i++ {
+		keys = append(keys, (now+1-i).prefix()+string(at.key)+at.repeat)
+	}
+	return keys
+}

@@ -98,6 +98,8 @@ type Config struct {
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// Gate, if set, says why a command may not be proposed, if it may not.
 	Gate func(base.RangeID, []byte) error
+	// LooksUp, if set, returns the keys that a command of a table's range looks up although they seldom have a record.
+	LooksUp func(command []byte) []string
 	// Changed is told when a leader here may have something new to report. It must not block.
 	Changed func()
 	// Alone, if set, is called once [Host.VotesAlone] has become true, and before that replica commits anything alone. It may block.
@@ -139,6 +141,8 @@ type Host struct {
 	backlogTurns    chan struct{}                      // one is held while applying a follower's backlog
 	hugeTurns       chan struct{}                      // likewise, while applying a huge command
 	mendTurn        chan struct{}                      // held while a patch is in memory
+	mendedAt        record.Indexes                     // the entry to which each range was last mended; guarded by mendTurn
+	unreadable      sync.Map                           // see [Replica.cannotLookUp]
 	repairsUnderWay atomic.Int32                       // snapshots for those, at either end
 	sent            sentSnapshots
 	stateBytes      atomic.Uint64                    // saved since the start
@@ -175,6 +179,7 @@ func Start(cfg Config) (*Host, error) {
 		resendTurn:   make(chan struct{}, 1),
 		resendRooms:  map[resendLine]*semaphore.Weighted{},
 		mendTurn:     make(chan struct{}, 1),
+		mendedAt:     record.Indexes{},
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(machinestore.HugeTurns)),
 		byID: map[base.RangeID]*Replica{},
 	}

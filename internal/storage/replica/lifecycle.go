@@ -85,7 +85,6 @@ func (h *Host) open(id base.RangeID, rec record.Record) *Replica {
 	}
 	r.leadership.Store(&Leadership{})
 	r.progress.Store(rec.Applied.Index)
-	r.markSaved()
 	r.publish()
 	return r
 }
@@ -220,7 +219,6 @@ func (r *Replica) split(c *statemachine.Child) {
 	record.Set(r.buffer, c.Descriptor.ID, rec)
 	r.save()
 	child := h.open(c.Descriptor.ID, rec)
-	child.inherit(r)
 	h.mu.Lock()
 	r.publish()
 	h.register(child)

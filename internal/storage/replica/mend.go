@@ -2,9 +2,10 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
@@ -54,7 +55,7 @@ func (r *Replica) rewind(committed, stopAt uint64) {
 	r.buffer.Discard()
 	for id, rec := range h.disk().Records(r.rangeID, r.rangeID+1) {
 		next := h.open(id, rec)
-		if next.inherit(r); next.stopAt == 0 {
+		if next.stopAt == 0 {
 			next.stopAt = stopAt
 		}
 		h.enter(next).start(0)
@@ -89,7 +90,7 @@ func (h *Host) MendWithin(intervals []statemachine.Interval) {
 	for _, r := range h.Replicas() {
 		var stopAt uint64
 		r.Inspect(func(m statemachine.Machine) {
-			if holds := !slices.Equal(statemachine.Without(intervals, m.Intervals()), intervals); holds && r.stopAt == 0 && len(r.Descriptor().Replicas) > 1 {
+			if holds := !slices.Equal(statemachine.Without(intervals, m.Intervals()), intervals); holds && r.stopAt == 0 {
 				r.save()
 				r.stopped, stopAt = true, r.applied.Index+1
 			}
@@ -98,8 +99,11 @@ func (h *Host) MendWithin(intervals []statemachine.Interval) {
 			continue
 		}
 		r.rewind(0, stopAt)
-		if stalled := h.Replica(r.rangeID); stalled != nil && stalled.stopAt == stopAt && stalled.mendFromAnyMember() != nil {
-			stalled.rewind(0, 0)
+		if stalled := h.Replica(r.rangeID); stalled != nil && stalled.stopAt == stopAt {
+			if err := stalled.mendFromAnyMember(); err != nil {
+				h.Logger.Warn("cannot mend a replica yet", "range", r.rangeID, "error", err)
+				stalled.rewind(0, 0)
+			}
 		}
 	}
 }
@@ -112,76 +116,57 @@ func (r *Replica) mendFromAnyMember() error {
 	case <-h.ctx.Done():
 		return h.ctx.Err()
 	}
-	failures := []error{errors.New("no other member can supply what it lacks")}
-	for _, member := range r.Descriptor().Replicas {
-		if node := member.ID.Node(); node != h.Node {
-			err := r.patchFrom(node)
-			if err == nil {
-				return nil
-			}
-			failures = append(failures, fmt.Errorf("node %d: %w", node, err))
-		}
+	err := r.patch()
+	if err == nil || r.rangeID != base.MetaRange {
+		return err
 	}
-	if r.rangeID != base.MetaRange {
-		return errors.Join(failures...)
-	}
-	if err := r.Restore(); err != nil {
-		return errors.Join(append(failures, err)...)
+	if failure := r.Restore(); failure != nil {
+		return errors.Join(err, failure)
 	}
 	r.rewind(0, 0)
 	return nil
 }
 
-// patchFrom replaces a stalled replica with the ranges that hold its keys on a peer.
-func (r *Replica) patchFrom(peer base.NodeID) error {
-	own, changes := mend.Stalled{Range: r.rangeID, ID: r.id, Progress: r.Progress, MayChangeUntil: r.mayChangeUntil}, r.host.Store.NewBuffer()
+// patch replaces a stalled replica with the ranges that hold its keys on the members that have come furthest.
+func (r *Replica) patch() error {
+	h := r.host
+	own, changes := mend.Stalled{Range: r.rangeID, ID: r.id, Nodes: []base.NodeID{h.Node}, Open: h.Open, Committed: h.committedAfter}, h.Store.NewBuffer()
 	defer changes.Discard()
 	r.Inspect(func(m statemachine.Machine) {
 		r.save()
-		own.Records, own.Span, own.Intervals = r.host.Store.View(), m.Descriptor().Span, m.Intervals()
-		if r.whole() {
-			own.Index = r.applied.Index
-		}
+		own.Records, own.Span, own.Intervals, own.Index = h.Store.View(), m.Descriptor().Span, m.Intervals(), r.applied.Index
 	})
 	if own.Records == nil {
 		return errChanged
 	}
 	defer own.Records.Close()
-	parts, err := mend.From(services{r.host}, peer, own, changes)
+	for _, member := range r.Descriptor().Replicas {
+		if node := member.ID.Node(); node != h.Node && h.Network.Alive(node) {
+			own.Nodes = append(own.Nodes, node)
+		}
+	}
+	own.Again = h.mendedAt[r.rangeID] == own.Index
+	parts, err := mend.From(services{h}, own, changes)
 	if err != nil {
 		return err
 	}
+	h.mendedAt[r.rangeID] = parts[0].Record.Applied.Index
 	return r.replaceWith(parts, changes)
 }
 
-// mayChangeUntil is [mend.Stalled.MayChangeUntil].
-func (r *Replica) mayChangeUntil(last raftlog.Position, in statemachine.Interval) (keys []string, known bool) {
-	r.Inspect(func(m statemachine.Machine) {
-		next := r.applied.Index + 1
-		forecaster, can := m.(statemachine.Forecaster)
-		if term, err := r.log.Term(last.Index); err != nil || term != last.Term || !r.whole() || next <= last.Index && !can {
-			return
+// committedAfter is [mend.Stalled.Committed].
+func (h *Host) committedAfter(node base.NodeID, id base.RangeID, after raftlog.Position) (entries []raftpb.Entry) {
+	if r := h.Replica(id); r != nil {
+		log := h.Log.Group(id)
+		if term, err := log.Term(after.Index); err == nil && term == after.Term && after.Index < log.HardState().Commit {
+			entries, _ = r.entries(log, after.Index+1, log.HardState().Commit+1, sliceBytes)
 		}
-		commands := func(yield func([]byte) bool) {
-			for next <= last.Index {
-				entries, _ := r.entries(r.log, next, min(next+sliceEntries, last.Index+1), sliceBytes)
-				if len(entries) == 0 {
-					return
-				}
-				for _, e := range entries {
-					next++
-					if command := wire.Command(&e); command != nil && !yield(command) {
-						return
-					}
-				}
-			}
-		}
-		if known = next > last.Index; !known {
-			keys, known = forecaster.MayChange(in, commands)
-			known = known && next > last.Index
-		}
-	})
-	return keys, known
+	}
+	if len(entries) > 0 || node == h.Node {
+		return entries
+	}
+	answer, _ := services{h}.Query(node, id, wire.Tail, &raftpb.Message{Index: after.Index, LogTerm: after.Term})
+	return answer.Entries
 }
 
 // replaceWith commits some changes, and puts the ranges that they lead to in the replica's place.

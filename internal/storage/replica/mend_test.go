@@ -226,27 +226,100 @@ func TestAVoterIsMendedFromOneThatHasDeletedARowOfItsOwnBadBlock(t *testing.T) {
 	}
 }
 
-// Node 1 must not keep what it has in such a place. So it stays stalled, until a recovery takes the other's copy.
+// Node 1 must not keep what it has in such a place. Its log says what has become of the row.
 func TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept(t *testing.T) {
 	_, text := wideRow(wideRows + 1)
 	for _, c := range []struct {
-		command, key string
-		flipped      []string
-	}{{"erase b150", "b150", nil}, {"b010+ " + text, "b010+", []string{text}}} {
-		withVoterAhead(t, []string{"b050 !", c.command}, func(r *rig) {
+		commands []string
+		key      base.Key
+		want     string
+		flipped  []string
+	}{
+		{[]string{"erase b150"}, "b150", "", nil},
+		{[]string{"b010+ " + text}, "b010+", text, []string{text}},
+		{[]string{"b200+ " + text, "split b100"}, "b200+", text, []string{text}},
+	} {
+		withVoterAhead(t, append([]string{"b050 !"}, c.commands...), func(r *rig) {
 			r.restart(2, c.flipped...)
 			r.heal()
 			time.Sleep(2 * mend.LongestPause)
-			behind := r.host(1).Holding("b")
-			must.Equal(r.t, "whether it has stopped, and a recovery sees that", []bool{behind.Stalled(), behind.Replay().Stuck}, []bool{true, true})
-			ahead := r.host(2).Holding("b").Replay()
-			must.Equal(r.t, "whether the other copy is the better", ahead.Reached.Index > behind.Replay().Reached.Index, true)
-			key := statemachine.RowSpace + c.key
-			if page := ahead.Page(statemachine.Interval{Start: key, End: key + "\x00"}); len(page.Doubtful) == 0 || len(page.Keys) > 0 {
-				r.t.Fatalf("a recovery must name %s and take no version of it, but finds %q and doubts %q", c.key, page.Keys, page.Doubtful)
+			must.Equal(r.t, "whether it is stalled", r.host(1).Holding("b").Stalled(), false)
+			r.awaitValue(1, c.key, c.want)
+			for i, added := range map[int]string{50: "!", 149: "", 151: ""} {
+				key, text := wideRow(i)
+				r.awaitValue(1, key, text+added)
 			}
 		})
 	}
+}
+
+// The voter that is ahead has no peer that has come as far.
+func TestTheVoterAheadIsMendedFromOneThatIsBehind(t *testing.T) {
+	withVoterAhead(t, []string{"b050 !"}, func(r *rig) {
+		r.lose(func(from, _ base.NodeID, m *wire.Message) bool {
+			return m.Kind == wire.Hints || from == 1 && m.Kind == wire.OpenView
+		})
+		_ = propose(r.leader("b", 2), "b150 .")
+		r.awaitRows(2, map[int]string{50: "!", 150: "."})
+	})
+}
+
+func TestARowThatNoVoterCanReadHoldsUpOnlyTheCommandsThatNeedIt(t *testing.T) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {50, 250}, 2: {150, 250}}, func(r *rig, _ *Replica) {
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
+		for _, i := range []int{50, 150} {
+			key, text := wideRow(i)
+			_ = propose(r.leader("b", 1, 2), string(key)+" !")
+			time.Sleep(2 * mend.LongestPause)
+			r.awaitValue(1, key, text+"!")
+			r.awaitValue(2, key, text+"!")
+		}
+		_ = propose(r.leader("b", 1, 2), "b250 !")
+		time.Sleep(2 * mend.LongestPause)
+		stalled := []*Replica{r.host(1).Holding("b"), r.host(2).Holding("b")}
+		time.Sleep(2 * mend.LongestPause)
+		for _, rep := range stalled {
+			_, err := rep.Get(statemachine.RowSpace + "b250")
+			must.Equal(r.t, "whether it stays stalled, and cannot read the row", []bool{rep.host.Holding("b") == rep, rep.Stalled(), err != nil}, []bool{true, true, true})
+		}
+	})
+}
+
+func TestADamagedLeaderLogsNoCommandWhoseLookupWouldStopTheRange(t *testing.T) {
+	withBadBlocks(t, map[base.NodeID][]int{1: {50, 250}, 2: {150, 250}}, func(r *rig, _ *Replica) {
+		for _, i := range []int{50, 150} {
+			must.Equal(r.t, "the answer for a row that none can read", propose(r.leader("b", 1, 2), "b250 first"), ErrNotLeader)
+			key, text := wideRow(i)
+			r.await("a write", func() bool {
+				time.Sleep(time.Second)
+				return propose(r.leader("b", 1, 2), string(key)+" first") == nil
+			})
+			time.Sleep(2 * mend.LongestPause)
+			r.awaitValue(1, key, text+"first")
+			r.awaitValue(2, key, text+"first")
+		}
+	})
+}
+
+// Node 2's bad block has only two rows, but spans all of those in node 1's.
+func TestVotersWhoseBadBlocksOverlapMendEachOther(t *testing.T) {
+	_, text := wideRow(wideRows + 1)
+	withBadBlocks(t, map[base.NodeID][]int{1: {50}, 2: nil}, func(r *rig, leader *Replica) {
+		r.check(propose(leader, "b010+ "+text[:2000]))
+		r.check(propose(leader, "b090+ new"))
+		time.Sleep(time.Second)
+		r.restart(2, text)
+		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Hints })
+		for _, command := range []string{"b050 !", "b090+ !"} {
+			_ = propose(r.leader("b", 1, 2), command)
+			time.Sleep(2 * mend.LongestPause)
+		}
+		for id := base.NodeID(1); id <= 2; id++ {
+			key, text := wideRow(50)
+			r.awaitValue(id, key, text+"!")
+			r.awaitValue(id, "b090+", "new!")
+		}
+	})
 }
 
 // Each voter stalls at a later entry than the one before, and a row of its own bad block has been deleted in between.

@@ -63,8 +63,6 @@ func (h *Host) answer(from base.NodeID, id base.RangeID, kind wire.Kind, q *raft
 		return h.openView(id, q)
 	case wire.Page:
 		return h.pageOfView(id, q)
-	case wire.Changes:
-		return h.changesOfView(id, q)
 	case wire.RenewView, wire.DropView:
 		if v := h.renewView(id, q); v != nil && kind == wire.DropView {
 			v.Drop()

@@ -67,8 +67,8 @@ func (r register) Apply(term uint64, command []byte) (out statemachine.Outcome) 
 	return out
 }
 
-// MayChange hides the notebook's, since the meta group is no [statemachine.Forecaster].
-func (register) MayChange() {}
+// Trace hides the notebook's, since the meta group is no [statemachine.Tracer].
+func (register) Trace() {}
 
 // metaRecords turns a notebook's rows into the meta group's kind of record.
 type metaRecords struct{ statemachine.Store }
@@ -215,10 +215,14 @@ func TestTheMetaGroupGoesOnWhileEachRecordCanBeReadSomewhere(t *testing.T) {
 	}
 }
 
-// hideCrowd stops a node before it compacts its last flush, and spoils every block from one row of the crowd to another.
-func (r registerRig) hideCrowd(id base.NodeID, from, to int) {
+// hideCrowd stops a node, before or after it compacts its last flush, and spoils every block from one row of the crowd to another.
+func (r registerRig) hideCrowd(id base.NodeID, from, to int, compacted bool) {
 	r.forgetFounding(id)
-	r.host(id).Checkpoint()
+	if compacted {
+		r.checkpoint(id)
+	} else {
+		r.host(id).Checkpoint()
+	}
 	r.crash(id)
 	r.damaged = append(r.damaged, id)
 	for _, name := range must.Get(r.disks[id].List("/store")) {
@@ -244,18 +248,23 @@ func TestTheMetaGroupGoesOnHoweverManyRecordsAreHidden(t *testing.T) {
 	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
 		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
 	}
-	withRegister(t, 3, func(r registerRig) {
-		r.apply("crowd")
-		r.hideCrowd(1, crowd*1/20, crowd*9/20)
-		r.apply("thin")
-		for i := 0; i < crowd; i += 2 {
-			r.want[statemachine.MetaSpace+crowdRow(i)] = "."
-		}
-		r.hideCrowd(2, crowd*11/20, crowd*19/20)
-		r.hideCrowd(3, crowd*11/20, crowd*19/20)
-		r.startAll()
-		r.goesOnWhole()
-	})
+	for name, compacted := range map[string]bool{"before a compaction": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withRegister(t, 3, func(r registerRig) {
+				r.apply("crowd")
+				r.hideCrowd(1, crowd*1/20, crowd*9/20, compacted)
+				r.apply("thin")
+				for i := 0; i < crowd; i += 2 {
+					r.want[statemachine.MetaSpace+crowdRow(i)] = "."
+				}
+				r.hideCrowd(2, crowd*11/20, crowd*19/20, compacted)
+				r.hideCrowd(3, crowd*11/20, crowd*19/20, compacted)
+				r.startAll()
+				r.goesOnWhole()
+			})
+		})
+	}
 }
 
 func TestTheMetaGroupTakesRecordsFromACopyThatHasLostItsState(t *testing.T) {

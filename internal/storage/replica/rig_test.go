@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -83,15 +82,45 @@ func (n *notebook) Intervals() []statemachine.Interval {
 	return []statemachine.Interval{{Start: statemachine.RowSpace + string(span.Start), End: statemachine.RowSpace + string(span.End)}}
 }
 
-func (n *notebook) MayChange(in statemachine.Interval, commands iter.Seq[[]byte]) (keys []string, known bool) {
-	for command := range commands {
-		for word := range strings.FieldsSeq(string(command)) {
-			if key := statemachine.RowSpace + word; in.Start <= key && key < in.End {
-				keys = append(keys, key)
-			}
-		}
+// lookedUpFirst has a damaged leader try the row of a command that adds "first" to it.
+func lookedUpFirst(command []byte) []string {
+	if key, found := strings.CutSuffix(string(command), " first"); found {
+		return []string{statemachine.RowSpace + key}
 	}
-	return keys, true
+	return nil
+}
+
+// notebookTrace doubts the rows that a command counts into, or adds to without knowing them.
+type notebookTrace struct {
+	*notebook
+	follow  base.Key
+	stored  statemachine.Lookup
+	doubted []string
+}
+
+func (n *notebook) Trace(follow base.Key, stored statemachine.Lookup) statemachine.Trace {
+	return &notebookTrace{notebook: n, follow: follow, stored: stored}
+}
+
+func (t *notebookTrace) Range() base.RangeID                           { return t.descriptor.ID }
+func (t *notebookTrace) End(statemachine.Machine, statemachine.Lookup) {}
+func (t *notebookTrace) Doubts(key string) bool                        { return slices.Contains(t.doubted, key) }
+
+func (t *notebookTrace) Doubted(in statemachine.Interval) ([]string, bool) {
+	return slices.DeleteFunc(slices.Clone(t.doubted), func(key string) bool { return !in.Contains(key) }), true
+}
+
+func (t *notebookTrace) Apply(term uint64, command []byte) bool {
+	word, rest, _ := strings.Cut(string(command), " ")
+	if word == "count" {
+		t.doubted = append(t.doubted, statemachine.RowSpace+rest)
+	} else if _, known := t.stored(statemachine.RowSpace + word); !known {
+		t.doubted = append(t.doubted, statemachine.RowSpace+word)
+	}
+	if child := t.notebook.Apply(term, command).Child; child != nil && child.Descriptor.Span.Contains(t.follow) {
+		t.descriptor = child.Descriptor
+	}
+	return true
 }
 
 func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
@@ -215,7 +244,7 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
 		LogBytes: r.logBytes, TrustDisks: r.trusted, InheritedTrust: r.inheritedTrust, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
-		Restart: func() { r.restartsAsked.Add(1) },
+		LooksUp: lookedUpFirst, Restart: func() { r.restartsAsked.Add(1) },
 	})
 	r.check(err)
 	h.SetSpillBudget(r.spillBytes)

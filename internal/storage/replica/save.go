@@ -32,7 +32,6 @@ func (r *Replica) save() {
 	}
 	r.buffer.Commit()
 	r.saved, r.savedAt, r.saveBeforeScan = r.applied.Index, r.host.now(), false
-	r.markSaved()
 	r.host.stateBytes.Add(uint64(len(state) + len(settled)))
 }
 

@@ -8,11 +8,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica/mend"
 )
 
-// Each row can be read on one of the two, and both logs have the entries that lie between them.
-func TestTwoReplicasThatHaveEveryRowBetweenThemAreMended(t *testing.T) {
+// Neither can read the row as it has it. But an older file of node 2 has the version that node 1 lacks, and both logs have the write.
+func TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock(t *testing.T) {
+	_, text := wideRow(wideRows + 1)
 	known.Bug(t, "mending-stalls", func() (verdict error) {
-		withVoterAhead(t, []string{"b050 !", "erase b150"}, func(r *rig) {
-			r.restart(2)
+		withVoterAhead(t, []string{"b050 " + text}, func(r *rig) {
+			r.restart(2, text)
 			r.heal()
 			time.Sleep(2 * mend.LongestPause)
 			if r.host(1).Holding("b").Stalled() {

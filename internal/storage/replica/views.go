@@ -39,7 +39,7 @@ func (r *Replica) keepView(owner base.NodeID) *peerview.View {
 		return nil
 	}
 	if _, restores := r.machine.(recordsum.Machine); owner != 0 && r.host.Damaged && !restores { // which would empty what is frozen
-		c.Frozen, c.Savepoints = r.host.Store.Freeze(), r.savepoints
+		c.Frozen = r.host.Store.FreezeFiles()
 	}
 	return r.views.Keep(services{r.host}, owner, c)
 }
@@ -77,13 +77,6 @@ func (h *Host) pageOfView(id base.RangeID, q *raftpb.Message) (raftpb.Message, e
 		return raftpb.Message{}, peerview.ErrNoView
 	}
 	return v.Page(q)
-}
-
-func (h *Host) changesOfView(id base.RangeID, q *raftpb.Message) (raftpb.Message, error) {
-	if v := h.renewView(id, q); v != nil {
-		return v.Changes(h.Store, q)
-	}
-	return raftpb.Message{}, peerview.ErrNoView
 }
 
 // readFromViews gives use a snapshot that is read from all members that have a copy, but one. The replica must lead.
@@ -124,13 +117,3 @@ func (r *Replica) readFromViews(ctx context.Context, without base.NodeID, use fu
 	s.Scan = reader.Scan
 	return use(s)
 }
-
-// markSaved adds a savepoint on a damaged node. The caller holds r.mu, or has not yet shared r.
-func (r *Replica) markSaved() {
-	if r.host.Damaged && r.whole() {
-		r.savepoints = r.savepoints.Add(r.host.Store, r.rangeID, r.applied.Index)
-	}
-}
-
-// inherit gives a replica that has just been opened the savepoints of the one whose records it goes on with.
-func (r *Replica) inherit(from *Replica) { r.savepoints = slices.Concat(from.savepoints, r.savepoints) }

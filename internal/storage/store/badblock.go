@@ -21,7 +21,10 @@ var errBadBlock = errors.New("a block cannot be read, though the disk takes writ
 type rereadingFS struct {
 	vfs.FS
 	scratchDir string
+	suspects   *suspectBlocks
 }
+
+func (cfg Config) rereading() rereadingFS { return rereadingFS{cfg.FS, cfg.importDir(), cfg.suspects} }
 
 func (fs rereadingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, opts...)
@@ -52,6 +55,9 @@ type rereadingFile struct {
 func (f rereadingFile) ReadAt(p []byte, offset int64) (int, error) {
 	for attempt := 0; ; attempt++ {
 		n, err := f.File.ReadAt(p, offset)
+		if err == nil && f.fs.suspects.isStillBad(f.name, offset, p) {
+			return n, fmt.Errorf("%w: %s at offset %d has a wrong checksum", errBadBlock, f.name, offset)
+		}
 		if !errors.Is(err, syscall.EIO) || !f.fs.takesWrites() {
 			return n, err
 		}

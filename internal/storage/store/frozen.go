@@ -1,6 +1,14 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
 
 // Frozen looks records up as they were at one moment. A [View] reads every file that may have a key, but
 // this stops at the newest that does, so it finds what has been written over a bad block.
@@ -17,3 +25,67 @@ func (f *Frozen) Get(key string) ([]byte, error) { return f.store.tryLoadFrom(f.
 
 // Close releases it.
 func (f *Frozen) Close() { f.store.check(f.snapshot.Close()) }
+
+// FrozenFiles is a [Frozen] that can also read on past a bad block. It is not safe for concurrent use.
+type FrozenFiles struct {
+	*Frozen
+	before  pebble.SeqNum
+	flushed bool
+}
+
+// FreezeFiles is [Store.Freeze] for a [FrozenFiles].
+func (s *Store) FreezeFiles() *FrozenFiles {
+	for { // Pebble does not tell a snapshot's sequence number
+		before, frozen := s.nextSeqNum(), s.Freeze()
+		if s.nextSeqNum() == before {
+			return &FrozenFiles{Frozen: frozen, before: pebble.SeqNum(before)}
+		}
+		frozen.Close()
+	}
+}
+
+// scanUpToHole yields some first records of an interval, none of which a bad block can hide. It returns the key at which to go on, or "" if it got no further.
+func (f *FrozenFiles) scanUpToHole(in statemachine.Interval, yield func(key, value []byte) bool) (next string) {
+	if in.Start >= in.End {
+		return in.End
+	}
+	if space := in.Start[:1]; !strings.Contains(tableSpaces, space) { // see [Import.ReplaceSpace]
+		return ""
+	}
+	if _, first := f.store.readEachFile(statemachine.Only(in.Start), 0); len(first.Doubtful) > 0 { // which spares a flush
+		return ""
+	}
+	page, _ := f.Page(in, 1<<20)
+	for _, hole := range page.Doubtful {
+		page.Next = min(page.Next, hole.Start)
+	}
+	for i, key := range page.Keys {
+		if key >= page.Next || !yield([]byte(key), page.Values[i]) {
+			break
+		}
+	}
+	if page.Next <= in.Start {
+		return ""
+	}
+	return page.Next
+}
+
+const tableSpaces = statemachine.RowSpace + statemachine.HistorySpace + statemachine.RepeatSpace + statemachine.PieceSpace
+
+// Page is like [Buffer.Page], but has only the records that are certain. It also returns the keys of those that a bad block may have replaced.
+func (f *FrozenFiles) Page(in statemachine.Interval, bytes int) (_ Page, uncertain []string) {
+	if !f.flushed {
+		f.store.Flush()
+		f.flushed = true
+	}
+	m := f.store.mergeFilesLike(merger{in: in, before: f.before}, bytes)
+	records, page := m.result()
+	maps.DeleteFunc(records, func(key string, _ []byte) bool {
+		if !covers(page.Doubtful, key) || !slices.ContainsFunc(m.doubtful, func(bad dated) bool { return bad.Contains(key) && bad.seq >= m.newest[key].seq }) {
+			return false
+		}
+		uncertain = append(uncertain, key)
+		return true
+	})
+	return page.with(records), uncertain
+}

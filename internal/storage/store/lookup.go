@@ -35,10 +35,21 @@ func (s *Store) tryLoadFrom(db pebble.Reader, key string) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if s.onlyBadBlock(err) != nil {
+		if s.filtersRuleOut(db, key) {
+			return nil, nil
+		}
 		return s.tryScanFor(db, key)
 	}
 	defer closer.Close()
 	return bytes.Clone(value), nil
+}
+
+// filtersRuleOut reports whether a key has no record, by the filters of all files. An ordinary lookup leaves out those of the last level.
+func (s *Store) filtersRuleOut(db pebble.Reader, key string) bool {
+	iter, err := db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	s.check(err)
+	found := iter.SeekPrefixGE([]byte(key))
+	return s.onlyBadBlock(iter.Close()) == nil && !found
 }
 
 // tryScanFor finds a record without the files' filters, one of which may be the bad block.
@@ -57,11 +68,8 @@ func (s *Store) onlyBadBlock(err error) error {
 	return err
 }
 
-// committed updates the row cache, the filter of outcomes and the recent changes with a batch that the database has taken.
+// committed updates the row cache and the filter of outcomes with a batch that the database has taken.
 func (s *Store) committed(cleared []statemachine.Interval, writes []keyedWrite) {
-	if s.cfg.Damaged {
-		s.recent.note(cleared, writes, s.cfg.Memory.Count(recentBytes))
-	}
 	rows, next := spaceOf(statemachine.RowSpace[0]), s.nextSeqNum()
 	for _, in := range cleared {
 		if in.Start < rows.End && rows.Start < in.End {

@@ -154,7 +154,7 @@ func Check(cfg Config) error {
 	if _, err := cfg.FS.Stat(cfg.Dir); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	if _, err := checkManifest(rereadingFS{cfg.FS, cfg.importDir()}, cfg.Dir); err != nil {
+	if _, err := checkManifest(cfg.rereading(), cfg.Dir); err != nil {
 		return blameFiles(cfg.Dir, err)
 	}
 	return nil

@@ -38,7 +38,7 @@ func unitBytes(cfg Config) int64 {
 func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble.Options {
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
-		FS:                          yieldingFS{steppingFS{patientFS{rereadingFS{cfg.FS, cfg.importDir()}, cfg.Dir, pacer, cfg.Logger}}, pacer},
+		FS:                          yieldingFS{steppingFS{patientFS{cfg.rereading(), cfg.Dir, pacer, cfg.Logger}}, pacer},
 		Logger:                      logger{cfg},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ErrorIfNotExists:            cfg.MustExist,
@@ -98,6 +98,7 @@ func (cfg Config) noteCorruption(info pebble.DataCorruptionInfo) {
 	if !cfg.Damaged {
 		cfg.Fail(info.Details)
 	}
+	cfg.suspects.note(info.Path, info.Details)
 }
 
 // expects reports whether an error is from a bad block of a store that is known to have one.

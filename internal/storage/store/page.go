@@ -123,10 +123,13 @@ type merger struct {
 	in                statemachine.Interval
 	newest            map[string]version
 	deleted, doubtful []dated
-	oneKey            bool // the interval has room for no other
-	keepsAll          bool // the versions that it reads, in the next
+	oneKey            bool          // the interval has room for no other
+	before            pebble.SeqNum // unless it is zero, all from this one on is left out
+	keepsAll          bool          // the versions that it reads, in the next
 	all               []recordsum.Candidate
 }
+
+func (m *merger) leavesOut(seq pebble.SeqNum) bool { return m.before != 0 && seq >= m.before }
 
 type version struct {
 	seq   pebble.SeqNum
@@ -141,7 +144,7 @@ type dated struct {
 // addTable reads about so many bytes of a file. It reports false if a compaction has replaced that.
 func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 	in := clip(boundsOf(t), m.in)
-	if in.Start >= in.End {
+	if in.Start >= in.End || m.leavesOut(t.SmallestSeqNum) {
 		return true
 	}
 	reader, err := s.openTable(context.Background(), s.rereading(), tableName(t))
@@ -152,6 +155,7 @@ func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 		if isRefusal(err) {
 			s.cfg.Fail(err)
 		}
+		s.cfg.suspects.note(s.cfg.FS.PathJoin(s.cfg.Dir, tableName(t)), err)
 		m.doubtful = append(m.doubtful, dated{in, t.LargestSeqNum})
 	}
 	if err != nil {
@@ -161,7 +165,7 @@ func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 	defer reader.Close()
 	// An imported file has no sequence numbers of its own, and the manifest gives one for all of it.
 	seqOf := func(stored pebble.SeqNum) pebble.SeqNum { return max(stored, t.SmallestSeqNum) }
-	err = eachDeletion(context.Background(), reader, func(deleted statemachine.Interval, seq pebble.SeqNum) {
+	err = eachDeletion(context.Background(), reader, m.before, func(deleted statemachine.Interval, seq pebble.SeqNum) {
 		m.deleted = append(m.deleted, dated{clip(deleted, in), seqOf(seq)})
 	})
 	if err != nil {
@@ -188,6 +192,10 @@ func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, roo
 		}
 		if kind := stored.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
 			found.value = bytes.Clone(value)
+		}
+		if m.leavesOut(found.seq) { // the version that counts may be in the next block
+			in.Start = key
+			return true
 		}
 		if m.keepsAll {
 			m.all = append(m.all, recordsum.Candidate{Key: key, Value: found.value})

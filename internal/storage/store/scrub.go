@@ -110,7 +110,7 @@ func (s *Store) checkMarkers() error {
 	return err
 }
 
-func (s *Store) rereading() rereadingFS { return rereadingFS{s.cfg.FS, s.cfg.importDir()} }
+func (s *Store) rereading() rereadingFS { return s.cfg.rereading() }
 
 func asDamage(path string, err error) error {
 	if isRefusal(err) {

@@ -44,6 +44,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)
+
+	suspects *suspectBlocks // nil unless it is damaged
 }
 
 // Store is a node's database.
@@ -66,7 +68,6 @@ type Store struct {
 	unflushed unflushed
 	overshoot overshoot
 	quota     quota
-	recent    recent
 	archive   sync.Mutex // held while that is open
 
 	running    context.Context // ends on Close
@@ -113,6 +114,9 @@ func (s *Store) openDatabase() (err error) {
 
 // Open opens or creates a store.
 func Open(cfg Config) (*Store, error) {
+	if cfg.Damaged {
+		cfg.suspects = new(suspectBlocks)
+	}
 	unit := unitBytes(cfg)
 	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader(), sweeper: newSweeper()}
 	s.buckets.least, s.buckets.written = unit/largeBucketPart, map[string]int64{}

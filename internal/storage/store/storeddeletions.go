@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/rangekey"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +55,7 @@ func (s *Store) appendDeletions(ctx context.Context, deleted []statemachine.Inte
 		return nil, err
 	}
 	defer reader.Close()
-	err = eachDeletion(ctx, reader, func(in statemachine.Interval, _ pebble.SeqNum) { deleted = append(deleted, in) })
+	err = eachDeletion(ctx, reader, 0, func(in statemachine.Interval, _ pebble.SeqNum) { deleted = append(deleted, in) })
 	return deleted, err
 }
 
@@ -80,8 +82,8 @@ func (s *Store) readerOf(ctx context.Context, file sstable.ReadableFile) (*sstab
 	return reader, nil
 }
 
-// eachDeletion visits the intervals that a file deletes, each with the sequence number of its latest deletion.
-func eachDeletion(ctx context.Context, reader *sstable.Reader, visit func(statemachine.Interval, pebble.SeqNum)) error {
+// eachDeletion visits the intervals that a file deletes, each with the sequence number of its latest deletion. Unless before is zero, it leaves out those from there on.
+func eachDeletion(ctx context.Context, reader *sstable.Reader, before pebble.SeqNum, visit func(statemachine.Interval, pebble.SeqNum)) error {
 	spans, err := reader.NewRawRangeDelIter(ctx, sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if spans == nil || err != nil {
 		return err
@@ -89,7 +91,9 @@ func eachDeletion(ctx context.Context, reader *sstable.Reader, visit func(statem
 	defer spans.Close()
 	span, err := spans.First()
 	for ; span != nil; span, err = spans.Next() {
-		visit(statemachine.Interval{Start: string(span.Start), End: string(span.End)}, span.LargestSeqNum())
+		if i := slices.IndexFunc(span.Keys, func(k rangekey.Key) bool { return before == 0 || k.SeqNum() < before }); i >= 0 { // they are the latest first
+			visit(statemachine.Interval{Start: string(span.Start), End: string(span.End)}, span.Keys[i].SeqNum())
+		}
 	}
 	return err
 }

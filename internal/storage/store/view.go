@@ -13,10 +13,19 @@ import (
 type View struct {
 	store *Store
 	iter  *pebble.Iterator
+	files *FrozenFiles // the same moment, if the store is damaged
 }
 
 // View opens a view. It keeps files from being deleted, so close it soon.
-func (s *Store) View() *View { return s.view(nil) }
+func (s *Store) View() *View {
+	if !s.cfg.Damaged {
+		return s.view(nil)
+	}
+	files := s.FreezeFiles()
+	iter, err := files.snapshot.NewIter(nil)
+	s.check(err)
+	return &View{s, iter, files}
+}
 
 // DurableView opens a view of what a crash would leave. Only its Scan keeps to that.
 func (s *Store) DurableView() *View {
@@ -26,7 +35,7 @@ func (s *Store) DurableView() *View {
 func (s *Store) view(options *pebble.IterOptions) *View {
 	iter, err := s.db.NewIter(options)
 	s.check(err)
-	return &View{s, iter}
+	return &View{store: s, iter: iter}
 }
 
 // Scan implements [statemachine.Scanner].
@@ -41,9 +50,24 @@ func (v *View) TryScan(start, end string, yield func(key, value []byte) bool) er
 		v.Scan(start, end, yield)
 		return nil
 	}
-	iter, err := v.iter.Clone(pebble.CloneOptions{})
-	v.store.check(err)
-	return v.store.onlyBadBlock(errors.Join(scanWith(iter, start, end, yield), iter.Close()))
+	for more := true; more && start < end; {
+		note := func(key, value []byte) bool {
+			start, more = string(key)+"\x00", yield(key, value)
+			return more
+		}
+		iter, err := v.iter.Clone(pebble.CloneOptions{})
+		v.store.check(err)
+		if err = v.store.onlyBadBlock(errors.Join(scanWith(iter, start, end, note), iter.Close())); err == nil || v.files == nil {
+			return err
+		}
+		// Pebble also fails at a block that lies beyond the end, or whose keys have all been deleted since.
+		next := v.files.scanUpToHole(statemachine.Interval{Start: start, End: end}, note)
+		if next == "" {
+			return err
+		}
+		start = next
+	}
+	return nil
 }
 
 // Within runs work that only reads the view. On a store that is known to be damaged, a scan that meets a bad block
@@ -130,4 +154,8 @@ func (v *View) Peek(key string, yield func(value []byte)) {
 }
 
 // Close releases the view.
-func (v *View) Close() { v.store.check(v.iter.Close()) }
+func (v *View) Close() {
+	if v.store.check(v.iter.Close()); v.files != nil {
+		v.files.Close()
+	}
+}

@@ -1,7 +1,9 @@
 package damage
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,16 +19,29 @@ const firstRepairPause, longestRepairPause = time.Second, time.Minute
 var errStillNeeded = errors.New("a bad block hides records that are still needed. If they are rows, 'tidemark ranges recover' gives them up. " +
 	"If they are old versions, they go with their exports and snapshots")
 
-// Repair runs on a node with a bad block. A cluster of one or two cannot spare it, so it mends what it can from its
-// peer, drops its bad blocks in place once they hide nothing that is needed, and then starts again as a sound node.
+// rebuildPatience is how long a node of a larger cluster waits to be given up and rebuilt, before it repairs itself.
+const rebuildPatience = 20 * time.Second
+
+// Repair runs on a node with a bad block that the cluster cannot spare, since it has only one or two nodes, or since the others are damaged too.
+// It mends what it can from its peers, drops its bad blocks in place once they hide nothing that is needed, and then starts again as a sound node.
 func (h *Handler) Repair(host *replica.Host) {
+	if h.cfg.Folder.Role() != meta.StorageNode {
+		return
+	}
 	var bad []store.TableFile
+	var damagedFor, completeFor time.Duration
 	searched, replicas := false, host.Replicas()
 	for pause, waited := firstRepairPause, time.Duration(0); wait.For(h.life, firstRepairPause) == nil; {
 		if now := host.Replicas(); !slices.Equal(now, replicas) { // a mending or a recovery may have covered a block
 			replicas, pause = now, firstRepairPause
 		}
-		if waited += firstRepairPause; waited < pause || !h.mustRepairItself() {
+		patience, complete := h.outlook()
+		if damagedFor, completeFor = damagedFor+firstRepairPause, completeFor+firstRepairPause; !complete {
+			completeFor = 0
+		} else if completeFor == patience+firstRepairPause {
+			pause = firstRepairPause
+		}
+		if waited += firstRepairPause; waited < pause || damagedFor <= patience {
 			continue
 		}
 		var err error
@@ -34,12 +49,12 @@ func (h *Handler) Repair(host *replica.Host) {
 			bad, err = h.findBadTables(host.Store)
 			searched = err == nil
 		}
-		for err == nil && len(bad) > 0 {
-			if err = dropBadBlocks(host, bad[0]); err == nil {
-				bad = bad[1:]
-			}
-		}
-		if err == nil && h.mustRepairItself() {
+		bad = slices.DeleteFunc(bad, func(table store.TableFile) bool {
+			failure := dropBadBlocks(host, table)
+			err = cmp.Or(err, failure)
+			return failure == nil
+		})
+		if _, complete = h.outlook(); err == nil && complete && completeFor > patience {
 			if err = h.cfg.Folder.ClearBadBlock(); err == nil {
 				h.cfg.Logger.Info("the store has no bad block any more, so the node starts again")
 				h.RestartForBadBlock()
@@ -51,11 +66,17 @@ func (h *Handler) Repair(host *replica.Host) {
 	}
 }
 
-// mustRepairItself reports whether the cluster is too small to rebuild this node, and has all the nodes that a restart would wait for.
-func (h *Handler) mustRepairItself() bool {
+// outlook returns how long to wait for a rebuild, and whether the cluster has all the nodes that a restart would wait for.
+func (h *Handler) outlook() (patience time.Duration, complete bool) {
 	view, err := h.cfg.Directory.View()
+	if err != nil {
+		return rebuildPatience, false
+	}
 	absent := func(m meta.Node) bool { return m.ID != h.cfg.Directory.Self() && !m.Lost && !h.cfg.Book.Alive(m.ID) }
-	return err == nil && h.cfg.Folder.Role() == meta.StorageNode && view.Replicas < meta.MaxReplicas && !slices.ContainsFunc(meta.StorageNode.Among(view.Nodes), absent)
+	if complete = !slices.ContainsFunc(meta.StorageNode.Among(view.Nodes), absent); complete && view.Replicas < meta.MaxReplicas {
+		return 0, true
+	}
+	return rebuildPatience, complete
 }
 
 func (h *Handler) findBadTables(db *store.Store) (bad []store.TableFile, _ error) {
@@ -76,7 +97,7 @@ func dropBadBlocks(host *replica.Host, table store.TableFile) error {
 		doubts, err = host.Store.Rewrite(table)
 	}
 	if len(doubts) > 0 {
-		return errStillNeeded
+		return fmt.Errorf("%w. The first is at the key %q", errStillNeeded, doubts[0].Start)
 	}
 	return err
 }

@@ -1,14 +1,18 @@
-// Package mend turns a replica's records into a peer's, although either may have bad blocks.
+// Package mend turns a replica's records into those of the member that has come furthest, although all members may have bad blocks.
+//
+// What that member cannot read comes from the others, this replica among them. Their records are of earlier entries, so the log
+// in between is traced: that says which have not changed, and makes others again. A record is taken only if it is certain.
 //
 // It finds only what differs, which can be committed as one batch. An ordinary snapshot would first erase
 // the replica, which may have the only readable copy of some rows, or the only vote.
 package mend
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,8 +34,9 @@ const (
 )
 
 var (
-	errBehind   = errors.New("its replica has not come as far")
-	errNoMember = errors.New("its range no longer has this replica")
+	errNoMember  = errors.New("its range no longer has this replica")
+	errNoGain    = errors.New("it has nothing that this replica lacks")
+	errWrongSums = errors.New("the records that were put together do not have the sums in its state")
 )
 
 // Stalled is a replica that applies nothing, since a bad block is in its way.
@@ -41,208 +46,171 @@ type Stalled struct {
 	Span      base.Span
 	Intervals []statemachine.Interval
 	Records   *store.View
-	Index     uint64 // the entry that the records are as of; zero if some of them are lacking
-	// Progress returns the last entry that it has applied.
-	Progress func() uint64
-	// MayChangeUntil returns the keys of an interval whose records the entries up to a committed one could change, if that is known.
-	MayChangeUntil func(last raftlog.Position, in statemachine.Interval) (keys []string, known bool)
+	Index     uint64        // the entry that the records are as of
+	Again     bool          // it has been mended to that entry before
+	Nodes     []base.NodeID // of the members to ask, its own first
+	// Open restores a state machine.
+	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
+	// Committed returns some committed entries of a range that follow a position, from a node's log or from the one here. There may be none.
+	Committed func(node base.NodeID, id base.RangeID, after raftlog.Position) []raftpb.Entry
 }
 
-// patch is the work of one call.
-type patch struct {
-	own     Stalled
-	host    peerview.Host
-	peer    base.NodeID
-	changes *store.Buffer
+// mending is the work of one call.
+type mending struct {
+	Stalled
+	host     peerview.Host
+	views    map[base.NodeID]*view // the last of each
+	releases []func()
 }
 
-// From adds to a buffer what turns a stalled replica's records into a peer's, and returns the ranges that take its place.
+// From adds to a buffer what mends a stalled replica, and returns the ranges that take its place. If the range has split since, those are all of its parts.
 //
-// If the range has split since, those are all of its parts. Where the peer has a bad block too,
-// the replica's own records stay, except that any which may have changed since is looked up on the peer.
-func From(host peerview.Host, peer base.NodeID, own Stalled, changes *store.Buffer) (parts []snapshot.Snapshot, _ error) {
-	p, old := &patch{own, host, peer, changes}, own.Intervals
+// A record that no member can read stays in its bad block, provided that it has not changed. So it holds up only the commands that need it.
+func From(host peerview.Host, own Stalled, changes *store.Buffer) (parts []snapshot.Snapshot, _ error) {
+	m, old := &mending{Stalled: own, host: host, views: map[base.NodeID]*view{}}, own.Intervals
+	defer func() {
+		for _, release := range m.releases {
+			release()
+		}
+	}()
+	all := newPatch()
 	for key := own.Span.Start; parts == nil || key < own.Span.End; key = parts[len(parts)-1].Descriptor.Span.End {
-		part, err := p.takePart(key, parts == nil)
+		part, p, err := m.takePart(key)
 		if err != nil {
 			return nil, err
 		}
-		parts, old = append(parts, part), statemachine.Without(old, part.Intervals)
+		maps.Copy(all.written, p.written)
+		parts, old, all.cleared = append(parts, part), statemachine.Without(old, part.Intervals), append(all.cleared, p.cleared...)
 	}
-	for _, in := range old {
-		changes.DeleteRange(in.Start, in.End)
-	}
-	return slices.DeleteFunc(parts, func(part snapshot.Snapshot) bool { return !p.isIn(part.Descriptor) }), nil
+	all.cleared = append(all.cleared, old...)
+	all.addTo(changes)
+	return slices.DeleteFunc(parts, func(part snapshot.Snapshot) bool { return !m.isIn(part.Descriptor) }), nil
 }
 
-func (p *patch) isIn(d base.Descriptor) bool {
-	member, _ := d.On(p.own.ID.Node())
-	return member.ID == p.own.ID
+func (m *mending) isIn(d base.Descriptor) bool {
+	member, _ := d.On(m.ID.Node())
+	return member.ID == m.ID
 }
 
-// takePart adds the records of the peer's range that starts at a key. It adds none, and returns no intervals, if that has left this node.
-func (p *patch) takePart(key base.Key, first bool) (snapshot.Snapshot, error) {
-	part, reader, err := peerview.Open(p.host, p.peer, p.own.Range, key, p.own.ID)
-	if err != nil {
-		return part, err
-	}
-	d, at := part.Descriptor, part.Record.Applied
-	defer reader.Hold(p.peer)()
-	switch {
-	case d.Span.Start != key || first != (d.ID == p.own.Range) || first && at.Index < p.own.Progress():
-		return part, errBehind
-	case !p.isIn(d) && first:
-		return part, errNoMember
-	case !p.isIn(d):
-		return snapshot.Snapshot{Descriptor: d}, nil
-	}
-	for _, in := range part.Intervals {
-		for in.Start < in.End {
-			if in.Start, err = p.copy(reader, in); errors.Is(err, peerview.ErrUnreadable) {
-				in.Start, err = p.keep(reader, in, part)
-			}
-			if err != nil {
-				return part, err
+// takePart returns the range that starts at a key, as of the latest view that can be completed. It has no intervals if it has left this node.
+func (m *mending) takePart(key base.Key) (snapshot.Snapshot, *patch, error) {
+	views, failures := m.viewsOf(key)
+	for i, v := range slices.Backward(views) {
+		err := errNoMember
+		switch d, first := v.Descriptor, key == m.Span.Start; {
+		case d.Span.Start != key || first != (d.ID == m.Range) || first && v.Record.Applied.Index < m.Index:
+			continue
+		case !m.isIn(d) && !first:
+			return snapshot.Snapshot{Descriptor: d}, newPatch(), nil
+		case m.isIn(d):
+			t := &taking{mending: m, patch: newPatch(), goal: v, gained: !first || v.Record.Applied.Index > m.Index}
+			t.earlier = sync.OnceValue(func() lineage { return m.lineageOf(views[:i+1]) })
+			if err = t.run(); err == nil {
+				return v.Snapshot, t.patch, nil
 			}
 		}
+		failures = errors.Join(failures, fmt.Errorf("node %d: %w", v.node, err))
 	}
-	return part, nil
+	return snapshot.Snapshot{}, nil, errors.Join(errors.New("no member that has come as far can supply what it lacks"), failures)
 }
 
-// copy takes the peer's records of an interval until it cannot read on, and returns the key at which it stopped.
-func (p *patch) copy(reader *peerview.Reader, in statemachine.Interval) (string, error) {
-	// What cannot be read here is covered by one deletion, since a scan would go into the bad block between two.
-	var overBadBlock []raftpb.Entry
-	badFrom, at := in.Start, in.Start
-	cover := func() {
-		if badFrom < at {
-			p.changes.DeleteRange(badFrom, at)
-		}
-		p.setAll(overBadBlock)
-	}
-	defer cover()
-	for at < in.End {
-		page, err := reader.Page(at, in.End)
-		if err != nil {
-			return at, err
-		}
-		if next := string(page.Context); p.compare(page.Entries, at, next, in.End) {
-			cover()
-			overBadBlock, badFrom, at = nil, next, next
-		} else {
-			overBadBlock, at = append(overBadBlock, page.Entries...), next
-		}
-	}
-	return at, nil
+// taking makes the patch that leads to one view.
+type taking struct {
+	*mending
+	*patch
+	goal    *view
+	earlier func() lineage
+	gained  bool   // the replica will have come further, or be able to read more
+	lacks   string // a key that stays in its bad block, if any
 }
 
-// setAll adds the records of a page.
-func (p *patch) setAll(keysAndValues []raftpb.Entry) {
-	for pair := range slices.Chunk(keysAndValues, 2) {
-		p.changes.Set(string(pair[0].Data), pair[1].Data)
-	}
-}
-
-// compare adds the differences from the peer's records between start and next. It reports false if it met a bad block, up to the record after those.
-func (p *patch) compare(theirs []raftpb.Entry, start, next, end string) bool {
-	take := func() {
-		p.changes.Set(string(theirs[0].Data), theirs[1].Data)
-		theirs = theirs[2:]
-	}
-	err := p.own.Records.TryScan(start, end, func(key, value []byte) bool {
-		if string(key) >= next {
-			return false
-		}
-		for len(theirs) > 0 && bytes.Compare(theirs[0].Data, key) < 0 {
-			take()
-		}
-		switch {
-		case len(theirs) == 0 || !bytes.Equal(theirs[0].Data, key):
-			p.changes.Delete(string(key))
-		case bytes.Equal(theirs[1].Data, value):
-			theirs = theirs[2:]
-		default:
-			take()
-		}
-		return true
-	})
-	for err == nil && len(theirs) > 0 {
-		take()
-	}
-	return err == nil
-}
-
-// keep passes over the peer's bad block at the start of an interval, by the keys that the replica has there. It returns the key at which to go on.
-func (p *patch) keep(reader *peerview.Reader, in statemachine.Interval, theirs snapshot.Snapshot) (string, error) {
-	kept := statemachine.Interval{Start: in.Start, End: in.Start}
-	// The steps double, since a bad block can hide thousands of keys, and Pebble searches it for a flipped bit at every read.
-	for blocked, step := true, 1; blocked && kept.End < in.End; step *= 2 {
-		passed := 0
-		err := p.own.Records.ScanAsFarAsItCan(kept.End, in.End, func(key, _ []byte) bool {
-			kept.End, passed = string(key)+"\x00", passed+1
-			return passed < step
-		})
-		switch {
-		case err != nil && passed == 0:
-			return "", peerview.ErrUnreadable
-		case err == nil && passed < step:
-			kept.End = in.End
-		}
-		_, err = reader.Page(kept.End, in.End)
-		if blocked = errors.Is(err, peerview.ErrUnreadable); !blocked && err != nil {
-			return "", err
-		}
-	}
-	changed, err := reader.TakeDeletions(p.peer, kept, p.own.Range, p.own.Index, p.changes)
-	if known := false; err != nil { // the peer may have started at a later entry, but the log tells of some records
-		if theirs.Descriptor.ID == p.own.Range {
-			changed, known = p.own.MayChangeUntil(theirs.Record.Applied, kept)
-		}
-		if !known {
-			return "", err
-		}
-		changed = slices.DeleteFunc(changed, p.hasHistory)
-	}
-	slices.Sort(changed)
-	for _, key := range slices.Compact(changed) {
-		value, err := reader.Get(p.peer, key)
-		switch {
-		case err != nil:
-			return "", err
-		case len(value) == 0:
-			p.changes.Delete(key)
-		default:
-			p.changes.Set(key, value)
-		}
-	}
-	return kept.End, nil
-}
-
-// hasHistory reports whether a key is that of an old version which the replica has, and which therefore cannot have been written since.
-func (p *patch) hasHistory(key string) (has bool) {
-	if strings.HasPrefix(key, statemachine.HistorySpace) {
-		_ = p.own.Records.TryScan(key, key+"\x00", func(_, _ []byte) bool { has = true; return false }) // if it fails, the peer is asked
-	}
-	return has
-}
-
-// Overwrite turns the records of an interval into the peer's, and commits the differences a page at a time.
-func Overwrite(db *store.Store, changes *store.Buffer, reader *peerview.Reader, in statemachine.Interval) error {
-	p := &patch{changes: changes}
-	for in.Start < in.End {
-		page, err := reader.Page(in.Start, in.End)
+func (t *taking) run() error {
+	audits := func(statemachine.Interval) []statemachine.Audit { return nil }
+	if t.Range != base.MetaRange {
+		machine, err := t.Open(t.goal.Descriptor.ID, t.goal.Record.State, newTraced(nothing{}))
 		if err != nil {
 			return err
-		}
-		p.own.Records = db.View()
-		readable := p.compare(page.Entries, in.Start, string(page.Context), in.End)
-		if p.own.Records.Close(); !readable {
-			p.changes.DeleteRange(in.Start, in.End)
-			p.setAll(page.Entries)
-		}
-		if in.Start = string(page.Context); !readable || p.changes.Bytes() > 0 {
-			p.changes.Commit()
+		} else if auditor, ok := machine.(statemachine.Auditor); ok {
+			audits = auditor.Audits
 		}
 	}
+	for _, in := range t.goal.Intervals {
+		for _, audit := range audits(in) {
+			if err := t.take(audit, in.End, t.goal.read(audit.Interval)); err != nil {
+				return err
+			}
+			in.Start = audit.End
+		}
+		for in.Start < in.End {
+			e, next := t.goal.page(in)
+			if err := t.take(statemachine.Audit{Interval: statemachine.Interval{Start: in.Start, End: next}}, in.End, e); err != nil {
+				return err
+			}
+			in.Start = next
+		}
+	}
+	if !t.gained && t.lacks != "" {
+		return fmt.Errorf("%w, at the key %q", peerview.ErrUnreadable, t.lacks)
+	}
+	// A read may have failed only once, or at a block that hides nothing. So one mending is worth a try even if it adds no record.
+	if !t.gained && t.Again {
+		return errNoGain
+	}
 	return nil
+}
+
+// take adds a part of an interval that goes on to end, given what the goal can read of it.
+func (t *taking) take(part statemachine.Audit, end string, e peerview.Excerpt) (err error) {
+	if t.goal.lost == nil && !e.IsWhole() {
+		e, err = t.complete(part, e)
+	}
+	switch {
+	case t.goal.lost != nil || err != nil:
+		return errors.Join(t.goal.lost, err)
+	case e.IsWhole() && t.compare(t.Records, part.Interval, end, e.Known):
+		return nil
+	case !e.IsWhole() && !t.earlier().isUnchanged(e):
+		return fmt.Errorf("%w, at the key %q", peerview.ErrUnreadable, lacking(e)[0].Start)
+	}
+	own := peerview.NewExcerpt()
+	if v := t.views[t.ID.Node()]; v != nil {
+		if own = v.read(part.Interval); v.lost != nil {
+			return v.lost
+		}
+	}
+	if t.gained = t.gained || knowsMore(e, own); e.IsWhole() {
+		t.cover(part.Interval, e.Known)
+	} else {
+		t.lacks = lacking(e)[0].Start
+		t.coverAround(own, e)
+	}
+	return nil
+}
+
+// complete adds to the goal's excerpt all that can be found out.
+func (t *taking) complete(part statemachine.Audit, e peerview.Excerpt) (peerview.Excerpt, error) {
+	e = fill(e, t.earlier())
+	for key := range e.Unknown {
+		if value, known := (either{t.goal, t.earlier()}).get(key); known {
+			e.Known[key] = value
+			delete(e.Unknown, key)
+		}
+	}
+	switch {
+	case part.Passes == nil:
+	case part.Passes(slices.Values(slices.DeleteFunc(slices.Collect(maps.Values(e.Known)), func(value []byte) bool { return value == nil }))):
+		e.Unknown, e.Holes = nil, nil // there is no further record
+	case e.IsWhole() && !part.Bound:
+		return e, errWrongSums
+	}
+	return e, nil
+}
+
+func knowsMore(e, than peerview.Excerpt) bool {
+	for key, value := range e.Known {
+		if value != nil && than.Known[key] == nil {
+			return true
+		}
+	}
+	return len(statemachine.Without(than.Holes, lacking(e))) > 0
 }

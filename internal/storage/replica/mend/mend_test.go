@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replicatest"
@@ -16,14 +17,15 @@ func TestAReplicaTakesOnlyWhatDiffersFromAPeerThatHasComeAsFar(t *testing.T) {
 	theirs := map[string]string{"added": "new", "changed": "new", "same": wide}
 	own := Stalled{
 		Range: d.ID, ID: d.Replicas[0].ID, Span: d.Span, Intervals: []statemachine.Interval{record.WholeSpace(statemachine.RowSpace)},
-		Records: db.View(), Index: 5, Progress: func() uint64 { return 5 },
+		Records: db.View(), Index: 5, Nodes: []base.NodeID{2},
+		Open: func(base.RangeID, []byte, statemachine.Store) (statemachine.Machine, error) { return nil, nil },
 	}
 	defer own.Records.Close()
 	changes := db.NewBuffer()
-	_, err := From(replicatest.HostWithPeer(t, d, 4, theirs), 2, own, changes)
-	must.Equal(t, "from a peer that is behind", err, errBehind)
+	_, err := From(replicatest.HostWithPeer(t, d, 4, theirs), own, changes)
+	must.Equal(t, "whether a peer that is behind is refused", err != nil && changes.Bytes() == 0, true)
 
-	parts := must.Get(From(replicatest.HostWithPeer(t, d, 6, theirs), 2, own, changes))
+	parts := must.Get(From(replicatest.HostWithPeer(t, d, 6, theirs), own, changes))
 	must.Equal(t, "the replica afterwards", []any{len(parts), parts[0].Record.ID, parts[0].Record.Applied.Index}, []any{1, own.ID, uint64(6)})
 	must.Equal(t, "whether the row that is the same was left out", changes.Bytes() < len(wide), true)
 	changes.Commit()

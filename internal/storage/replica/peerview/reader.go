@@ -74,12 +74,6 @@ func (r *Reader) Hold(node base.NodeID) (release func()) {
 	return release
 }
 
-// Get looks one key up on a damaged node, which may work where a scan does not. The value is empty if there is no record.
-func (r *Reader) Get(node base.NodeID, key string) ([]byte, error) {
-	answer, err := r.ask(node, wire.Page, raftpb.Message{Entries: []raftpb.Entry{{Data: []byte(key)}}})
-	return answer.Context, err
-}
-
 // Scan yields the records from start until end, in order.
 func (r *Reader) Scan(start, end string, yield func(key, value []byte) bool) error {
 	for start < end {

@@ -46,10 +46,8 @@ var ErrNoView = errors.New("the replica has no view at that index")
 // Contents is what a view keeps.
 type Contents struct {
 	snapshot.Snapshot
-	Records *store.View // which the snapshot reads
-	// These are only for one that a peer has opened on a damaged node. The last savepoint is that of the view itself.
-	Frozen     *store.Frozen
-	Savepoints Savepoints
+	Records *store.View        // which the snapshot reads
+	Frozen  *store.FrozenFiles // only for one that a stalled member has opened on a damaged node
 }
 
 // View is a replica's state at an empty command, or at the moment when a stalled member asked for it.
@@ -123,7 +121,7 @@ func (v *View) Describe() (answer raftpb.Message) {
 
 // Page answers a question, whose two entries are the keys to start at and to end before. The answer's entries are keys
 // and values in turn, and its context is the key at which to go on. That is the start if a bad block is in the way.
-// A question with one entry asks for just that key's value, which is then the answer's context.
+// A question with one entry asks for just that key's value, which is then the answer's context. For a question that is marked as a rejection, see [Reader.PageAround].
 func (v *View) Page(q *raftpb.Message) (answer raftpb.Message, _ error) {
 	if len(q.Entries) == 0 {
 		return answer, ErrNoView
@@ -133,10 +131,17 @@ func (v *View) Page(q *raftpb.Message) (answer raftpb.Message, _ error) {
 	if v.closed {
 		return answer, ErrNoView
 	}
-	if len(q.Entries) == 1 {
-		return v.lookUp(string(q.Entries[0].Data))
+	switch {
+	case len(q.Entries) == 1:
+		return v.lookUp(string(q.Entries[0].Data), q.Reject)
+	case q.Reject:
+		return v.pageAround(q.Entries[0].Data, q.Entries[1].Data), nil
 	}
-	start, end, size := q.Entries[0].Data, q.Entries[1].Data, 0
+	return v.page(q.Entries[0].Data, q.Entries[1].Data), nil
+}
+
+func (v *View) page(start, end []byte) (answer raftpb.Message) {
+	size := 0
 	err := v.contents.Scan(string(start), string(end), func(key, value []byte) bool {
 		answer.Entries = append(answer.Entries, raftpb.Entry{Data: bytes.Clone(key)}, raftpb.Entry{Data: bytes.Clone(value)})
 		size += len(key) + len(value) + 2*wire.EntryOverhead
@@ -150,13 +155,5 @@ func (v *View) Page(q *raftpb.Message) (answer raftpb.Message, _ error) {
 	default:
 		answer.Context = slices.Concat(answer.Entries[len(answer.Entries)-2].Data, []byte{0})
 	}
-	return answer, nil
-}
-
-func (v *View) lookUp(key string) (answer raftpb.Message, err error) {
-	if v.contents.Frozen == nil {
-		return answer, ErrNoView
-	}
-	answer.Context, err = v.contents.Frozen.Get(key)
-	return answer, err
+	return answer
 }

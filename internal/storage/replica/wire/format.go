@@ -59,7 +59,8 @@
 // The kinds are:
 //   - 9: In the request: Two Entries hold the keys to start at and to end before. In the reply: Entries are about 1 MiB of keys and
 //     values in turn. Context is the key to go on at, which is the start if a bad block is in the way. If the request has only one
-//     key, Context is its value.
+//     key, Context is its value. With Reject, the request asks to go on past bad blocks. A pair of Entries may then be a key that
+//     cannot be read (Index 1), or the ends of an interval that may hide more (2). For one key, Reject says that it cannot be read.
 //   - 10: In the request: The view is no longer needed. In the reply: Nothing.
 //   - 14: In the request: The view is still needed. One that no question has named for 30 s is dropped. In the reply: Nothing.
 //   - 13: In the request: A replica that is stalled at a bad block asks for a view of the range that holds the key in Context, or of
@@ -68,9 +69,6 @@
 //   - 17: In the request: A node that has lost some saved states asks which ranges count it as a member. Each of its Entries is
 //     where one of its logs has been cut, with the range as its data. In the reply: Entries are their descriptors. Reject says to
 //     ask again, since a replica has yet to apply such an entry.
-//   - 18: In the request: Two Entries hold the ends of an interval of a view. Commit is the entry that the asker has come to, in the
-//     log of the range RejectHint. In the reply: Entries name what has changed there since: a key that was deleted (Index 0) or set
-//     (1), or the start (2) and then the end of an interval that was cleared first.
 //   - 22: In the request: Two Entries hold the ends of an interval of the meta group's records. It needs no view. In the reply: As
 //     for kind 9, but with every version that the node can find. A key's Index is 0 for the newest, 1 for an older one, and 2 for
 //     one from replaying the log. An empty value is a deletion.

@@ -48,7 +48,7 @@ const (
 	HardLimit                    // like SoftLimit, from one whose store is about to pass its limit
 	HardLimitLagging             // the same, from one that is lagging too
 	Memberships                  // asks which ranges count the sender as a member; or, in answer, lists them
-	Changes                      // asks which records of a view have changed since some entry; or, in answer, names them
+	_                            // a question of earlier releases, which do without an answer
 	Confirmation                 // tells a replica that it is confirmed
 	Needed                       // a heartbeat for a follower without which the unconfirmed members leave no quorum
 	NeedsSnapshot                // asks whether a member is still missing, and has no replica in its way; or, in answer, says so

@@ -1,0 +1,73 @@
+package whole
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// spoilRecords spoils some blocks of the tables' records on each node, but leaves each record readable on some node.
+// The first keeps its outcomes. Nothing can tell whether bad blocks that overlap have hidden one, so they would stay until those expire.
+func (c *Cluster) spoilRecords(each int) {
+	const spaces = statemachine.RowSpace + statemachine.HistorySpace + statemachine.PieceSpace
+	var blocks []dataBlock
+	readers, spoilt := map[storedRecord][]*Machine{}, map[*Machine]int{}
+	for i, m := range c.Storage {
+		for _, b := range blocksOf(m) {
+			if space := b.records[0].key[:1]; strings.Contains(spaces, space) || i > 0 && space == statemachine.RepeatSpace {
+				blocks = append(blocks, b)
+				for _, r := range b.records {
+					readers[r] = append(readers[r], m)
+				}
+			}
+		}
+	}
+	for _, i := range c.Rand.Perm(len(blocks)) {
+		b, after := blocks[i], ""
+		if i > 0 && blocks[i-1].machine == b.machine && blocks[i-1].path == b.path {
+			after = blocks[i-1].records[len(blocks[i-1].records)-1].key
+		}
+		hidden := slices.DeleteFunc(slices.Collect(maps.Keys(readers)), func(r storedRecord) bool {
+			return r.key < cmp.Or(after, b.records[0].key) || r.key > b.records[len(b.records)-1].key
+		})
+		if spoilt[b.machine] < each && !slices.ContainsFunc(hidden, func(r storedRecord) bool { return len(Without(readers[r], b.machine)) == 0 }) {
+			for _, r := range hidden {
+				readers[r] = Without(readers[r], b.machine)
+			}
+			b.spoil()
+			spoilt[b.machine]++
+		}
+	}
+	c.Note(fmt.Sprint("bad blocks on each node: ", slices.Collect(maps.Values(spoilt))))
+}
+
+// The nodes stop in turn under load, so their copies are of different entries.
+func TestRangesWithBadBlocksOnEveryReplicaComeBackByThemselves(t *testing.T) {
+	needLongStories(t)
+	for _, nodes := range []int{2, 3} {
+		eachSeed(t, Options{Storage: nodes}, func(c *Cluster) {
+			table := newMemos(c, 40)
+			for _, m := range c.Storage {
+				m.Restart() // so that their files differ
+				c.AwaitWhole()
+				for range 10 {
+					c.Must(func(m *Machine) error { return table.put(m, c.Rand.IntN(40)) })
+				}
+			}
+			for _, i := range c.Rand.Perm(nodes) {
+				c.Storage[i].Stop()
+				time.Sleep(2 * time.Second)
+			}
+			c.spoilRecords(12)
+			c.Mend()
+			c.MustServe(outageTime)
+			c.check(c.WholeWithin(4 * outageTime))
+		})
+	}
+}

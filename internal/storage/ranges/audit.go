@@ -1,0 +1,64 @@
+package ranges
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Audits implements [statemachine.Auditor].
+func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
+	add := func(in statemachine.Interval, passes func(iter.Seq[[]byte]) bool) {
+		audits = append(audits, statemachine.Audit{Interval: in, Passes: passes})
+	}
+	if in == within(statemachine.RowSpace, r.span()) {
+		for i, s := range r.state.Segments {
+			add(within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span), func(versions iter.Seq[[]byte]) bool {
+				return totalsOf(r.columns.At(s.Revision), versions) == s.Totals
+			})
+		}
+	}
+	if prefix, shelved := statemachine.BucketOf(in.Start); shelved {
+		if i := slices.IndexFunc(r.state.Buckets, func(b Bucket) bool { return b.prefix() == prefix }); i >= 0 && r.isExact(r.state.Buckets[i]) {
+			add(in, func(versions iter.Seq[[]byte]) bool {
+				return totalsOf(r.columns, versions).In[base.NDJSON].Bytes == r.state.Buckets[i].Bytes
+			})
+		}
+	}
+	if most, known := r.mostRecords(in); known {
+		add(in, func(values iter.Seq[[]byte]) bool { return int64(len(slices.Collect(values))) == most })
+		audits[0].Bound = true
+	}
+	return audits
+}
+
+func totalsOf(table *schema.Table, versions iter.Seq[[]byte]) (sum base.Totals) {
+	for value := range versions {
+		sum.Add(table.MeasureStored(decodeVersion(value).Row))
+	}
+	return sum
+}
+
+// isExact reports whether a bucket's bytes are the sum of its versions. They are unless the range has split, or its columns have changed, since the bucket began.
+func (r *Range) isExact(b Bucket) bool {
+	return slices.ContainsFunc(r.state.Pins, func(p Pin) bool {
+		return p.TS <= b.Newest && p.Revision == r.columns.Revision() && (!p.Ready || p.Section.Span == r.span())
+	})
+}
+
+// mostRecords bounds the number of an instant's runs of pieces.
+func (r *Range) mostRecords(in statemachine.Interval) (most int64, known bool) {
+	for _, p := range r.state.Pins {
+		switch {
+		case in != within(piecePrefix(p.TS), r.span()):
+		case !p.Ready:
+			return 0, true
+		default:
+			return 1, p.Cuts // which tells it from a pin of disk format 1
+		}
+	}
+	return 0, false
+}

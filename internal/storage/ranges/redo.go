@@ -1,0 +1,131 @@
+package ranges
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// Whether a transaction succeeds depends on all of its rows, but what it then does to each depends on that row alone.
+// So a row that a [trace] doubts can be made again, once it is known which of its writes have been applied.
+
+// doubtedRow is a row as it was when it was first doubted, and the writes that it may have had since.
+type doubtedRow struct {
+	before Version
+	known  bool           // whether before is
+	floor  base.Timestamp // no earlier write was above it
+	writes []possibleWrite
+
+	redone, historyRedone bool
+}
+
+type possibleWrite struct {
+	Write
+	txn *TxnID         // nil if it is of one phase
+	ts  base.Timestamp // zero until it is known
+	// These are for one of one phase: the key of its outcome, if it keeps one, and the epoch of that.
+	outcome string
+	epoch   Epoch
+}
+
+func (t *trace) doubt(key base.Key) *doubtedRow {
+	if row := t.rows[key]; row != nil {
+		return row
+	}
+	row := &doubtedRow{before: t.r.current(key), known: t.knows(key), floor: t.r.state.HighestWrite}
+	if t.rows[key] = row; row.before.Row != nil {
+		row.floor = row.before.TS
+	}
+	if l := t.r.locks[key]; l != nil {
+		t.mayDelete = t.mayDelete || row.before.Row == nil
+		for _, h := range slices.Concat(l.undecided, l.committed) {
+			t.doubtWrites([]Write{*h.write}, possibleWrite{txn: &h.txn.Txn, ts: h.txn.TS})
+			*h.write = Write{Key: key} // which cannot fail
+		}
+	}
+	return row
+}
+
+func (t *trace) doubtWrites(writes []Write, like possibleWrite) {
+	for _, like.Write = range writes {
+		row := t.doubt(like.Key)
+		row.writes = append(row.writes, like)
+		t.mayDelete = t.mayDelete || len(like.Row) == 0 && (like.Replace || len(like.Adds) == 0)
+	}
+}
+
+func (t *trace) End(goal statemachine.Machine, atGoal statemachine.Lookup) {
+	t.r.store = t.r.store.(certainStore).Store
+	for key, row := range t.rows {
+		if applied, known := t.applied(row, goal.(*Range), atGoal); known {
+			t.redo(key, row, applied)
+		}
+	}
+}
+
+// applied returns the writes that the goal has applied to a row since it was first doubted, in order.
+func (t *trace) applied(row *doubtedRow, goal *Range, atGoal statemachine.Lookup) (applied []possibleWrite, known bool) {
+	for _, w := range row.writes {
+		var was bool
+		switch {
+		case w.txn != nil:
+			waiting := goal.prepared[*w.txn]
+			w.ts = cmp.Or(w.ts, t.verdicts[*w.txn])
+			was = w.ts != 0 && (waiting == nil || !goal.locks[w.Key].awaits(waiting))
+		case w.ts > row.before.TS:
+			// One that is not above the floor may be a second copy of a command.
+			if was, known = w.succeeded(goal, atGoal); !known || was && w.ts <= row.floor {
+				return nil, false
+			}
+		}
+		if was {
+			applied = append(applied, w)
+		}
+	}
+	slices.SortFunc(applied, func(a, b possibleWrite) int { return cmp.Compare(a.ts, b.ts) })
+	return slices.CompactFunc(applied, func(a, b possibleWrite) bool { return a.ts == b.ts }), true
+}
+
+// succeeded looks up the outcome of a write of one phase.
+func (w *possibleWrite) succeeded(goal *Range, atGoal statemachine.Lookup) (did, known bool) {
+	if w.outcome == "" || w.epoch+1 < goal.epoch() {
+		return false, false
+	}
+	value, known := atGoal(w.outcome)
+	if value == nil {
+		return false, known
+	}
+	var o Outcome
+	_, err := o.UnmarshalMsg(value)
+	return o == Outcome{TS: w.ts}, err == nil
+}
+
+// redo stores the row that some writes lead to, and the versions that they replace, as far as those are known.
+func (t *trace) redo(key base.Key, row *doubtedRow, applied []possibleWrite) {
+	now, known := row.before, row.known
+	for _, w := range applied {
+		if !known && !w.Replace {
+			continue
+		} else if !known {
+			w.Write, known = Write{Key: key, Replace: true, Row: w.Row}, true
+		}
+		next, failure := t.r.evaluate(&w.Write, now)
+		if failure != nil {
+			return
+		}
+		if now.Row != nil && !t.unpinned {
+			t.r.keep(key, now, w.ts, 0)
+		}
+		if now = (Version{w.ts, next}); next == nil {
+			now = Version{}
+		}
+	}
+	row.redone, row.historyRedone = known || len(applied) == 0, len(applied) == 0 || row.known && !t.unpinned
+	if now.Row != nil {
+		t.r.store.Set(statemachine.RowSpace+string(key), now.encode())
+	} else if known {
+		t.r.store.Delete(statemachine.RowSpace + string(key))
+	}
+}

@@ -1,0 +1,37 @@
+# A range stayed stalled although each row could be read on some replica
+
+Narrowed, and [still open](#what-is-left).
+
+**Found by** a model-run tester, in 4 of 8 runs with six flipped bits on each of three nodes.
+
+**How it showed.** The range took no write until `ranges recover` was run, which lost the rows that it named. Or no command needed the blocks, so `status` showed no outage, but no node was rebuilt and no download ended.
+
+**Causes.**
+
+1. A replica was mended from one peer that had come as far. It gave up where their bad blocks spanned a common key, where a record in the peer's bad block had changed, and where the log did not say whether one had.
+2. One record that no copy could read kept all the others from being mended.
+3. Pebble's scan fails at a bad block whose keys have all been deleted, if it gets there from a key that has not. So a mended replica could stall again at the same entry.
+4. Pebble's lookup does not use the filters of the last level, so there a bad block hid keys that it never had.
+5. In a cluster of three, a node mended only what a command needed, and otherwise waited to be rebuilt. That needs a plain scan of each key on some other node.
+
+**Fix.** [Mending now uses all copies and the log between them](../mending-from-several-copies.md). A damaged store's scan goes on file by file where Pebble's fails, as far as no bad block can hide a key, and its lookup asks every filter.
+A node that has not been given up after 20 s repairs itself in place, as one of two does.
+
+**A wrong guess.** We expected rows to be the hard part. In the test of whole nodes, most runs first failed on outcomes, history and pieces. Their keys are sparse, so a bad block spans intervals in which it never had a record.
+
+**Tests.** `replica.TestARowWhoseChangeTheVoterAheadCannotReadIsNotKept` had been turned to require that the replica stops, and again requires that it is mended.
+`replica.TestTheVoterAheadIsMendedFromOneThatIsBehind`, `replica.TestVotersWhoseBadBlocksOverlapMendEachOther`, `replica.TestARowThatNoVoterCanReadHoldsUpOnlyTheCommandsThatNeedIt`,
+`replica.TestADamagedLeaderLogsNoCommandWhoseLookupWouldStopTheRange`, `frozen_test.go` in `store`, and `whole.TestRangesWithBadBlocksOnEveryReplicaComeBackByThemselves`.
+
+**Cost.** A node of a larger cluster may now keep a disk that has had a bad block, where it would have been emptied and filled again. Each try stops the replica for as long as it reads the range.
+
+## What is left
+
+A replica takes only what is certain. In these cases the disks may have enough, and it stays stalled all the same.
+
+- The only readable version of a row lies beneath a bad block that may have a later one. The file's filter rules that out for 99 rows in 100. For the rest, the totals could show that the values are right, but not that the version is.
+  `replica.TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock` shows this, and is expected to fail. With up to twelve bad blocks on each node, placed without regard to that, 4 runs of 56 did not heal. The one that we looked into fits this case.
+- The copy that is ahead cannot read an outcome or a list of pieces that it wrote after the others had stopped, and that the trace cannot make again.
+- The entries in between cannot be traced: they erase a dropped column, split the range after sealing an instant, or are in no log any more.
+
+Where bad blocks of outcomes overlap on every replica, the range serves on. But a transaction whose lookup fails on the leader is refused, and the nodes stay damaged, until those outcomes expire, within 24 minutes under writes.
