@@ -48,7 +48,7 @@ func everyReading(voters int, after time.Duration) iter.Seq2[WallClocks, [2]time
 func grantedUnder(w WallClocks) *Machine {
 	early, late := w.Readings[(len(w.Readings)-1)/2], w.Readings[len(w.Readings)/2]
 	deadline, expiry, leeway := base.Time(time.Hour), early.Add(time.Hour), late.Sub(early)
-	x, m := w.expiries(early, leeway, time.Hour), &Machine{}
+	x, m := w.expiries(early, leeway, time.Hour), &Machine{State: State{Format: ExpiriesSince}}
 	m.Catalog.Exports = []Export{{Deadline: deadline, ExpiresAt: expiry, Leeway: leeway, Expiries: x}}
 	m.Catalog.Keys = []Key{{OldSecrets: []OldSecret{{Deadline: deadline, ExpiresAt: late.Add(time.Hour), Expiries: w.expiries(late, 0, time.Hour)}}}}
 	return m
