@@ -108,6 +108,8 @@ func (t *trace) Apply(term uint64, encoded []byte) bool {
 func (t *trace) canFollow(c *Command) bool {
 	r := t.r
 	switch {
+	case len(r.state.Owed) > 0: // it is the first since a recovery
+		return false
 	case c.OnePhase != nil:
 		return !c.OnePhase.Undated // the epoch of such an outcome depends on how many there have been
 	case c.Prepare != nil:
