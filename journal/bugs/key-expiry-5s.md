@@ -25,5 +25,5 @@ A node now also doubts a secret that ended over a second ago, however lately it 
 
 ## One clock of two that is behind
 
-A key expires once most voters' clocks are past its time. With one voter of three down, one clock that was behind kept it alive. A node now accepts a key only while most clocks are before its expiry, and answers 503 while they are split.
+A key expires once most voters' clocks are past its time. With one voter of three down, one clock that was behind kept it alive. A node now accepts a key only while most clocks are before its expiry, and answers 503 while they are split, as it does to the URLs of the key's exports.
 So one clock of two that is ahead now costs 503s, for the keys whose expiry it has passed. The two cases look the same. `whole.TestOneClockOfTwoThatIsBehindKeepsNoKeyAlive` shows it.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -109,6 +110,14 @@ func (v *View) TableByID(id base.TableID) *OpenTable { return v.byID[id] }
 
 // Key returns the API key whose secret has the given SHA-256, or nil.
 func (v *View) Key(hash [32]byte) *Key { return v.keys[hash] }
+
+// KeyByID returns a key even if it has expired, or nil.
+func (v *View) KeyByID(id KeyID) *Key {
+	if i, found := slices.BinarySearchFunc(v.Keys, id, func(k Key, id KeyID) int { return cmp.Compare(k.ID, id) }); found {
+		return &v.Keys[i]
+	}
+	return nil
+}
 
 // Export returns an export that is active or ended lately, or nil.
 func (v *View) Export(id ExportID) *Export {

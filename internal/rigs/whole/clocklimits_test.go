@@ -3,6 +3,7 @@ package whole
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,13 +60,17 @@ func TestOneClockOfTwoThatIsBehindKeepsNoKeyAlive(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		wrong, away := c.splitClocks(-time.Hour)
 		var key client.Key
-		c.check(wrong.Change(http.MethodPost, "/v1/keys", fmt.Sprintf(`{"name":"brief","role":"writer","expires_at":%q}`, time.Now().Add(2*time.Second).Format(time.RFC3339Nano)), &key))
+		c.check(wrong.Change(http.MethodPost, "/v1/keys", fmt.Sprintf(`{"name":"brief","role":"admin","expires_at":%q}`, time.Now().Add(2*time.Second).Format(time.RFC3339Nano)), &key))
 		read := func() error {
 			return wrong.Call(http.MethodGet, counterRow, "", nil, "Authorization", "Bearer "+key.Key)
 		}
 		c.check(read())
+		var e client.Export
+		c.check(wrong.Call(http.MethodPost, "/v1/exports", `{"table":"counter"}`, &e, "Authorization", "Bearer "+key.Key))
+		_, file, _ := strings.Cut(e.URL, "/download/")
 		time.Sleep(3100 * time.Millisecond)
 		c.mustFail("a read while the clocks are split", read(), unsure)
+		c.mustFail("a download of its export", wrong.Call(http.MethodGet, "/download/"+file, "", nil), unsure)
 		away.Start()
 		c.AwaitWhole()
 		time.Sleep(time.Second)

@@ -222,9 +222,11 @@ func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
 	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
 	e, err := s.Cluster.LookupExport(ctx, id)
-	switch {
+	switch owner := c.view.KeyByID(e.Owner); {
 	case err != nil:
 		return e, err
+	case e.Ended == "" && c.key == nil && owner != nil && s.Cluster.Doubts(owner):
+		return e, base.Errorf(base.Unavailable, "the key that made export %s may have expired, and the cluster has yet to settle that: ask again", id)
 	case e.Ended == "" && (known == nil || known.Sized() != e.Sized() || known.Unmeasured() != e.Unmeasured()):
 		return e, s.refresh(c)
 	}
