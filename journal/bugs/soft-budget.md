@@ -27,3 +27,5 @@ The danger is a logged figure that is too high: a partner returns just before th
 **A storage budget is passed for a moment.** Let an export hold just under its budget, in two ranges on different nodes, so that there is room for one more old version. A write to either range alone must keep its old version, since the export is within its budget.
 It must not wait to hear from the other range, since exports must not slow live writes. So when both ranges are written at once, each does what it would do alone, and the sum is over the budget until a message has passed.
 That the export then runs for 1.5 s more is our choice. A partner's progress frees history, and takes about that long to show, so without it we would end exports that are within their budgets.
+
+A node's own limit could be firm, and [is not yet](disk-limit-gives-way.md).

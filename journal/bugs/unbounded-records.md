@@ -72,3 +72,13 @@ A sweep wakes every range, as a pin does, so there is one only when a verdict is
 An eviction's reason takes some bits for each snapshot in any design, so a bound must forget some. The last 4,096 keep theirs. An earlier one answers as a scheduled snapshot that ran out does: 410 with the reason `lease`, or 404 once its schedule is deleted.
 
 The tests are `meta.TestVerdictsTakeBoundedRoom`, `txn.TestASweepFailsWhileARangeMayNeedAVerdict`, `txn.TestAfterASweepNoEarlierAttemptIsPrepared` and `meta.TestEvictionsTakeBoundedRoom`.
+
+## The outcomes of deleted keys
+
+Those were the records that no promise needs, and a marked test showed that they stayed. From cluster version 5, each outcome is also listed under its key, and they are deleted an hour after that is, 5,000 a minute.
+The hour is for calls that were under way, such as a key's deletion of itself. We had feared that a sweep could apply a change twice. It cannot, since a deleted key's id is never used again, and its commands are refused.
+
+Filing the outcomes themselves under their keys would have saved the list, about 60 bytes for each, but every look-up would have had to try two places. Outcomes from earlier releases do not name their keys, and stay.
+So does that of a living key's request with no id, which an origin from a node that has yet to hear of version 5 cannot be told from.
+
+The other records are those of the proof above. A horizon would bound them only by taking back a released promise, and their growth breaks none. The test is `meta.TestNoOutcomeIsKeptOnceItsKeyCanRepeatNothing`.

@@ -101,6 +101,7 @@ func (m *Machine) deleteKey(name string) Result {
 	}
 	m.Catalog.Keys = slices.DeleteFunc(m.Catalog.Keys, func(k Key) bool { return k.ID == id })
 	m.endExports(base.EndReleased, func(e Export) bool { return e.Owner == id })
+	m.noteDeletedKey(id)
 	m.changed()
 	m.revoke(subject("key", name))
 	return Result{}

@@ -39,6 +39,7 @@ const (
 	deliveryIndexSpace = statemachine.MetaSpace + "y"
 	pastScheduleSpace  = statemachine.MetaSpace + "q"
 	sectionsSpace      = statemachine.MetaSpace + "s"
+	spentSpace         = statemachine.MetaSpace + "u"
 	trailSpace         = statemachine.MetaSpace + "t"
 	accountSpace       = statemachine.MetaSpace + "a"
 )
@@ -164,6 +165,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.walls = *cmp.Or(c.Walls, &WallClocks{})
 	m.logged.Store(int64(m.Now))
 	m.sweepDeliveries(before)
+	m.sweepOutcomes(before)
 	m.storeOldCommits(before)
 	m.upgrade(c.Format)
 	m.expireLeases()

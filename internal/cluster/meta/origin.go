@@ -10,7 +10,7 @@ import (
 
 // An admin's change names what it acts on, and a name can be used again. So a duplicate that is
 // repeated or late could delete a successor, or bring back what was deleted. Three rules stop it:
-//   - A request's outcome is recorded under its id for good, even if it changed nothing, and a repeat gets that.
+//   - A request's outcome is recorded under its id for as long as its key exists, even if it changed nothing, and a repeat gets that.
 //   - A duplicate does not undo a change to its name that was made after the duplicate was sent.
 //   - A deletion that gives an [ETag] deletes only what has that tag.
 
@@ -182,7 +182,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	}
 	if m.Catalog.Version != before {
 		if m.noteChange(c.Origin, s, deletes); deletes && c.Origin.IfMatch != nil {
-			m.store.Set(deletionKey(c.Origin.Key, s, doomed), statemachine.Encode(nil, &Done{}))
+			m.setOutcome(c.Origin.Key, deletionKey(c.Origin.Key, s, doomed), &Done{})
 		}
 		m.replayAnswer(c, &result)
 	}
@@ -223,5 +223,5 @@ func (m *Machine) noteDone(o *Origin, result Result, key *Key) {
 	if key != nil {
 		done.Hash = key.Hash[:]
 	}
-	m.store.Set(doneSpace+string(o.ID), statemachine.Encode(nil, &done))
+	m.setOutcome(o.Key, doneSpace+string(o.ID), &done)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -248,18 +247,23 @@ func TestAnOverdueCommandThatAsksForNothingOnlyRecallsAnOutcome(t *testing.T) {
 }
 
 func TestNoOutcomeIsKeptOnceItsKeyCanRepeatNothing(t *testing.T) {
-	known.Bug(t, "records-grow", func() error {
-		r := newRig(t)
-		r.expect("", Command{Format: base.LatestVersion, CreateKey: &Key{Name: "heir", Role: Admin}})
-		for i := range 10 {
-			r.expect("", r.from(fmt.Sprint("create ", i), Command{CreateSchedule: &Schedule{Name: "s", Tables: []string{"t"}}}))
-			r.expect("", r.from(fmt.Sprint("delete ", i), Command{DeleteSchedule: "s"}))
-		}
-		r.expect("", Command{DeleteKey: "admin"})
-		r.pass(365 * 24 * time.Hour)
-		if r.expect("", Command{}); r.records(doneSpace) > 0 {
-			return known.Broken("%d outcomes are kept a year after their key's deletion", r.records(doneSpace))
-		}
-		return nil
-	})
+	r := newRig(t)
+	r.expect("", Command{Format: base.LatestVersion, CreateKey: &Key{Name: "heir", Role: Admin}})
+	for i := range sweptAtOnce/2 + 10 {
+		r.expect("", r.from(fmt.Sprint("create ", i), Command{CreateSchedule: &Schedule{Name: "s", Tables: []string{"t"}}}))
+		r.expect("", r.from(fmt.Sprint("delete ", i), Command{DeleteSchedule: "s"}))
+	}
+	heirs := r.from("the heir's", Command{CreateKey: &Key{Name: "app", Role: Writer}})
+	heirs.Origin.Key = r.keyNamed("heir").ID
+	r.expect("", heirs)
+	r.expect("", r.from("its own deletion", Command{DeleteKey: "admin"}))
+	r.pass(2 * sweepEvery)
+	r.expect("", r.from("its own deletion", Command{DeleteKey: "admin"}))
+	for range 2 {
+		r.pass(spentAfter)
+		r.expect("", Command{})
+	}
+	must.Equal(t, "outcomes, and records that list them", []int{r.records(doneSpace), r.records(spentSpace)}, []int{1, 1})
+	heirs.Origin.Sent = r.now
+	r.expect("", heirs)
 }

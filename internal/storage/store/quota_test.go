@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -151,4 +152,24 @@ func TestSmallWritesKeepHistoryWithinItsLimit(t *testing.T) {
 			onTheirWay -= recordBytes
 		}
 	}
+}
+
+// Writes go on after a while even if no instant ends, as when the meta leader does not hear the node.
+func TestHistoryKeepsToItsLimitThoughNoInstantEnds(t *testing.T) {
+	t.Parallel()
+	const limit = 1 << 20
+	s := open(t, vfs.NewMem())
+	s.SetHistoryLimit(limit)
+	b, random := s.NewBuffer(), rand.NewChaCha8([32]byte{})
+	for i := 0; int64(b.Bytes()) <= s.mostWaitingBytes(); i++ {
+		value := make([]byte, recordBytes)
+		must.Get(random.Read(value))
+		b.Set(recordKey(i), value)
+	}
+	known.Bug(t, "disk-limit-gives-way", func() error {
+		if b.Admit() {
+			return known.Broken("%d bytes of history are admitted to a disk that has room for %d", b.Bytes(), limit)
+		}
+		return nil
+	})
 }
