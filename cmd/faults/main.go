@@ -74,8 +74,7 @@ func (o options) run() (verdict history.Verdict, err error) {
 	case flag.NArg() > 0 || o.Rate < 1 || o.local.Nodes < 4 || o.local.ExportNodes < 0:
 		return verdict, errors.New("there are no arguments but flags, --rate is at least 1, --nodes at least 4, and --export-nodes at least 0")
 	case o.check != "":
-		events, err := history.Load(o.check)
-		return history.Check(events), err
+		return faults.Check(o.check)
 	case o.Seed == 0:
 		o.Seed = uint64(rand.Uint32())
 	}

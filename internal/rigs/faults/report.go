@@ -13,7 +13,7 @@ import (
 )
 
 // The first evidence says when it went wrong, and the last exports say which rows did.
-const shownAtEachEnd = 2
+const shownAtEachEnd = 15
 
 // Report writes a verdict for people to read.
 func Report(out io.Writer, v history.Verdict) {
@@ -38,18 +38,25 @@ func Report(out io.Writer, v history.Verdict) {
 		reportOutages(out, "write outages", v.WriteWaits)
 		reportOutages(out, "download pauses", v.StalledPull)
 	}
+	reportBreaches(out, v, shownAtEachEnd)
+	if len(v.Broken) == 0 {
+		fmt.Fprintf(out, "\nEvery promise held: %d faults injected, %d operations checked.\n",
+			len(v.Faults), v.Committed+v.Failed+v.Abandoned+v.Repeats+v.Reads+v.Views+v.Changes+v.Exports+v.Fetches+v.Refusals)
+	}
+}
+
+// reportBreaches lists so many of the first and of the last breaches of each promise.
+func reportBreaches(out io.Writer, v history.Verdict, atEachEnd int) {
 	for _, promise := range slices.Sorted(maps.Keys(v.Broken)) {
 		evidence := v.Broken[promise]
 		fmt.Fprintf(out, "\nBROKEN: %s (%d times)\n", promise, len(evidence))
 		for i, e := range evidence {
-			if i < shownAtEachEnd || i >= len(evidence)-shownAtEachEnd {
+			if i < atEachEnd || i >= len(evidence)-atEachEnd {
 				fmt.Fprintf(out, "- %s\n", e)
+			} else if i == atEachEnd {
+				fmt.Fprintf(out, "- %d more, which are in %s beside the record\n", len(evidence)-2*atEachEnd, breachesFile)
 			}
 		}
-	}
-	if len(v.Broken) == 0 {
-		fmt.Fprintf(out, "\nEvery promise held: %d faults injected, %d operations checked.\n",
-			len(v.Faults), v.Committed+v.Failed+v.Abandoned+v.Repeats+v.Reads+v.Views+v.Changes+v.Exports+v.Fetches+v.Refusals)
 	}
 }
 

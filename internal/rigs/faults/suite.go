@@ -7,10 +7,12 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -20,6 +22,8 @@ import (
 
 // RecordFile is the name of a run's record inside its folder.
 const RecordFile = "record.jsonl"
+
+const breachesFile = "breaches.txt"
 
 // Config describes a run.
 type Config struct {
@@ -64,6 +68,17 @@ func (cfg Config) run(ctx context.Context, urls []string, key string, during fun
 	if err := errors.Join(err, record.Close()); err != nil {
 		return history.Verdict{}, err
 	}
-	events, err := history.Load(path)
-	return history.Check(events), err
+	return Check(path)
+}
+
+// Check judges the record in a file. If a promise broke, it lists every breach in a file beside that one.
+func Check(record string) (history.Verdict, error) {
+	events, err := history.Load(record)
+	verdict := history.Check(events)
+	if err != nil || len(verdict.Broken) == 0 {
+		return verdict, err
+	}
+	var all bytes.Buffer
+	reportBreaches(&all, verdict, math.MaxInt)
+	return verdict, os.WriteFile(filepath.Join(filepath.Dir(record), breachesFile), all.Bytes(), 0o600)
 }
