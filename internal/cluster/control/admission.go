@@ -17,6 +17,9 @@ const longestDiskWait = time.Minute
 // These are low on purpose: they only decide how much of a rush waits for the first measurement.
 const assumedStorageRate, assumedExportRate = 10e6, 100e6
 
+// crowdedRate is how many bytes a second one storage node sends at its lowest pace.
+const crowdedRate = 1.5e6
+
 const (
 	// measuringTime is how long new exports take to show a first rate.
 	measuringTime = 2 * sampleEvery
@@ -27,6 +30,7 @@ const (
 // application is what admission needs to know of a claim, and of the catalog.
 type application struct {
 	fresh    bool        // it needs a new instant
+	slice    bool        // it asks only for exports whose sizes are not known yet
 	newcomer *applicant  // nil for a snapshot, and for a slice, which is forecast only once its size is known
 	admitted []applicant // exports that have been admitted, but are not active yet
 	members  []meta.Node
@@ -40,6 +44,7 @@ func applicationOf(m *meta.Machine, c meta.Claim, onWaitlist []applicant) applic
 	}
 	whole := m.WholeTables(c)
 	if whole == nil {
+		a.slice = c.Export != nil
 		return a
 	}
 	a.newcomer = &applicant{id: c.Export.ID, tables: whole, lease: m.LeaseOf(c.Export)}
@@ -89,6 +94,11 @@ func (o *outlook) addUnmeasured(d forecast.Download) {
 	o.unmeasured.Downloads = append(o.unmeasured.Downloads, d)
 }
 
+// fitsAt reports whether the newcomer would finish with slack, and endanger no other, if the cluster sent no more than some rate.
+func (o *outlook) fitsAt(rate float64) bool {
+	return forecast.Forecast{Capacity: rate, Downloads: o.all.Downloads}.IsSafeWith(o.newcomer)
+}
+
 // assess returns a refusal that needs no forecast, if there is one. Otherwise it returns the outlook.
 func (l *Leader) assess(a application) (*base.Error, outlook) {
 	l.mu.Lock()
@@ -101,7 +111,7 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 		}
 		return refusal, o
 	}
-	if l.most(storage, func(load meta.Load) bool { return load.Crowded }) {
+	if l.most(storage, func(load meta.Load) bool { return load.Crowded }) && (a.slice || !o.fitsAt(crowdedRate)) {
 		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
 	}
 	// If the instant is being exported already, export nodes may have it cached, and then it costs the storage nodes nothing more.

@@ -126,3 +126,25 @@ func TestANewExportWhoseLeaseIsEndingHoldsNobodyBack(t *testing.T) {
 		must.Equal(t, "the refusal beside one that waits for its instant", l.admit(a), nil)
 	})
 }
+
+func TestCrowdedStorageNodesRefuseOnlyWhatTheirLowestPaceMightNotFinish(t *testing.T) {
+	for name, c := range map[string]struct {
+		tableBytes int64
+		change     func(*application)
+		admitted   bool
+	}{
+		"a small table":    {1e6, func(*application) {}, true},
+		"a large table":    {2e9, func(*application) {}, false},
+		"a named snapshot": {2e9, func(a *application) { a.newcomer = nil }, true},
+		"a slice":          {2e9, func(a *application) { a.newcomer, a.slice = nil, true }, false},
+		"one of two":       {7e8, func(a *application) { a.admitted = []applicant{*a.newcomer} }, false},
+		"that one alone":   {7e8, func(*application) {}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, a := afterDownloading(meta.Load{Crowded: true}, 0)
+			l.ranges[2].bytes = c.tableBytes
+			c.change(&a)
+			must.Equal(t, name+" is admitted", l.admit(a) == nil, c.admitted)
+		})
+	}
+}

@@ -104,6 +104,7 @@ func (a *attempt) run() {
 	for i, w := range a.taken {
 		w.answer <- results[i]
 	}
+	a.answerRepeats()
 }
 
 // arm tells the slow tables first, out of turn. A range takes instants only in rising order, so the others stay free for earlier pins until then.

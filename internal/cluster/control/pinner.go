@@ -46,7 +46,8 @@ type pinRequest struct {
 	claim  meta.Claim
 	tables []base.TableID
 	came   time.Time
-	passed int // how often the oracle has passed its instant too soon
+	passed int  // how often the oracle has passed its instant too soon
+	tried  bool // an attempt has put it back
 	answer chan meta.Result
 }
 
@@ -199,18 +200,52 @@ func (p *pinner) add(w *pinRequest) bool {
 	return true
 }
 
-// due returns the tables of the oldest request that no attempt holds up, and how much longer to wait for others like it.
+// due returns the tables of the next pin, and how much longer to wait for other requests that could share it.
+// The pin is for the oldest request that no attempt holds up.
 func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	i := slices.IndexFunc(p.waiting, func(w *pinRequest) bool {
-		return !slices.ContainsFunc(p.aside, func(a *attempt) bool { return len(among(a.slow, w.tables)) > 0 })
-	})
+	i := slices.IndexFunc(p.waiting, p.isFree)
 	if i < 0 {
 		return nil, time.Hour
 	}
-	first, last := p.waiting[i], p.waiting[len(p.waiting)-1]
-	return first.tables, min(gatherQuiet-time.Since(last.came), gatherMost-time.Since(first.came))
+	first := p.waiting[i]
+	tables, last := first.tables, first.came
+	for _, w := range p.waiting[i:] {
+		if covers(first.tables, w.tables) {
+			last = w.came
+		} else if !first.tried && covers(w.tables, tables) && p.isFree(w) && len(among(p.slow, w.tables)) == 0 {
+			tables = w.tables // or each of its ranges would be pinned twice, while all others wait
+		}
+	}
+	return tables, min(gatherQuiet-time.Since(last), gatherMost-time.Since(first.came))
+}
+
+// isFree reports whether no attempt holds a request up. The caller holds p.mu.
+func (p *pinner) isFree(w *pinRequest) bool {
+	return !slices.ContainsFunc(p.aside, func(a *attempt) bool { return len(among(a.slow, w.tables)) > 0 })
+}
+
+// answerRepeats takes out of the queue, and answers, the requests whose duplicates have been granted.
+// A client that has timed out and asked again would otherwise wait for a second pin, of which it has no need.
+func (l *Leader) answerRepeats() {
+	p := &l.pinner
+	l.inspect(func(m *meta.Machine) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.waiting = slices.DeleteFunc(p.waiting, func(w *pinRequest) bool {
+			if export := w.claim.Export; export != nil {
+				if _, granted := m.Granted(export.ID); !granted { // vetting every export of a rush would hold up the meta group
+					return false
+				}
+			}
+			_, answer := m.Vet(w.claim)
+			if answer != nil {
+				w.answer <- *answer
+			}
+			return answer != nil
+		})
+	})
 }
 
 // take removes the requests that a pin of some tables would satisfy.
@@ -245,6 +280,9 @@ func (p *pinner) refuse(taken []*pinRequest, tables []base.TableID, refusal *bas
 func (p *pinner) putBack(requests []*pinRequest) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, w := range requests {
+		w.tried = true
+	}
 	p.waiting = slices.Concat(requests, p.waiting)
 	wait.Signal(p.wake)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 func pinRequestFor(tables ...base.TableID) *pinRequest {
@@ -109,4 +110,58 @@ func TestADuplicateOfAGrantedRequestGetsItsExportEvenIfItsOwnPinFails(t *testing
 	second := must.Get(r.awaitPin(r.ctx, &pinRequest{claim: claim, tables: []base.TableID{1}, came: time.Now(), answer: make(chan meta.Result, 1)}))
 	must.Equal(t, "the refusal", codeOf(second), "")
 	must.Equal(t, "the export", second.Export.ID, granted.ID)
+}
+
+func TestARequestDoesNotGatherWithThoseOfOtherTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pinner
+		p.add(pinRequestFor(1))
+		time.Sleep(gatherQuiet)
+		p.add(pinRequestFor(2))
+		_, left := p.due()
+		must.Equal(t, "how much longer the first waits", left, 0)
+	})
+}
+
+func TestRequestsShareThePinOfALaterOneThatCoversThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*pinner)
+		want    []base.TableID
+	}{
+		"all is well":             {func(*pinner) {}, []base.TableID{1, 2}},
+		"the other table is slow": {func(p *pinner) { p.slow = []base.TableID{2} }, []base.TableID{1}},
+		"such a pin has failed":   {func(p *pinner) { p.putBack(p.take([]base.TableID{1})) }, []base.TableID{1}},
+	} {
+		var p pinner
+		for _, w := range []*pinRequest{pinRequestFor(1), pinRequestFor(2), pinRequestFor(2, 3), pinRequestFor(1, 2)} {
+			p.add(w)
+		}
+		c.prepare(&p)
+		tables, _ := p.due()
+		must.Equal(t, "the next pin's tables, if "+name, tables, c.want)
+	}
+}
+
+func TestARepeatThatMissesItsFirstTrysPinWaitsForNoOther(t *testing.T) {
+	const step = time.Second
+	for _, claim := range []meta.Claim{exportOf("a", "t", ""), {Snapshot: &meta.SnapshotSpec{Name: "s", Tables: []string{"t"}, Lease: time.Hour}}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newLeaderRig(t)
+			var steps atomic.Int32
+			r.Cluster = slowRanges{r.tables, func(ctx context.Context, _ ranges.Command) error {
+				steps.Add(1)
+				return wait.For(ctx, step)
+			}}
+			r.addTable("t", 1)
+			r.startPinning()
+			untilSealing, cancel := context.WithTimeout(r.ctx, 3*step/2)
+			defer cancel()
+			if _, err := r.claim(untilSealing, claim); err == nil {
+				t.Fatal("the first try was answered before its table was sealed")
+			}
+			result := r.ask(claim)
+			must.Equal(t, "the repeat is granted", result.Export != nil || result.Snapshot != nil, true)
+			must.Equal(t, "the arms and seals", steps.Load(), 2)
+		})
+	}
 }
