@@ -17,6 +17,9 @@ type Consumer string
 // All other consumers depend on that work, so its share is as large as all of theirs together.
 const Everyone Consumer = ""
 
+// mostOwed bounds the work that all consumers together may make up for after a late turn.
+const mostOwed = 4 * time.Millisecond
+
 // queue is a token bucket of CPU time, which it shares between consumers by weighted fair queueing.
 type queue struct {
 	nudge chan struct{}
@@ -31,6 +34,9 @@ type queue struct {
 	lines    map[Consumer]*line // of the consumers that wait
 	turn     time.Duration      // the served time of the last grant, at which a newly waiting consumer starts
 	used     time.Duration
+	// owed is the credit that consumers have lost in this period by waiting for a turn that was due. They spend it without waiting again.
+	// On full cores every turn is late by many slices' worth, so work that asked for each slice would get a fraction of its share.
+	owed map[Consumer]time.Duration
 }
 
 type line struct {
@@ -45,6 +51,7 @@ type waiter struct {
 
 func (q *queue) init() {
 	q.nudge, q.lines, q.share = make(chan struct{}, 1), map[Consumer]*line{}, unlimited
+	q.owed = map[Consumer]time.Duration{}
 }
 
 func (q *queue) wait(ctx context.Context, consumer Consumer, cost time.Duration) error {
@@ -53,6 +60,14 @@ func (q *queue) wait(ctx context.Context, consumer Consumer, cost time.Duration)
 		q.used += cost // no debt is recorded, or it would have to be paid once live traffic began
 		q.mu.Unlock()
 		return nil
+	}
+	if owed := q.owed[consumer]; owed >= max(cost, 1) {
+		q.owed[consumer], q.used = owed-cost, q.used+cost
+		q.mu.Unlock()
+		return nil
+	}
+	if len(q.lines) == 0 {
+		q.refill() // nobody is owed what has spilled so far
 	}
 	l := q.lines[consumer]
 	if l == nil {
@@ -83,15 +98,21 @@ func (q *queue) wake() {
 	wait.Signal(q.nudge)
 }
 
-// refill reports whether there is credit for more work.
+// refill reports whether there is credit for more work. What the bucket cannot hold is owed to the consumers that wait.
 func (q *queue) refill() bool {
 	if q.share == unlimited {
 		q.credit = 0
 		return true
 	}
 	now := time.Now()
-	q.credit = min(q.credit+time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second))), q.burst)
-	q.filledAt = now
+	credit := q.credit + time.Duration(q.share*float64(min(now.Sub(q.filledAt), time.Second)))
+	if spilled := credit - q.burst - time.Duration(q.share*float64(burstTime)); spilled > 0 { // a timer may be late by burstTime on any machine
+		among := time.Duration(len(q.lines))
+		for consumer := range q.lines {
+			q.owed[consumer] = min(q.owed[consumer]+spilled/among, mostOwed/among)
+		}
+	}
+	q.credit, q.filledAt = min(credit, q.burst), now
 	return q.credit > 0
 }
 
@@ -151,6 +172,7 @@ func (q *queue) account() (used time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	used, q.used = q.used, 0
+	clear(q.owed)
 	return used
 }
 

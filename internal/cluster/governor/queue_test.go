@@ -87,3 +87,30 @@ func TestAWaiterThatGivesUpCostsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkGetsMostOfItsShareThoughEveryTurnIsLate(t *testing.T) {
+	const slice, length = 100 * time.Microsecond, 10 * time.Second
+	for _, late := range []time.Duration{10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var q queue
+			q.init()
+			q.setShare(minCPULimit, burstAt(minCPULimit))
+			ctx, cancel := context.WithTimeout(t.Context(), length)
+			defer cancel()
+			go func() {
+				for q.wait(ctx, Everyone, slice) == nil {
+					continue
+				}
+			}()
+			var used time.Duration
+			for ctx.Err() == nil {
+				time.Sleep(late)
+				used += q.account()
+				q.grant()
+			}
+			if part := float64(used) / float64(length) / minCPULimit; part < 0.7 || part > 1.01 {
+				t.Errorf("with turns that are %v late, it had %.2f of its share", late, part)
+			}
+		})
+	}
+}
