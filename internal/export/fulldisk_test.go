@@ -3,6 +3,7 @@ package export_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
@@ -27,5 +28,23 @@ func TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull(t *testing.T) {
 		home.DropCache()
 		take(0)
 		must.Equal(t, "and for one more, after the cache was dropped", scanned(c), 2*o.RowsPerPiece)
+	})
+}
+
+func TestStorageNodesTakeOverFromAPacedExportNodeWhoseDiskIsFull(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 1, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
+		e, want, storage, exporter := c.Export(base.NDJSON, 1), c.File(base.NDJSON), c.Nodes[0], c.Nodes[1]
+		homeAfterReading := func(from int64) base.NodeID {
+			t.Helper()
+			file := open(t, storage, e)
+			must.Equal(t, "the bytes are right", bytes.Equal(must.Get(read(t, file, from, from+100, false)), want[from:from+100]), true)
+			return must.Get(file.Pieces(t.Context(), from))[0].Home.ID
+		}
+		exporter.SetCacheLimit(0)
+		must.Equal(t, "the home while the disk is full", homeAfterReading(0), storage.Self())
+		exporter.SetCacheLimit(1 << 30)
+		time.Sleep(5 * time.Second)
+		must.Equal(t, "the home once there is room", homeAfterReading(int64(len(want)/2)), exporter.Self())
 	})
 }

@@ -86,6 +86,9 @@ func New(g Governor, m *metrics.Set) *Pacer {
 // Limited reports whether there is live traffic to make way for.
 func (p *Pacer) Limited() bool { return p.governor.Limited() }
 
+// SharesCores reports whether that traffic may run on the node's cores.
+func (p *Pacer) SharesCores() bool { return p.governor.SharesCores() }
+
 // GiveWay lets live requests run in the middle of a slice of work, which should call it every 50 to 100 µs. It costs far less than asking the governor.
 func (p *Pacer) GiveWay() {
 	if p.governor.SharesCores() {

@@ -3,6 +3,7 @@ package supply
 import (
 	"cmp"
 	"encoding/binary"
+	"net/http"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +19,18 @@ func (s *Supplier) Home(id piece.ID) meta.Node {
 	home := Choose(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects), string(id.Recipe)+string(id.Span.Start))
 	home.ID = cmp.Or(home.ID, s.source.Self())
 	return home
+}
+
+// unlessCramped has an export node turn its peers away while its cache has no room and it shares cores with live traffic.
+// It would render a whole piece for each request, at no better a pace than theirs. They then take another node for the home, as if this one were down.
+func (s *Supplier) unlessCramped(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.cache.Limit() == 0 && s.pacer.SharesCores() && s.onExportNode() {
+			http.Error(w, "the node has no room for a cache", http.StatusInsufficientStorage)
+			return
+		}
+		serve(w, r)
+	}
 }
 
 // Choose returns the node, of those that serve exports, to which a name falls. It returns the zero node if there is none.

@@ -152,7 +152,7 @@ func New(cfg Config) (*Supplier, error) {
 	cfg.Mux.Handle("POST "+gatherPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(gatheredPieces)), s.renderGathered))
 	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))
 	cfg.Mux.Handle("POST "+encodePath, s.peerHandler(piece.NewPool(derivedParts), s.encode))
-	cfg.Mux.Handle("POST "+piecePath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece))
+	cfg.Mux.Handle("POST "+piecePath, s.unlessCramped(s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece)))
 	cfg.Mux.Handle("POST "+readBackPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.readBack))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
