@@ -143,9 +143,8 @@ func (a *attempt) complete() ([]meta.Result, error) {
 	if !agreed {
 		takenAt = time.Now()
 	}
-	if len(a.slow) > 0 {
-		a.leaveTurn()
-	}
+	a.pinner.beginSeal(a)
+	a.leaveTurn()
 	var sections [][]base.Extent
 	err := a.broadcast(func(ctx context.Context, c txn.Cluster) (err error) {
 		sections, err = txn.Seal(ctx, c, a.ts, a.tables)

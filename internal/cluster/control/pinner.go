@@ -40,6 +40,7 @@ type pinner struct {
 	waiting []*pinRequest
 	slow    []base.TableID // whose last pin stalled
 	aside   []*attempt     // that are under way beside the queue, oldest first
+	sealing []*attempt     // that have been cut, and so have left their turn
 }
 
 type pinRequest struct {
@@ -206,7 +207,7 @@ func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.waiting, p.isFree)
-	if i < 0 {
+	if i < 0 || p.isSealing(p.waiting[i].tables) { // later requests do not pass it, or one for several tables might never have its turn
 		return nil, time.Hour
 	}
 	first := p.waiting[i]
@@ -214,7 +215,7 @@ func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 	for _, w := range p.waiting[i:] {
 		if covers(first.tables, w.tables) {
 			last = w.came
-		} else if !first.tried && covers(w.tables, tables) && p.isFree(w) && len(among(p.slow, w.tables)) == 0 {
+		} else if !first.tried && covers(w.tables, tables) && p.isFree(w) && !p.isSealing(w.tables) && len(among(p.slow, w.tables)) == 0 {
 			tables = w.tables // or each of its ranges would be pinned twice, while all others wait
 		}
 	}
@@ -224,6 +225,18 @@ func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 // isFree reports whether no attempt holds a request up. The caller holds p.mu.
 func (p *pinner) isFree(w *pinRequest) bool {
 	return !slices.ContainsFunc(p.aside, func(a *attempt) bool { return len(among(a.slow, w.tables)) > 0 })
+}
+
+// isSealing reports whether an attempt that has not stalled is sealing any of some tables. The caller holds p.mu.
+func (p *pinner) isSealing(tables []base.TableID) bool {
+	return slices.ContainsFunc(p.sealing, func(a *attempt) bool { return len(a.slow) == 0 && len(among(a.tables, tables)) > 0 })
+}
+
+// beginSeal keeps other attempts off an attempt's tables until it finishes.
+func (p *pinner) beginSeal(a *attempt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sealing = append(p.sealing, a)
 }
 
 // answerRepeats takes out of the queue, and answers, the requests whose duplicates have been granted.

@@ -165,3 +165,28 @@ func TestARepeatThatMissesItsFirstTrysPinWaitsForNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyPinsOfOtherTablesBeginWhileOneIsSealed(t *testing.T) {
+	const sealTime = time.Second
+	for second, want := range map[string]time.Duration{"other": gatherQuiet + sealTime, "t": 3*sealTime/2 + gatherQuiet} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newLeaderRig(t)
+			r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+				if c.Seal == 0 {
+					return nil
+				}
+				return wait.For(ctx, sealTime)
+			}}
+			r.addTable("t", 1)
+			r.addTable("other", 1)
+			r.startPinning()
+			first := make(chan meta.Result)
+			go func() { first <- r.ask(exportOf("a", "t", "")) }()
+			time.Sleep(sealTime / 2)
+			began := time.Now()
+			later := r.ask(exportOf("b", second, "")).Export
+			must.Equal(t, "the wait for "+second, time.Since(began), want)
+			must.Equal(t, "its instant is the later", later.TS > (<-first).Export.TS, true)
+		})
+	}
+}

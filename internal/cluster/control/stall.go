@@ -106,13 +106,15 @@ func (p *pinner) stepAside(a *attempt, stalled []base.TableID) {
 	if !slices.Contains(p.aside, a) {
 		p.aside = append(p.aside, a)
 	}
+	wait.Signal(p.wake)
 }
 
 // finish ends an attempt. quick are the tables that it has shown not to be slow.
 func (p *pinner) finish(a *attempt, quick []base.TableID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.slow, p.aside = without(p.slow, quick), slices.DeleteFunc(p.aside, func(other *attempt) bool { return other == a })
+	same := func(other *attempt) bool { return other == a }
+	p.slow, p.aside, p.sealing = without(p.slow, quick), slices.DeleteFunc(p.aside, same), slices.DeleteFunc(p.sealing, same)
 	wait.Signal(p.wake)
 }
 
