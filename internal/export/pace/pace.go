@@ -40,6 +40,7 @@ const (
 	Filtering       // the rows of a sorted batch
 	Measuring       // a slice's rows, as NDJSON
 	Encoding        // stored rows as a part, and checking them
+	Beginning       // a piece, whose calls, scan and file cost the same however small it is; it is charged by the piece, and not counted
 	Comparing
 	Inspecting
 	Unpacking
@@ -53,7 +54,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7,
+	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Beginning: float64(time.Millisecond),
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 

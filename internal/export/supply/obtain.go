@@ -80,6 +80,11 @@ func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer)
 	if req.Part.Encoder != "" {
 		return s.fillChunk(ctx, req, b)
 	}
+	if !s.onExportNode() {
+		if err := s.pacer.Charge(ctx, pace.Beginning, 1); err != nil {
+			return nil, err
+		}
+	}
 	s.metrics.Assembled.Inc()
 	var old *cache.Entry
 	// A retry starts from nothing, in case the old rendering is what was wrong.
