@@ -36,7 +36,7 @@ A recovery gives no node up, so one that returns still has its other tables' rep
 Copies are ranked by era, then by which has split off from which, and then as Raft would elect them. Each counts with its whole log applied, since a follower hears of a commit only with the next message.
 That can also [apply an entry that was never committed](bugs/recovery-invents.md). Dropping the tail would instead lose the last acknowledged write nearly every time. The log is applied in memory, so a plan changes nothing, and an uncommitted split creates no replica.
 
-Pebble's scan stops at a bad block, and a block of a small file can span a whole range. So a damaged store is read a file at a time, and merged by sequence numbers. A bad block then costs only its own records, though an older version beneath it may show.
+Pebble's scan stops at a bad block, and a block of a small file can span a whole range. So a damaged store is read a file at a time, and merged by sequence numbers. A bad block then costs only its own records, and [the older versions beneath them](bugs/recovery-invents.md).
 Where the best copy is in doubt, each row's latest version is taken from the copies down to the first that is not. A replica whose state is unreadable still gives its rows, as the last choice.
 
 ## Transactions and instants

@@ -21,4 +21,8 @@ Two stories lost a row by it, in two seeds of six.
 The leader's disk is the same in both. A second sync before each answer would only move the case: the leader fails before it, the followers commit the write under a new leader, answer a retry, and are lost before any other node hears of them.
 So no rule can both keep every acknowledged write and drop every uncommitted one, unless each write waits for a node outside the two that are lost, and then a range could not serve with one node down.
 
-**The tests** are `whole.TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone`, `whole.TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone`, `whole.TestARecoveryNamesAWriteWhoseFateNobodyKnows`, and [the model](recovery-tears.md).
+**An older version beneath a bad block** used to show as the current row. Leaving out all rows between the block's bounds could empty a range for the sake of three rows. But the block's file has a Bloom filter, which says which of them it may have had.
+Just those are left out, and their node writes them to a file. That costs about one sound row in a hundred between the bounds, or all of them if the filter is unreadable too.
+Two kinds of row can still be out of date, among the keys that the plan names for that: one that a lagging replica supplies in place of a bad block, and one of a replica that has lost its state.
+
+**The tests** are `whole.TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone`, `whole.TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone`, `whole.TestARecoveryNamesAWriteWhoseFateNobodyKnows`, `whole.TestARecoveryShowsNoOlderVersionFromBeneathABadBlock`, and [the model](recovery-tears.md).

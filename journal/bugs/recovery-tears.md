@@ -28,4 +28,4 @@ A deposed leader can log findings that raise a prepared attempt's lower bound ab
 
 **What it costs.** Each verdict carries 8 bytes more for each range, and each meta replica writes 33 bytes for a commit of two ranges, in pages of 16 KiB. No round is added. A transaction of one round pays nothing.
 
-**The test** of whole nodes is `whole.TestARecoveryLeavesEachTransactionWholeOrNamesIt`.
+**The tests** of whole nodes are `whole.TestARecoveryLeavesEachTransactionWholeOrNamesIt` and `whole.TestATransactionThatIsInFlightWhenAStateIsLostIsWholeOrNamed`.

@@ -728,22 +728,43 @@ func (z *InDoubt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Keys"
-	o = append(o, 0x83, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendString(o, z.Keys[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Shadowed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Values"
-	o = append(o, 0xa6, 0x56, 0x61, 0x6c, 0x75, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-	for za0002 := range z.Values {
-		o = msgp.AppendBytes(o, z.Values[za0002])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+		for za0001 := range z.Keys {
+			o = msgp.AppendString(o, z.Keys[za0001])
+		}
+		// string "Values"
+		o = append(o, 0xa6, 0x56, 0x61, 0x6c, 0x75, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+		for za0002 := range z.Values {
+			o = msgp.AppendBytes(o, z.Values[za0002])
+		}
+		// string "Next"
+		o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+		o = msgp.AppendString(o, z.Next)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Shadowed"
+			o = append(o, 0xa8, 0x53, 0x68, 0x61, 0x64, 0x6f, 0x77, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shadowed)))
+			for za0003 := range z.Shadowed {
+				o = msgp.AppendString(o, z.Shadowed[za0003])
+			}
+		}
 	}
-	// string "Next"
-	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
-	o = msgp.AppendString(o, z.Next)
 	return
 }
 
@@ -809,6 +830,25 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Next")
 				return
 			}
+		case "Shadowed":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shadowed")
+				return
+			}
+			if cap(z.Shadowed) >= int(zb0004) {
+				z.Shadowed = (z.Shadowed)[:zb0004]
+			} else {
+				z.Shadowed = make([]string, zb0004)
+			}
+			for za0003 := range z.Shadowed {
+				z.Shadowed[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shadowed", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -831,7 +871,10 @@ func (z *Page) Msgsize() (s int) {
 	for za0002 := range z.Values {
 		s += msgp.BytesPrefixSize + len(z.Values[za0002])
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Next)
+	s += 5 + msgp.StringPrefixSize + len(z.Next) + 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Shadowed {
+		s += msgp.StringPrefixSize + len(z.Shadowed[za0003])
+	}
 	return
 }
 

@@ -61,6 +61,8 @@ type Page struct {
 	Keys   []string
 	Values [][]byte
 	Next   string // the key at which to go on
+	// Shadowed has, in order, those of the keys whose records a bad block may have replaced.
+	Shadowed []string `msg:",omitempty" since:"5"`
 }
 
 // Report says what has been recovered of a table, and what a recovery would do now.

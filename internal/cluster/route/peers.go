@@ -36,6 +36,8 @@ const (
 	MethodInit   = transport.Open | 2 // create the cluster
 	MethodGuest  = transport.Open | 3 // ask the meta leader for me, since I am no member
 	MethodOrder  = transport.Open | 8 // an operator wants this of you
+	// MethodRefound recovers the meta group. It is used at any version, since no upgrade can finish without that group.
+	MethodRefound = transport.Open | 9
 )
 
 // Book is a node's address book, with its best guess at who is alive.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,37 @@ func TestARecoveryKeepsTheLoggedWritesThatFollowOneToABadBlock(t *testing.T) {
 			if got.Row.Memo != table.may[id][0] || within(lost[0].Unreadable, id) != (id == 50) {
 				c.Fatalf("row %d is %.20q, and the recovery named %s", id, got.Row.Memo, lost[0].Unreadable)
 			}
+		}
+	})
+}
+
+// The first block of the rows that were written again spans nearly all of the others.
+func TestARecoveryShowsNoOlderVersionFromBeneathABadBlock(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		m, table := c.Storage[0], newMemos(c, 120)
+		c.CutLogs(outageTime)
+		older := table.may[5][0]
+		for _, id := range []int{5, 110, 111, 112, 113, 114, 115, 116, 117, 118, 119} { // the last keep the range's state out of the first block
+			c.Must(func(m *Machine) error { return table.put(m, id) })
+		}
+		m.Stop()
+		table.spoil(m, 5)
+		m.EditDisk(markBadBlock)
+		m.Start()
+		time.Sleep(10 * time.Second)
+		c.recoverAll(func() {})
+		var missing []int
+		for id, may := range table.may {
+			var got struct{ Row struct{ Memo string } }
+			if err := m.Call(http.MethodGet, fmt.Sprint("/v1/tables/memos/row?id=", id), "", &got); strings.Contains(fmt.Sprint(err), "row_not_found") {
+				missing = append(missing, id)
+			} else if got.Row.Memo != may[0] {
+				c.Fatalf("row %d is %.20q, and was last %.20q: %v", id, got.Row.Memo, may[0], err)
+			}
+		}
+		if kept := c.rescued(m, "memos"); len(missing) > 10 || strings.Count(kept, "\n") != len(missing) || !strings.Contains(kept, older) {
+			c.Fatalf("the rows %v are missing, and the node has kept %.100q", missing, kept)
 		}
 	})
 }
@@ -166,5 +198,47 @@ func TestARecoveryLeavesEachTransactionWholeOrNamesIt(t *testing.T) {
 		if here != 1 || there != 2 || named.TornAfter != nil || len(named.Torn) != 1 || fmt.Sprint(named.Torn[0].TS) != ts {
 			c.Fatalf("the counts are %d and %d after transaction %s, and the recovery says %+v", here, there, ts, named)
 		}
+	})
+}
+
+// A saved state has its range's locks, and the log cannot be applied without it. The other range has the transaction.
+func TestATransactionThatIsInFlightWhenAStateIsLostIsWholeOrNamed(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		only, marks := c.Storage[0], map[string]string{}
+		var first, second []string
+		for _, table := range []string{"w0", "w1", "w2", "w3", "w4"} {
+			marks[table], first, second = c.wideTable(table), append(first, putOp(table, 1, 1)), append(second, putOp(table, 1, 2))
+		}
+		c.commit(first...)
+		c.CutLogs(outageTime)
+		ts, err := commitOnce(c.Storage, "second", second...)
+		c.check(err)
+		only.Kill()
+		for _, b := range blocksOf(only) {
+			if slices.ContainsFunc(b.records, func(r storedRecord) bool {
+				return strings.Contains(r.value, marks["w0"]) && !strings.Contains(r.value, marks["w1"]) // the meta group's has both
+			}) {
+				b.spoil()
+			}
+		}
+		only.Start()
+		time.Sleep(outageTime)
+		lost := c.recoverTables(func() {})
+		torn, naming := 0, 0
+		for table := range marks {
+			if c.column(table)[1] != 2 {
+				torn++
+			}
+		}
+		for _, r := range lost {
+			if slices.ContainsFunc(r.Torn, func(t client.NamedTransaction) bool { return fmt.Sprint(t.TS) == ts }) {
+				naming++
+			}
+		}
+		if naming < torn {
+			c.Fatalf("%d tables lack transaction %s, and the recoveries say %+v", torn, ts, lost)
+		}
+		t.Logf("%d of 5 tables lack it", torn)
 	})
 }

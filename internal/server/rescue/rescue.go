@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // Replica says what has been written of one.
@@ -34,13 +36,27 @@ func Write(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
 		return out, err
 	}
 	out.Path = strings.TrimSuffix(out.Path, pendingSuffix) + ".ndjson"
-	err = writeFile(files, out.Path, func(w io.Writer) error { return out.copyRows(w, m, parts) })
+	err = writeFile(files, out.Path, func(w io.Writer) error { return out.copyRows(w, m, parts, false) })
 	return out, err
 }
 
 // WritePending is [Write] for the pending writes alone. If there are none, it writes no file.
 func WritePending(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
 	out, _, err := writePending(files, dir, m)
+	return out, err
+}
+
+// WriteLeftOut is [WritePending] for a damaged replica. It also writes the rows that a bad block may have replaced, if there are any.
+func WriteLeftOut(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
+	out, parts, err := writePending(files, dir, m)
+	if err != nil {
+		return out, err
+	}
+	path := strings.TrimSuffix(out.Path, pendingSuffix) + ".older.ndjson"
+	if err = writeFile(files, path, func(w io.Writer) error { return out.copyRows(w, m, parts, true) }); err == nil && out.Rows == 0 {
+		return out, files.Remove(path)
+	}
+	out.Path = path
 	return out, err
 }
 
@@ -66,11 +82,14 @@ func writePending(files vfs.FS, dir string, m *replay.Result) (out Replica, part
 	return out, parts, writeFile(files, out.Path, func(w io.Writer) error { _, err := w.Write(lines); return err })
 }
 
-func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Range) error {
+func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Range, onlyShadowed bool) error {
 	var lines []byte
 	for _, part := range parts {
 		for in := ranges.RowsOf(part.Descriptor().Span); in.Start < in.End; lines = lines[:0] {
 			page := m.Page(in)
+			if onlyShadowed {
+				page.Values = valuesOf(page, m.Shadowed(page))
+			}
 			for _, record := range page.Values {
 				lines = part.AppendRowLine(lines, record)
 			}
@@ -81,6 +100,14 @@ func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Rang
 		}
 	}
 	return nil
+}
+
+func valuesOf(page store.Page, keys []string) (values [][]byte) {
+	for _, key := range keys {
+		i, _ := slices.BinarySearch(page.Keys, key)
+		values = append(values, page.Values[i])
+	}
+	return values
 }
 
 func writeFile(files vfs.FS, path string, write func(io.Writer) error) error {

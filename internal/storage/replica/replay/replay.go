@@ -62,6 +62,9 @@ func (m *Result) Page(in statemachine.Interval) store.Page {
 	return page
 }
 
+// Shadowed returns those of a page's records that a bad block may have replaced.
+func (m *Result) Shadowed(page store.Page) []string { return m.unsaved.Shadowed(page) }
+
 // Store returns the records, for opening the states. It tells onBadBlock of each that cannot be read.
 func (m *Result) Store(onBadBlock func(error)) statemachine.Store {
 	return &machinestore.Store{Buffer: m.unsaved, OnBadBlock: onBadBlock}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Shadowed returns, in order, those of a [Buffer.Page]'s records that a bad block may have replaced or deleted. A block's bounds can span
+// a whole range, so it asks the filter of the block's file, which passes about one key in a hundred that the file never had.
+func (b *Buffer) Shadowed(page Page) []string {
+	if len(page.Doubtful) == 0 {
+		return nil
+	}
+	written := map[string]bool{}
+	for _, w := range b.sorted(func(key string) bool { return covers(page.Doubtful, key) }) {
+		written[w.key] = true
+	}
+	keys := slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return written[key] || !covers(page.Doubtful, key) })
+	levels, err := b.store.db.SSTables()
+	b.store.check(err)
+	readable, hidden := map[string]pebble.SeqNum{}, map[string]pebble.SeqNum{}
+	for _, t := range slices.Concat(levels...) {
+		bounds := boundsOf(t)
+		first, _ := slices.BinarySearch(keys, bounds.Start)
+		end, _ := slices.BinarySearch(keys, bounds.End)
+		b.store.probe(t, keys[first:end], readable, hidden)
+	}
+	return slices.DeleteFunc(keys, func(key string) bool { return hidden[key] <= readable[key] })
+}
+
+// probe raises the sequence numbers of some keys: to that of the version which a file has, or to the highest that it may have in a bad block.
+func (s *Store) probe(t pebble.SSTableInfo, keys []string, readable, hidden map[string]pebble.SeqNum) {
+	if len(keys) == 0 {
+		return
+	}
+	var iter sstable.Iterator
+	if reader, err := s.openTable(context.Background(), s.rereading(), tableName(t)); err == nil {
+		defer reader.Close()
+		if opened, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err == nil {
+			defer opened.Close()
+			iter = opened
+		}
+	}
+	for _, key := range keys {
+		if iter != nil {
+			if kv := iter.SeekPrefixGE([]byte(key), []byte(key), 0); kv != nil && string(kv.K.UserKey) == key {
+				readable[key] = max(readable[key], kv.SeqNum(), t.SmallestSeqNum)
+			}
+		}
+		if iter == nil || iter.Error() != nil {
+			hidden[key] = max(hidden[key], t.LargestSeqNum)
+		}
+	}
+}
