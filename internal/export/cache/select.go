@@ -30,7 +30,7 @@ func (c *Cache) Select(ctx context.Context, req piece.Request, known piece.Tag, 
 			return true, err
 		}
 		// A sorted batch is never edited, so its frames begin its file.
-		b.Frames, err = e.file.readFrames(ctx, piece.SpareFrames.Grow(b.Frames, chosen.Len()), chosen, c.disk)
+		b.Frames, err = e.file.readFrames(ctx, piece.SpareBins.Grow(b.Frames, chosen.Len()), chosen, c.disk)
 	}
 	if err == nil {
 		err = b.Frames.Check(b.Frames.PlainLen())

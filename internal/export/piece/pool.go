@@ -3,10 +3,10 @@ package piece
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -86,7 +86,7 @@ func (b *Buffer) Mark() (rewind func()) {
 }
 
 // Spares keeps memory for reuse, because each garbage collection adds to the latency of live requests.
-type Spares struct{ pool sync.Pool }
+type Spares struct{ shelf memory.Shelf[[]byte] }
 
 // SpareFrames is memory for frames.
 var SpareFrames Spares
@@ -94,12 +94,13 @@ var SpareFrames Spares
 // SpareIndexes is memory for indexes, which are shorter.
 var SpareIndexes Spares
 
+// SpareBins is memory for parts of sorted batches. Those are longer than pieces, whose buffers are bounded only by their number.
+var SpareBins Spares
+
 // Grow returns b with room for the given number of further bytes.
 func (s *Spares) Grow(b []byte, bytes int64) []byte {
 	if b == nil {
-		if spare, ok := s.pool.Get().(*[]byte); ok {
-			b = (*spare)[:0]
-		}
+		b = (*s.shelf.Get())[:0]
 	}
 	if len(b) == 0 && int64(cap(b)) < bytes {
 		b = nil // or all that it has room for would be copied
@@ -110,7 +111,7 @@ func (s *Spares) Grow(b []byte, bytes int64) []byte {
 // Put gives up b's memory.
 func (s *Spares) Put(b []byte) {
 	if cap(b) > 0 && cap(b) <= maxSpareBytes {
-		s.pool.Put(&b)
+		s.shelf.Put(&b)
 	}
 }
 

@@ -53,7 +53,7 @@ const mostSlots, lostSlots = 32, 2
 
 // Slots returns how many pieces a node scans at once, or compares at once.
 func Slots(scale memory.Scale) int64 {
-	return int64(max(1, min(runtime.GOMAXPROCS(0)-1, scale.Count(mostSlots+lostSlots)-lostSlots)))
+	return min(int64(max(1, runtime.GOMAXPROCS(0)-1)), scale.Less(mostSlots, lostSlots))
 }
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end

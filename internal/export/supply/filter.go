@@ -1,10 +1,10 @@
 package supply
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // A node remembers so many directories of sorted batches, of up to so many bytes. A small slice's own rows in a sorted batch are often shorter than its directory.
@@ -29,17 +30,17 @@ func (id sortedID) request() piece.Request {
 	return piece.Request{TS: id.ts, Span: id.span, SortedBy: id.order}
 }
 
-var spareReaders = sync.Pool{New: func() any { return new(sorted.Reader) }}
+var spareReaders memory.Shelf[sorted.Reader]
 
 // filterBatch yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
 // First it says about how long they will be. It may take a core, which the caller leaves.
 func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, expect func(bytes int), yield func(schema.Row) error) error {
 	b := new(piece.Buffer)
-	defer func() { piece.SpareFrames.Put(b.Frames) }()
+	defer func() { piece.SpareBins.Put(b.Frames) }()
 	if err := s.loadBins(ctx, req, recipe, from, core, b); err != nil {
 		return err
 	}
-	reader := spareReaders.Get().(*sorted.Reader)
+	reader := spareReaders.Get()
 	defer spareReaders.Put(reader)
 	filter, filtering, asked := recipe.NewFilter(), s.pacer.NewMeter(pace.Filtering), req.Rest()
 	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
@@ -119,12 +120,15 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		}
 		core.leave()
 		err := s.sort(ctx, req.TS, recipe, from, func(whole *piece.Buffer) { // which the cache may have no room for
-			made, b.Frames = true, piece.SpareFrames.Grow(b.Frames[:0], 0)
+			if core.enter(ctx, s.renderer.Cores()) != nil { // only the cores bound these copies
+				return
+			}
+			made, b.Frames = true, piece.SpareBins.Grow(b.Frames[:0], 0)
 			for _, bins := range sorted.ReadDirectory(whole.Index).Find(spans, first, end) {
 				b.Frames = append(b.Frames, whole.Frames[bins.Start:bins.End]...)
 			}
 		})
-		if err != nil {
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
 	}

@@ -103,11 +103,21 @@ func (s *Supplier) renderMeasured(ctx context.Context, req piece.Request, b *pie
 	return got.Result, maker, err
 }
 
+// A piece that is being gathered takes three times its buffer. With ample memory every buffer may have one, and with the least only four.
+const mostGathering, lostGathering = 272, 35
+
 // renderGathered makes a piece of a measured export on this node.
 func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	recipe, _, err := s.recipeAt(ctx, req.TS, req.Span.Start.Table(), req.Recipe)
 	if err != nil {
 		return piece.Result{}, err
+	}
+	var slot place
+	defer slot.leave()
+	if req.Want.Size.Bytes > fewRowBytes {
+		if err := slot.enter(ctx, s.sorting.gathering); err != nil {
+			return piece.Result{}, err
+		}
 	}
 	rows := piece.SpareFrames.Grow(nil, min(req.Want.Size.Bytes, piece.MaxBytes/2))
 	defer func() { piece.SpareFrames.Put(rows) }()

@@ -80,14 +80,14 @@ func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buf
 	var core place
 	defer core.leave()
 	bins := new(piece.Buffer)
-	defer bins.Recycle()
+	defer func() { piece.SpareBins.Put(bins.Frames) }()
 	found, err := s.cache.Select(ctx, at.request(), piece.Tag{}, bins, func(directory []byte) (patch.Layout, error) {
 		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), core.enter(ctx, s.renderer.Cores())
 	})
 	if !found || err != nil {
 		return piece.Result{}, err
 	}
-	reader := spareReaders.Get().(*sorted.Reader)
+	reader := spareReaders.Get()
 	defer spareReaders.Put(reader)
 	b.Rows = piece.SpareFrames.Grow(b.Rows, 0)
 	err = reader.ReadNumbered(bins.Frames, at.first, at.end, func(row schema.Row) error {

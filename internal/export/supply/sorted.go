@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
@@ -20,17 +19,23 @@ import (
 // sortingLanes bound the batches that are being sorted, and so their memory. Those that wait for another node's rows do not keep the others from the cores.
 type sortingLanes struct {
 	own, fetched *wait.Line
-	most         int // places in either
+	most         int        // places in either
+	gathering    *wait.Line // for the long pieces that are being put together from sorted batches
 }
 
 // A node with few cores has so many lanes for its own rows beyond its slots, and so many for voters, which each send slowly.
 const spareLanes, fetchingLanes = 3, 12
 
+// A lane takes up to 45 MB, and a node with ample memory has at most mostLanes. What does not shrink with the memory takes as much as lostLanes would.
+const mostLanes, lostLanes = 42, 4
+
 // newSortingLanes allows more batches than there are slots. While some are being written, others then wait for a core, which would else go to work of a later rank.
 func newSortingLanes(scale memory.Scale) sortingLanes {
 	slots := render.Slots(scale)
 	own, fetched := slots+max(slots/3, min(slots, spareLanes)), max(slots, int64(scale.Count(fetchingLanes)))
-	return sortingLanes{wait.NewLine(own), wait.NewLine(fetched), int(max(own, fetched))}
+	room := scale.Less(mostLanes, lostLanes)
+	own, fetched = min(own, room), min(fetched, room)
+	return sortingLanes{wait.NewLine(own), wait.NewLine(fetched), int(max(own, fetched)), wait.NewLine(scale.Less(mostGathering, lostGathering))}
 }
 
 // sharingSlices is about how many slices one sort serves. So it has the rank of that part of its table.
@@ -74,7 +79,7 @@ type sorter struct {
 	made piece.Buffer
 }
 
-var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
+var spareSorters memory.Shelf[sorter]
 
 // sort puts a sorted batch into the cache, unless someone else does so first. If it sorts the batch, it shows the result to made.
 func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, made func(*piece.Buffer)) error {
@@ -95,7 +100,7 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 		if err := slot.enter(ctx, lane); err != nil {
 			return nil, err
 		}
-		room := spareSorters.Get().(*sorter)
+		room := spareSorters.Get()
 		defer spareSorters.Put(room)
 		b := &room.made
 		b.Frames, b.Index = b.Frames[:0], b.Index[:0]

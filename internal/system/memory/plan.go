@@ -73,3 +73,6 @@ func (s Scale) Bytes(full int64) int64 { return max(1, full-int64(s.cut*float64(
 
 // Count is [Scale.Bytes] for a number of things.
 func (s Scale) Count(full int) int { return int(s.Bytes(int64(full))) }
+
+// Less is [Scale.Bytes] for things that share their memory with something that does not shrink, and takes as much as some of them would.
+func (s Scale) Less(full, lost int64) int64 { return max(1, s.Bytes(full+lost)-lost) }
