@@ -55,7 +55,9 @@ func Open(files vfs.FS, dir string) (*Folder, error) {
 		}
 	}
 	lock, err := f.fs.Lock(filepath.Join(dir, "LOCK"))
-	if err != nil {
+	if _, unopened := errors.AsType[*fs.PathError](err); unopened {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is in use by another node: %w", dir, err)
 	}
 	f.lock = lock

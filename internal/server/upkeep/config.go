@@ -72,6 +72,9 @@ func (k *Keeper) Start(ctx context.Context) {
 	k.ctx = ctx
 	go k.run()
 	go k.diskBudget.run()
+	if k.feed == nil { // an export node makes room by dropping its observers
+		go k.keepBallast()
+	}
 }
 
 // Feed returns the feed of an export node's observers, or nil on a storage node.

@@ -43,6 +43,7 @@ type Keeper struct {
 	began      time.Time
 	feed       *observer.Feed // nil on a storage node
 	diskBudget diskBudget
+	ballast    ballast
 	busy       sync.Map // the tasks under way
 	unpins     *rate.Limiter
 	replays    sync.Map      // the *replay.Result of each retired replica that has been read

@@ -44,7 +44,7 @@ func (k *Keeper) diskLoad() meta.Load {
 		load.DiskReturning = k.Host.Store.ReturningBytes()
 		look() // what has come back since the first look is in neither figure
 	}
-	if k.Host.DiskIsFull() { // a quota, or a lack of inodes, does not show in the free space
+	if k.Host.DiskIsFull() || k.ballast.spent.Load() { // a quota, or a lack of inodes, does not show in the free space
 		load.DiskFree = 0
 	}
 	k.Host.SetSpillBudget(control.SpillBudget(load))

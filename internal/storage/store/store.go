@@ -172,6 +172,11 @@ func (s *Store) estimate(in statemachine.Interval) int64 {
 	return int64(bytes)
 }
 
+// Footprint returns the folder that has the store, and the size of its tables.
+func (s *Store) Footprint() (parent string, bytes int64) {
+	return s.cfg.FS.PathDir(s.cfg.Dir), s.db.Metrics().Total().TablesSize
+}
+
 // ReturningBytes estimates how much disk the store is about to give back. That is the second copies that compactions hold,
 // the files that are replaced and not yet unlinked, and the deleted records that are being freed.
 func (s *Store) ReturningBytes() int64 {
