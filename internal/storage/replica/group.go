@@ -49,6 +49,7 @@ type group struct {
 	held        held
 	readBarrier readBarrier
 	promise     promise
+	election    election
 	sleep       sleep
 	backlog     backlog
 	resend      resend
@@ -94,6 +95,7 @@ func (g *group) receive(m *wire.Message) {
 		return
 	case wire.WakeUp:
 		g.hear(m)
+		g.noteSaving(m)
 		g.wake()
 		return
 	case wire.Confirmation:
@@ -202,7 +204,7 @@ func (g *group) tick(diskStalled bool) {
 		g.wakeIfNeeded()
 		return
 	}
-	if g.leading && g.fallAsleep() || g.skipsTick(diskStalled) {
+	if g.leading && g.fallAsleep() || g.waitsForElection() || g.skipsTick(diskStalled) {
 		return
 	}
 	g.touch()
@@ -294,6 +296,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 				g.stamp(g.markBacklogged(&m.Responses[i]))
 			}
 		}
+		m.Responses = g.answerPreVotes(m.Responses)
 		// A commit index alone is not worth a write: it goes with the next entries.
 		if mustSync || len(m.Responses) > 0 {
 			job := logJob{Group: g, Write: mustSync, HardState: g.hard, Entries: m.Entries, Responses: m.Responses}

@@ -68,6 +68,15 @@ func (t *trust) addTablesAfter(last base.TableID) {
 	t.add(base.Descriptor{Span: base.Span{Start: base.TableSpan(last).End, End: base.TableSpan(math.MaxUint32 - 1).End}})
 }
 
+// ExpectRanges names some spans in which no range had been created, at some moment since the host started.
+func (h *Host) ExpectRanges(spans []base.Span) {
+	h.steps.Push(func() {
+		for _, span := range spans {
+			h.raft.trust.add(base.Descriptor{Span: span})
+		}
+	})
+}
+
 // Confirmed reports whether the replica is known to have forgotten nothing that its range depends on.
 func (r *Replica) Confirmed() bool { return r.confirmed.Load() }
 
@@ -120,9 +129,14 @@ func (g *group) becomeConfirmed() {
 // announce tells the other members whether this one is confirmed. It wakes them, since a sleeping leader would confirm nobody.
 func (g *group) announce() {
 	g.wake()
+	g.wakeMembers(0)
+}
+
+// wakeMembers also names the term for which this replica is saving a vote, if it is.
+func (g *group) wakeMembers(savingTerm uint64) {
 	for _, member := range g.Descriptor().Replicas {
 		if member.ID != g.id {
-			g.stepper.out.Add(g.rangeID, wire.WakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: uint64(member.ID)}))
+			g.stepper.out.Add(g.rangeID, wire.WakeUp, g.stamp(&raftpb.Message{From: uint64(g.id), To: uint64(member.ID), Term: savingTerm}))
 		}
 	}
 }
