@@ -61,7 +61,7 @@ The builder now hashes each file as it writes it, and withholds the end of one t
 ## What it gives up
 
 - A range that has never had a leader is not repaired. If two of its nodes are lost between its entry and its election, that load cannot finish, and must be run again.
-- A node that restarts during a load begins that load's later replicas unconfirmed. If a second node of such a range goes down before the election, the part waits for that node, or for `nodes vouch`.
+- A node that restarts while a part is being copied begins that part's replica unconfirmed, though [not those of later parts](bugs/load-second-fault.md). If a second node of such a range goes down before the election, the part waits for that node, or for `nodes vouch`.
 - A lone voter that loses a loaded range's saved state to a bad block cannot replay it from the log, and needs `ranges recover`.
 - Loaded rows are not in the row cache until a first read has it filled.
 

@@ -6,8 +6,9 @@
 
 **Cause.** Without the meta group, it knows only the replicas that running nodes report.
 
-**Fix.** This is open, and no fix has been tried. The asked node's cached range map could supply the others, though it may be out of date.
+**Fix.** The asked node adds the ranges and the tables' names that it has cached. That cache is empty after a restart, so each running replica of the meta group also adds the ranges of its own map whose voters it cannot reach.
+A later descriptor from a range's own replica wins over either. Having every node send its whole map lost, since the answers of a large cluster would not come within the roll call's 2 s.
 
-**Test.** `whole.TestStatusCountsEveryRangeWhileTheMetaGroupIsDown`, which is expected to fail.
+**Test.** `whole.TestStatusCountsEveryRangeWhileTheMetaGroupIsDown`.
 
-**Cost.** None.
+**Cost.** None. A range is still missed if the asked node has restarted during the outage, and no replica of the meta group runs.

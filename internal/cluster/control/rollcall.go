@@ -56,7 +56,9 @@ func (r *Report) Describe(host *replica.Host) {
 			continue
 		}
 		if d.ID == base.MetaRange {
-			rep.Inspect(func(m statemachine.Machine) { r.Tables = tableNames(&m.(*meta.Machine).Catalog) })
+			rep.Inspect(func(m statemachine.Machine) {
+				r.Recall(&m.(*meta.Machine).Catalog, m.(*meta.Machine).Ranges, func(id base.NodeID) bool { return id == host.Node || host.Network.Alive(id) })
+			})
 		} else {
 			d.Span = base.TableSpan(d.Span.Start.Table()) // keys can be long
 		}
@@ -64,8 +66,19 @@ func (r *Report) Describe(host *replica.Host) {
 	}
 }
 
+// Recall adds a catalog's tables to a report, and those of a map's ranges for which no node is up to speak. Either may be out of date.
+func (r *Report) Recall(catalog *meta.Catalog, ranges []meta.Range, up func(base.NodeID) bool) {
+	r.Tables = append(r.Tables, tableNames(catalog)...)
+	for _, entry := range ranges {
+		d, table := entry.Descriptor, entry.Descriptor.Span.Start.Table()
+		if (entry.HasBegun() || !catalog.IsHidden(table)) && !slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return !m.Learner && up(m.ID.Node()) }) {
+			d.Span = base.TableSpan(table)
+			r.Replicas = append(r.Replicas, meta.Range{Descriptor: d})
+		}
+	}
+}
+
 // UsageWithoutMeta describes a cluster whose meta group this node cannot ask, from its members' own reports.
-// It cannot count a range that has no replica on a node that is up.
 func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta.Usage {
 	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}, WentBack: map[base.NodeID]bool{}}
 	newest := map[base.RangeID]base.Descriptor{base.MetaRange: {ID: base.MetaRange}}

@@ -33,6 +33,13 @@ func (m *Map) Table(id base.TableID) []meta.Range {
 	return slices.Clone(m.ranges.Overlapping(base.TableSpan(id)))
 }
 
+// All returns the ranges of all tables, in key order.
+func (m *Map) All() []meta.Range {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.Clone(m.ranges)
+}
+
 // Count returns how many ranges a table has.
 func (m *Map) Count(id base.TableID) int {
 	m.mu.RLock()

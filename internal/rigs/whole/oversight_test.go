@@ -26,14 +26,16 @@ func TestStatusCountsEveryRangeWhileTheMetaGroupIsDown(t *testing.T) {
 			}
 		}
 		time.Sleep(5 * time.Second)
-		var during client.Status
-		c.check(left.callWithSecret(http.MethodGet, "/v1/status", "", &during))
-		known.Bug(t, "status-misses-range", func() error {
-			if during.Ranges < before.Ranges {
-				return known.Broken("status counts %d of %d ranges", during.Ranges, before.Ranges)
+		for _, when := range []string{"at first", "after a restart"} {
+			var during client.Status
+			c.check(left.callWithSecret(http.MethodGet, "/v1/status", "", &during))
+			if during.Ranges < before.Ranges || !slices.ContainsFunc(during.Outages, func(o client.Outage) bool { return o.Table == "counter" }) {
+				c.Fatalf("%s, status counts %d of %d ranges, and has the outages %+v", when, during.Ranges, before.Ranges, during.Outages)
 			}
-			return nil
-		})
+			left.Stop()
+			left.Start()
+			time.Sleep(5 * time.Second)
+		}
 		c.Mend()
 	})
 }

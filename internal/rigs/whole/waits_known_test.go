@@ -90,15 +90,10 @@ func TestALoadGoesOnWhenOneNodeHasRestartedAndAnotherIsDown(t *testing.T) {
 		c.Storage[0].Restart()
 		c.AwaitWhole()
 		c.Storage[1].PowerOff()
-		known.Bug(t, "load-second-fault", func() error {
-			ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second)
-			defer cancel()
-			err := b.SendParts(ctx, b.load, b.parts, nil)
-			if c.MustServe(HealTime); err != nil {
-				return known.Broken("the cluster takes writes, but the load stands still: %v", err)
-			}
-			return nil
-		})
+		ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second)
+		defer cancel()
+		b.must("sending the parts", b.SendParts(ctx, b.load, b.parts, nil))
+		c.MustServe(HealTime)
 		c.Mend()
 		b.must("abandoning the load", b.AbandonLoad(context.Background(), b.load.ID))
 	})

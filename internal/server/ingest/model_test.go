@@ -23,6 +23,7 @@ const (
 	replayedFromEmpty
 	lateCopyReplaces
 	deletedOnlyAtTheEnd
+	confirmedByItsCopy
 )
 
 // origin names the rows with which a replica began.
@@ -51,6 +52,7 @@ type world struct {
 	unconfirmed [3]bool
 	image       modelDisk // of the first disk
 	wentBack    bool
+	counted     bool // the first disk, towards the write
 }
 
 func (w world) isQuorum(members int) bool {
@@ -85,6 +87,7 @@ func (w world) next(f flaw) (worlds []world) {
 	}
 	for i, disk := range w.disks {
 		step(true, func(n *world) { n.unconfirmed[i] = true }) // a restart
+		step(w.entered == noReplica || f == confirmedByItsCopy && disk.origin == noReplica, func(n *world) { n.unconfirmed[i] = false })
 		step(w.abandoned && f != deletedOnlyAtTheEnd, func(n *world) { n.disks[i] = modelDisk{} })
 		step(f == bootstrappedEmpty && w.entered != noReplica && disk.origin == noReplica, func(n *world) { n.disks[i].origin = noRows })
 		step(f == replayedFromEmpty && disk.origin != noReplica, func(n *world) { n.disks[i].origin = noRows })
@@ -95,9 +98,9 @@ func (w world) next(f flaw) (worlds []world) {
 	for members := range 1 << len(w.disks) {
 		step(w.isQuorum(members), func(n *world) { n.led = true })
 		step(w.isQuorum(members) && w.published && !w.acknowledged, func(n *world) {
-			n.acknowledged = true
+			n.acknowledged, n.counted = true, members&1 == 1 && w.disks[0].origin != noReplica
 			for i := range n.disks {
-				if members>>i&1 == 1 {
+				if members>>i&1 == 1 && w.disks[i].origin != noReplica {
 					n.disks[i].written, n.unconfirmed[i] = true, false
 				}
 			}
@@ -119,6 +122,7 @@ const (
 	otherRows = "a replica began with other rows than its part's"
 	rowsLost  = "a published part is on no disk"
 	writeLost = "an acknowledged write is on no disk"
+	forgotten = "a replica that has lost a write is confirmed"
 	leftOver  = "an abandoned load keeps a replica"
 )
 
@@ -131,6 +135,8 @@ func (w world) fault(next []world) string {
 		return rowsLost
 	case w.acknowledged && !some(func(d modelDisk) bool { return d.written }):
 		return writeLost
+	case w.wentBack && w.counted && !w.disks[0].written && !w.unconfirmed[0]:
+		return forgotten
 	case w.abandoned && w.disks[1].origin != noReplica && !slices.ContainsFunc(next, func(n world) bool { return n.disks[1].origin == noReplica }):
 		return leftOver
 	}
@@ -157,6 +163,7 @@ func TestThePartsOfALoadAreSafeAndEachRuleIsNeeded(t *testing.T) {
 	for f, want := range map[flaw]string{
 		sound: "", noDigest: otherRows, sentBeforeEntered: otherRows, bootstrappedEmpty: otherRows, replayedFromEmpty: otherRows,
 		publishedOnceEntered: rowsLost, publishedOnOneCopy: rowsLost, lateCopyReplaces: writeLost, deletedOnlyAtTheEnd: leftOver,
+		confirmedByItsCopy: forgotten,
 	} {
 		got, states := search(f)
 		if t.Logf("flaw %d: %d states", f, states); got != want {

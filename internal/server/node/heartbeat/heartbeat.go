@@ -72,9 +72,10 @@ type Sender struct {
 	mapSeen atomic.Uint64
 
 	// Only [Sender.Run] uses these.
-	assembly control.Assembly
-	news     mapNews
-	atStart  *meta.View // until the first view: see [Sender.storedExports]
+	assembly   control.Assembly
+	news       mapNews
+	atStart    *meta.View // until the first view: see [Sender.storedExports]
+	wasCurrent bool
 }
 
 // New returns a sender that runs until ctx ends.
@@ -181,6 +182,10 @@ func (s *Sender) heartbeat(activity []meta.Activity) outcome {
 	}
 	if resp.Briefing.More {
 		return partial
+	}
+	if !s.wasCurrent {
+		s.wasCurrent = true
+		s.cfg.Host.ExpectRanges(unloaded(s.cfg.Directory.Last().Loads, s.news.briefed))
 	}
 	return current
 }

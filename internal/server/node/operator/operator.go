@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
@@ -38,6 +39,7 @@ type Config struct {
 	Folder     *folder.Folder
 	Transport  *transport.Transport
 	Directory  *directory.Directory
+	Ranges     *route.Map
 	Catalog    *catalog.Client
 	Peers      *peers.Service
 	Inquiry    *witness.Inquiry
@@ -90,6 +92,9 @@ func (s *Service) Survey(ctx context.Context) (meta.Usage, error) {
 		return *resp.Usage, nil
 	}
 	members, reports, err := s.callMembers(ctx, func(base.NodeID) control.Order { return control.Order{Describe: true} })
+	if own, view := reports[s.cfg.Folder.Identity().Node], s.cfg.Directory.Last(); own != nil && view != nil {
+		own.Recall(&view.Catalog, s.cfg.Ranges.All(), func(base.NodeID) bool { return false }) // a node that is up may have yet to open its replicas
+	}
 	return control.UsageWithoutMeta(members, reports), err
 }
 
