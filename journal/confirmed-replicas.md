@@ -165,7 +165,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 | One of a pair is lost after the demoted voter has returned, and before it is promoted | The meta group expels the lost one, and the survivor promotes the learner. If the meta group is that pair, it takes `give-up`. |
 | The same, and the survivor has restarted since it last heard its partner | The partner returns, or an operator vouches. |
 | The survivor restarts after its partner was expelled, and before it has a new one | Every storage node is up, [the partner included](#a-survivor-that-restarts), or an operator vouches. |
-| One of a pair is lost in the middle of a joint change, and the newcomer's log is longer than the survivor's | The lost one returns. |
+| One of a pair is lost in [a joint change that replaces the other](bugs/pair-lost-in-joint-change.md) | The lost one returns, or an operator recovers the range. |
 | Two voters of a range are [seen to have gone back](two-old-disks.md), even if the third has every write | An operator vouches. |
 | A pair of a table's range has restarted, and the meta group is down | The meta group is back, without which no node serves in any case. |
 

@@ -196,6 +196,7 @@ func (m *model) steps(s *state) {
 		if n.role != leader && m.candidates.has(i) && m.configOf(n).voters.has(i) && n.term < m.terms && n.length < m.entries {
 			m.try(s, step{"campaigns", i, i}, func(s *state) { m.campaign(s, i) })
 		}
+		m.copies(s, i)
 		switch n.role {
 		case candidate:
 			m.candidacy(s, i)
@@ -208,6 +209,30 @@ func (m *model) steps(s *state) {
 				s.nodes[i].follow(g.term)
 				s.nodes[i].take(&g.disk, g.length)
 			})
+		}
+	}
+}
+
+// survivesInJoint reports whether a replica is the survivor of a pair, and in a joint change.
+func (m *model) survivesInJoint(s *state, i int) bool {
+	c := m.configOf(&s.nodes[i])
+	return s.expelled[0] != nobody && c.IsJoint() && (quorum.Pair{Survivor: base.NodeID(i), Expelled: base.NodeID(s.expelled[0])}).Votes(c.Descriptor)
+}
+
+// copies lets such a replica take any part of another's log that Raft would prefer to its own.
+func (m *model) copies(s *state, i int) {
+	if s.nodes[i].role == leader || !m.survivesInJoint(s, i) {
+		return
+	}
+	for j := range m.nodes {
+		for upTo := s.nodes[i].shares(&s.nodes[j].disk) + 1; upTo <= s.nodes[j].length; upTo++ {
+			var part disk
+			if part.take(&s.nodes[j].disk, upTo); s.nodes[i].isBehind(&part) || m.flaw == survivorCopiesAnyLog {
+				m.try(s, step{"copies the log of", i, j}, func(s *state) {
+					s.nodes[i].follow(part.last().term)
+					s.nodes[i].take(&part, upTo)
+				})
+			}
 		}
 	}
 }
@@ -316,7 +341,7 @@ func (m *model) candidacy(s *state, i int) {
 			if voter.term < n.term {
 				voter.follow(n.term)
 			}
-			if (voter.vote == nobody || int(voter.vote) == i && m.flaw == votesRepeat) && !n.isBehind(&voter.disk) {
+			if (voter.vote == nobody || int(voter.vote) == i && m.flaw == votesRepeat) && (!n.isBehind(&voter.disk) || m.flaw == survivorGetsAnyVote && m.survivesInJoint(s, i)) {
 				voter.vote = uint8(i)
 				m.hear(s, i, j, 1)
 			}

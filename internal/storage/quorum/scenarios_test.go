@@ -36,6 +36,7 @@ func TestTheRuleIsSafeWithinLargerBounds(t *testing.T) {
 		"rival demotions":               {path: "abc ab, abc ac", candidates: all, victims: all, terms: 2, entries: 4, writes: 1, rollbacks: 1},
 		"a swap":                        {path: "abc abd", candidates: all, victims: ac, terms: 2, entries: 4, rollbacks: 1},
 		"a survivor during a promotion": {path: "ab abc", candidates: all, victims: ab, expellable: ab, terms: 2, entries: 4, rollbacks: 1},
+		"a survivor that copies writes": {path: "ab abc", candidates: ab, victims: a, expellable: b, terms: 2, entries: 5, writes: 1, rollbacks: 1},
 		"a survivor after a demotion":   {path: "abc ab ac", candidates: all, victims: a, expellable: b, terms: 2, entries: 6, rollbacks: 1},
 		"a survivor that stays alone":   {path: "ab a", candidates: all, victims: b, expellable: ab, terms: 3, entries: 5, writes: 1, rollbacks: 1},
 	})
@@ -58,6 +59,7 @@ func requireSafe(t *testing.T, searches map[string]bounds) {
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	three := bounds{path: "abc", candidates: all, victims: a, terms: 2, entries: 3, writes: 1, rollbacks: 1}
 	survivor := bounds{path: "ab ac", candidates: all, victims: a, expellable: ab, terms: 2, entries: 3, rollbacks: 1}
+	promotion := bounds{path: "ab abc", candidates: ab, expellable: b, terms: 3, entries: 5, writes: 1}
 	for name, planted := range map[string]struct {
 		flaw
 		bounds
@@ -77,6 +79,8 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"an expelled voter goes on":                  {expelledSurvivor, survivor},
 		"a restarted survivor forgets the expulsion": {expulsionForgotten, survivor},
 		"a survivor is cleared by nodes that forget": {marksAreNotSaved, survivor},
+		"a longer log votes for a survivor":          {survivorGetsAnyVote, promotion},
+		"a survivor copies an outdated log":          {survivorCopiesAnyLog, promotion},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := search(planted.bounds, planted.flaw)

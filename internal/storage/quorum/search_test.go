@@ -45,6 +45,8 @@ const (
 	othersCountForSurvivor
 	expulsionForgotten
 	marksAreNotSaved
+	survivorGetsAnyVote
+	survivorCopiesAnyLog
 )
 
 // breach is an invariant that does not hold.

@@ -26,6 +26,7 @@ type group struct {
 	deposed      time.Duration    // when it stopped leading, while proposals may be left
 
 	lastIndex uint64 // of the entries that Raft has handed out
+	lastTerm  uint64 // likewise
 	peers     []*peer
 	ballot    ballot
 	votedFor  run // that of the candidate which has this replica's vote
@@ -97,6 +98,9 @@ func (g *group) receive(m *wire.Message) {
 		g.hear(m)
 		g.noteSaving(m)
 		g.wake()
+		return
+	case wire.LongerLog:
+		g.hearOfLongerLog(m)
 		return
 	case wire.Confirmation:
 		g.takeConfirmation(m)
@@ -218,6 +222,7 @@ func (g *group) tick(diskStalled bool) {
 		g.handOver(0)
 	case !g.leading:
 		g.replaceDeadLeader()
+		g.askForLongerLog()
 		if g.deposed != 0 && g.stepper.now-g.deposed > g.outcomeTime(diskStalled) {
 			g.deposed = 0
 			g.failPending(math.MaxUint64, ErrUnknown)
@@ -261,7 +266,8 @@ func (g *group) process() {
 		rd := g.raft.Ready()
 		g.readsToApply = false
 		if len(rd.Entries) > 0 {
-			g.lastIndex = rd.Entries[len(rd.Entries)-1].Index
+			last := &rd.Entries[len(rd.Entries)-1]
+			g.lastIndex, g.lastTerm = last.Index, last.Term
 		}
 		if rd.SoftState != nil || !raft.IsEmptyHardState(rd.HardState) && rd.Term != g.hard.Term {
 			g.noteLeader()

@@ -138,6 +138,25 @@ func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
 	})
 }
 
+func TestTheSurvivorOfAPairEndsAPromotionThoughTheNewcomersLogIsLonger(t *testing.T) {
+	withDemotedVoter(t, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.start(3)
+		r.await("node 3", func() bool { return len(leader.CaughtUp()) == 3 })
+		r.check(leader.beginJoint(t.Context(), leader.Descriptor(), confchange.Promotion(base.NewReplicaID(base.FirstGeneration, 3))))
+		time.Sleep(tick)
+		r.isolate(2)
+		submit(leader, "k 2")
+		time.Sleep(tick)
+		r.crash(1)
+		r.heal()
+		r.expel(1, 2, 3)
+		r.await("a write", func() bool { return propose(r.leader("k", 2, 3), "k 3") == nil })
+		r.awaitValue(2, "k", "123")
+		r.awaitValue(3, "k", "123")
+	})
+}
+
 // The survivor has answered Raft in its partner's name. That partner has lost nothing if it turns out to lack those entries.
 func TestAnExpelledPartnerThatReturnsIsNotSaidToHaveLostEntries(t *testing.T) {
 	withDemotedVoter(t, func(t *testing.T, r *rig) {
