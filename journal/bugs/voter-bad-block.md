@@ -10,6 +10,6 @@
 
 **Test.** `replica.TestADamagedLoneVoterHandsOverToItsLearner` and `placement.TestADamagedLoneVoterGivesItsLearnerAVote`.
 
-**Cost.** Such a cluster needs both nodes until it has a third.
+**Cost.** Such a cluster needs both nodes until it has a third. So [the promotion was later taken out](mended-pair-needs-both.md).
 
 If a write is the first to meet the block, the voter is first [mended from its learner](bad-block-on-every-replica.md).

@@ -377,11 +377,11 @@ func TestANewTableGetsThreeVotersThoughOneNodeIsDead(t *testing.T) {
 	}
 }
 
-func TestADamagedLoneVoterGivesItsLearnerAVote(t *testing.T) {
+func TestADamagedLoneVoterGivesItsLearnerNoVote(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.nodes[0].Full, c.nodes[0].Damaged = true, true
 	c.ranges[0].Descriptor.Replicas, c.ranges[0].Want = []base.Replica{{ID: 1}, {ID: 2, Learner: true}}, 2
-	if moves := c.plan(); len(moves) != 1 || moves[0].Add != 2 {
+	if moves := c.plan(); len(moves) != 0 {
 		t.Errorf("the moves are %+v", moves)
 	}
 }

@@ -115,7 +115,6 @@ func (p *planner) grow(r Range) (Move, bool) {
 			return Move{Add: node}, true
 		case r.Descriptor.IsJoint(): // which must end before any other change
 		case !member.Learner:
-			urgent = urgent || p.nodes[node].Damaged
 		case !p.staying(node) && !member.Demoted:
 			return Move{Remove: node}, true
 		case p.nodes[node].takes():

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -70,4 +71,20 @@ func TestRangesWithBadBlocksOnEveryReplicaComeBackByThemselves(t *testing.T) {
 			c.check(c.WholeWithin(4 * outageTime))
 		})
 	}
+}
+
+func TestAMendedPairOutlastsItsSecondNode(t *testing.T) {
+	must.Equal(t, "the failure", shownBy(t, Options{Storage: 2}, func(c *Cluster) error {
+		first, table := c.Oracle(), newMemos(c, 30)
+		c.check(c.WholeWithin(2 * time.Minute))
+		first.Stop()
+		table.spoil(first, 15)
+		first.Start()
+		c.check(serves(first, "/v1/tables/memos/row?id=15"))
+		time.Sleep(time.Minute)
+		c.check(c.WholeWithin(2 * time.Minute))
+		Without(c.Storage, first)[0].Stop()
+		time.Sleep(5 * time.Second)
+		return serves(first, counterRow)
+	})(), nil)
 }

@@ -77,22 +77,6 @@ func TestARestartJustAfterAnotherNodesDeathNeedsNoOperator(t *testing.T) {
 	}))
 }
 
-func TestAMendedPairOutlastsItsSecondNode(t *testing.T) {
-	known.Bug(t, "mended-pair-needs-both", shownBy(t, Options{Storage: 2}, func(c *Cluster) error {
-		first, table := c.Oracle(), newMemos(c, 30)
-		c.check(c.WholeWithin(2 * time.Minute))
-		first.Stop()
-		table.spoil(first, 15)
-		first.Start()
-		c.check(serves(first, "/v1/tables/memos/row?id=15"))
-		time.Sleep(time.Minute)
-		c.check(c.WholeWithin(2 * time.Minute))
-		Without(c.Storage, first)[0].Stop()
-		time.Sleep(5 * time.Second)
-		return serves(first, counterRow)
-	}))
-}
-
 func TestARangeWhoseRowsAreIntactOutlastsItsSavedState(t *testing.T) {
 	var mark string
 	prepare := func(c *Cluster) {

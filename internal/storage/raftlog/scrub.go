@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
@@ -34,7 +35,7 @@ func (l *Log) Extents() (all []Extent) {
 func (l *Log) Scrub(e Extent, pace func(bytes int) error) error {
 	f := l.files
 	var stopped error
-	file, err := coldread.Open(f.fs, f.path(e.header.id.fileName()), func(bytes int) error {
+	file, err := coldread.Open(coldread.Rereading(f.fs, f.dir), f.path(e.header.id.fileName()), func(bytes int) error {
 		if !f.has(e.header.id) {
 			return errSegmentGone
 		}
@@ -52,6 +53,9 @@ func (l *Log) Scrub(e Extent, pace func(bytes int) error) error {
 	}
 	defer file.Close()
 	if at, err := e.soundUpTo(file); at < e.end && stopped == nil && f.has(e.header.id) {
+		if _, fromSystem := errors.AsType[syscall.Errno](err); fromSystem && !errors.Is(err, coldread.ErrBadBlock) {
+			return fmt.Errorf("read raft log segment %d: %w", e.header.id, err)
+		}
 		return fmt.Errorf("%w: segment %d is damaged at offset %d: %w", ErrCorrupt, e.header.id, at, cmp.Or(err, errChecksum))
 	}
 	return stopped

@@ -2,9 +2,12 @@ package raftlog
 
 import (
 	"errors"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -52,5 +55,30 @@ func TestAScrubFindsAMissingSegment(t *testing.T) {
 	for _, e := range l.Extents() {
 		must.Do(fs.Remove(segmentPath(e.header.id)))
 		must.Equal(t, "it is damage", errors.Is(l.Scrub(e, unpaced), ErrCorrupt), true)
+	}
+}
+
+func TestAScrubTakesAnErrorForDamageOnlyIfItLastsOnADiskThatWorks(t *testing.T) {
+	for name, c := range map[string]struct {
+		failedReads        int
+		unreachable        bool
+		fails, foundDamage bool
+	}{"a passing error": {1, false, false, false}, "a disk that is gone": {100, true, true, false}, "a bad block": {100, false, true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			scrubbing := false
+			l := openSmall(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if scrubbing && (op.Kind == errorfs.OpFileReadAt && c.failedReads > 0 || op.Kind == errorfs.OpCreate && c.unreachable) {
+					c.failedReads--
+					return syscall.EIO
+				}
+				return nil
+			})))
+			defer l.Close()
+			fill(l, 10)
+			synctest.Wait()
+			scrubbing = true
+			err := l.Scrub(l.Extents()[0], unpaced)
+			must.Equal(t, name, []bool{err != nil, errors.Is(err, ErrCorrupt)}, []bool{c.fails, c.foundDamage})
+		})
 	}
 }

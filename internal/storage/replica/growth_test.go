@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/replica/confchange"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func addVoter(leader *Replica, node base.NodeID) error {
@@ -106,15 +107,15 @@ func TestAJointChangeThatWasOvertakenChangesNothing(t *testing.T) {
 	})
 }
 
-func TestADamagedLoneVoterHandsOverToItsLearner(t *testing.T) {
-	withRig(t, 2, 1, func(_ *testing.T, r *rig) {
-		r.check(propose(r.leader("k", 1), "k 1"))
-		r.check(addVoter(r.leader("k", 1), 2))
-		r.crash(1)
-		r.damaged = []base.NodeID{1}
-		r.start(1)
-		_ = addVoter(r.leader("k", 1), 2) // it may hand over before it hears that this is done
-		r.reads(r.leader("k", 2), "k", "1")
+// A second vote would make the range need both nodes from then on.
+func TestADamagedLoneVoterServesFromItsLearnersCopyAndKeepsTheOnlyVote(t *testing.T) {
+	withLoneVoter(t, nil, func(r *rig) {
+		r.check(addVoter(r.leader("b", 1), 2))
+		key, want := wideRow(50)
+		r.await("the row in the bad block", func() bool { _, err := r.leader(key, 1).Get(statemachine.RowSpace + string(key)); return err == nil })
+		r.crash(2)
+		r.check(propose(r.leader(key, 1), string(key)+" !"))
+		r.reads(r.leader(key, 1), key, want+"!")
 	})
 }
 

@@ -142,7 +142,7 @@ type Host struct {
 	hugeTurns       chan struct{}                      // likewise, while applying a huge command
 	mendTurn        chan struct{}                      // held while a patch is in memory
 	mendedAt        record.Indexes                     // the entry to which each range was last mended; guarded by mendTurn
-	unreadable      sync.Map                           // see [Replica.cannotLookUp]
+	mendingSoon     sync.Map                           // the ranges for which [Replica.mendSoon] is at work
 	repairsUnderWay atomic.Int32                       // snapshots for those, at either end
 	sent            sentSnapshots
 	stateBytes      atomic.Uint64                    // saved since the start

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -62,6 +64,9 @@ func (h *Host) ScrubLog(pace func(bytes int) error) error {
 	}
 	for _, e := range <-found {
 		if err := h.Log.Scrub(e, pace); err != nil {
+			if errors.Is(err, raftlog.ErrCorrupt) { // the cluster may be unable to spare this node
+				h.retention.Wipe()
+			}
 			return err
 		}
 	}

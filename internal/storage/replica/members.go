@@ -63,8 +63,7 @@ func (r *Replica) AddVoter(ctx context.Context, node, leaver base.NodeID) error 
 			err = wait.For(ctx, pollEvery)
 		case expelled != 0:
 			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID), confchange.Removal(expelled))
-		case voters == 1 && r.host.Damaged, // the range needs the newcomer already, and that must be able to lead
-			voters == 1 && slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return m.Demoted }): // or its writes should be on two disks again
+		case voters == 1 && slices.ContainsFunc(d.Replicas, func(m base.Replica) bool { return m.Demoted }): // its writes should be on two disks again
 			err = r.beginJoint(ctx, d, confchange.Promotion(member.ID))
 		case voters == 1:
 			switch partner, found := r.partnerOf(member, d, caughtUp); {

@@ -70,8 +70,8 @@ func TestALoneVoterIsMendedFromItsLearner(t *testing.T) {
 					r.crash(1)
 					r.start(1)
 				}
-				_ = addVoter(r.leader("b", 1), 2) // it may hand over before it hears that this is done
-				r.check(propose(r.leader("b", 2), "b050 ."))
+				r.check(propose(r.leader("b", 1), "b050 ."))
+				r.awaitRows(2, map[int]string{50: "!.", 51: "?"})
 			})
 		})
 	}

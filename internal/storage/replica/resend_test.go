@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 
@@ -167,5 +168,27 @@ func TestAFollowerThatWritesComeToNeedWaitsForNoOtherResend(t *testing.T) {
 		began := time.Now()
 		r.check(propose(leader, "c ."))
 		must.Equal(t, "the write was prompt", time.Since(began) < resentTime, true)
+	})
+}
+
+// Node 2 is cut off, so the range needs its leader's vote.
+func TestALeaderThatCannotReadOldEntriesSendsASnapshotAndDropsThem(t *testing.T) {
+	withLogOf(t, 16<<20, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("b", 1)
+		want := leaveBehind(r, leader)
+		for _, name := range slices.Sorted(slices.Values(must.Get(r.disks[1].List("/log"))))[1:3] {
+			file := must.Get(r.disks[1].OpenReadWrite("/log/"+name, vfs.WriteCategoryUnspecified))
+			must.Get(file.WriteAt(make([]byte, 1000), 1000))
+			must.Do(file.Sync(), file.Close())
+		}
+		r.isolate(2)
+		r.awaitValue(3, "b", want)
+		r.check(propose(r.leader("b", 1, 3), "b ."))
+		must.Equal(t, "snapshots", r.installed, 1)
+		r.heal()
+		time.Sleep(3 * time.Minute)
+		r.crash(1)
+		r.start(1)
+		r.awaitValue(1, "b", want+".")
 	})
 }

@@ -28,7 +28,11 @@ func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	return hard, confchange.State(s.replica.Descriptor()), nil
 }
 
-func (s storage) FirstIndex() (uint64, error)       { return s.replica.longLog().FirstIndex() }
+func (s storage) FirstIndex() (uint64, error) {
+	first, err := s.replica.longLog().FirstIndex()
+	return max(first, s.replica.unreadableTo.Load()+1), err
+}
+
 func (s storage) Term(index uint64) (uint64, error) { return s.replica.longLog().Term(index) }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
@@ -55,13 +59,25 @@ type entrySource interface {
 	Entries(lo, hi, maxSize uint64) ([]raftpb.Entry, error)
 }
 
-// entries reads the replica's log, and stops the node if that is damaged. Any goroutine may call it.
+// entries reads the replica's log. Any goroutine may call it.
+//
+// If the log is damaged where the replica has yet to apply it, the node stops. Entries that it has applied are only for
+// other members, so those count as cut. A member that needs them is sent a snapshot, and the node keeps its votes.
 func (r *Replica) entries(log entrySource, lo, hi, maxSize uint64) ([]raftpb.Entry, error) {
 	entries, err := log.Entries(lo, hi, maxSize)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		r.host.Fail(fmt.Errorf("read the log of range %d: %w", r.rangeID, err))
+	if err == nil || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+		return entries, err
 	}
-	return entries, err
+	h, applied := r.host, r.Progress()
+	if lo > applied {
+		h.Fail(fmt.Errorf("read the log of range %d: %w", r.rangeID, err))
+	}
+	if lo > r.unreadableTo.Load() {
+		r.unreadableTo.Store(min(hi-1, applied))
+		h.Logger.Error("cannot read some old entries of the log, so whoever needs them is sent a snapshot", "range", r.rangeID, "error", err)
+		h.retention.Wipe() // or the next start would find the damage
+	}
+	return nil, raft.ErrCompacted
 }
 
 // Snapshot only tells Raft the least index that a snapshot would reach. The real snapshot is streamed outside Raft.

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
 
 // doomed is a store that is never closed. As in a node, its Fail does not return.
@@ -215,7 +216,7 @@ func TestAReadOutlastsAPassingError(t *testing.T) {
 	fs, failures := breakable(errorfs.OpFileReadAt, syscall.EIO)
 	s := open(t, fs)
 	flushRound(s, 1)
-	failures.Store(rereads)
+	failures.Store(coldread.Rereads)
 	must.Equal(t, "records", len(scanStore(s)), 2)
 	must.Equal(t, "errors to come", failures.Load(), 0)
 }

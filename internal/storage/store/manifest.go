@@ -218,14 +218,20 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 }
 
 // soundBytes returns where the last record that Pebble would read ends.
-func soundBytes(manifest io.Reader) (end int64) {
+func soundBytes(manifest io.Reader) int64 {
+	end, _ := readSound(manifest)
+	return end
+}
+
+// readSound is [soundBytes], and also says why it could read no more.
+func readSound(manifest io.Reader) (end int64, why error) {
 	for records := record.NewReader(manifest, 0); ; end = records.Offset() {
 		next, err := records.Next()
 		if err == nil {
 			_, err = io.Copy(io.Discard, next)
 		}
 		if err != nil {
-			return end
+			return end, err
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/coldread"
@@ -91,8 +92,8 @@ func (s *Store) ScrubManifest(pace func(bytes int) error) error {
 	file, err := coldread.Open(s.rereading(), path, func(bytes int) error { stopped = pace(bytes); return stopped })
 	if err == nil {
 		defer file.Close()
-		if sound := soundBytes(io.NewSectionReader(file, 0, want.bytes)); sound < want.bytes {
-			err = fmt.Errorf("it can be read only up to byte %d of %d", sound, want.bytes)
+		if sound, why := readSound(io.NewSectionReader(file, 0, want.bytes)); sound < want.bytes {
+			err = fmt.Errorf("it can be read only up to byte %d of %d: %w", sound, want.bytes, why)
 		}
 	}
 	if err == nil || stopped != nil || s.witness.vouched().manifest != want.manifest {
@@ -110,7 +111,7 @@ func (s *Store) checkMarkers() error {
 	return err
 }
 
-func (s *Store) rereading() rereadingFS { return s.cfg.rereading() }
+func (s *Store) rereading() vfs.FS { return s.cfg.rereading() }
 
 func asDamage(path string, err error) error {
 	if isRefusal(err) {
