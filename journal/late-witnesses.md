@@ -12,7 +12,7 @@ So that release ignored them, served without the writes, and had the export node
 | Witness | Before the cluster has gone on | Afterwards |
 |---|---|---|
 | Of two voters of a range | Both are [doubted](two-old-disks.md), and the range waits. Export nodes have a second to answer. | It refutes a waiver, and no node serves. |
-| Of a lone voter | The voter saves the finding, and waits. | The same, since the voter asks whoever calls it. |
+| Of a lone voter | The voter saves the finding, and waits. | The same, since the voter asks whoever calls it. If the cluster has grown since, the witness refutes a waiver. |
 
 A late witness poses two questions: whether the disks went back together or in turn, which loses nothing, and how to keep it from the new history until it has compared.
 The [waiver](bugs/witness-overwrites.md) that a vouch makes already answered the second. So **a node that is about to count beside another restarted voter makes a waiver too.**
@@ -20,6 +20,9 @@ That has its own gaps, those that the other had yet to make up for, and the memb
 
 A waiver is *presumed*, *refuted* or *vouched*, and its standing only moves in that order, so nodes merge them in any order. A witness refutes it and waits. A node that has a refuted one serves nothing, and tells the others.
 A vouch settles every waiver that the running nodes have, even one that is only presumed. So an operator who has rolled back on purpose can answer ahead for a witness that is away. That witness then rejoins empty, and keeps its data.
+
+A lone voter makes a waiver at every start, which all later members take. It names the voter's token, since the two histories may have given every other id to two stores. So of [two grown histories](identity.md#what-no-rule-can-tell), the one that lacks the other's writes stops, unless it was vouched for.
+A serving node asks the strangers that call it, and a vouch waits 1.5 s from the start for such callers.
 
 The whole cluster stops, and not one range, because transactions span ranges, and replicas may have moved since.
 
@@ -54,5 +57,5 @@ if it awaits nobody, or if it begins as vouched. The random lives have the episo
 A cluster must serve after a power cut beside a dead export node. So it serves from old disks until a witness is heard, and the [proof](two-old-disks.md#what-no-rule-can-tell) for silent witnesses covers that time. These are choices of ours, and not forced:
 
 - Waivers need cluster version 5. Before that, only a witness that answers in time stops a range, and a late export node just keeps its data.
-- A lone voter asks its callers only while it is one. If the cluster has grown to three since, a late export node keeps its data and logs an error, but stops nothing.
+- A vouch goes to whatever runs with a member's token. So one that is meant for the real cluster also answers for an old founder that runs at that moment.
 - A waiver keeps a storage node out only once the meta leader has called that node down. If it returns in the few seconds before that, the tables wait, but a meta group of five may have gone on.

@@ -29,9 +29,6 @@ func (g Gaps) Hold(seq uint64) bool {
 	return slices.ContainsFunc(g, func(gap [2]uint64) bool { return gap[0] < seq && seq < gap[1] })
 }
 
-// IsZero reports whether there are none.
-func (g Gaps) IsZero() bool { return len(g) == 0 }
-
 // With returns a new list that ends with one more gap.
 func (g Gaps) With(before, after uint64) Gaps {
 	return append(slices.Clone(g), [2]uint64{before, after}).Latest()

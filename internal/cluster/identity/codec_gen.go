@@ -355,8 +355,8 @@ func (z *Mover) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Waivers == nil {
 		zb0001Len--
@@ -369,10 +369,6 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.MadeUp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
-	}
-	if z.Unexcused.IsZero() {
-		zb0001Len--
-		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -520,15 +516,6 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "MadeUp"
 			o = append(o, 0xa6, 0x4d, 0x61, 0x64, 0x65, 0x55, 0x70)
 			o = msgp.AppendUint64(o, z.MadeUp)
-		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Unexcused"
-			o = append(o, 0xa9, 0x55, 0x6e, 0x65, 0x78, 0x63, 0x75, 0x73, 0x65, 0x64)
-			o, err = z.Unexcused.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Unexcused")
-				return
-			}
 		}
 	}
 	return
@@ -790,12 +777,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MadeUp")
 				return
 			}
-		case "Unexcused":
-			bts, err = z.Unexcused.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unexcused")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -832,7 +813,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.CountsIn.Msgsize()
 	}
-	s += 7 + msgp.Uint64Size + 10 + z.Unexcused.Msgsize()
+	s += 7 + msgp.Uint64Size
 	return
 }
 
@@ -1023,9 +1004,9 @@ func (z Standing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Waiver) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 8
 	// string "Node"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x88, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1074,6 +1055,12 @@ func (z *Waiver) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Standing"
 	o = append(o, 0xa8, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 	o = msgp.AppendUint8(o, uint8(z.Standing))
+	// string "Witness"
+	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Witness)
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendString(o, z.Token)
 	return
 }
 
@@ -1190,6 +1177,18 @@ func (z *Waiver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Standing = Standing(zb0005)
 			}
+		case "Witness":
+			z.Witness, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witness")
+				return
+			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1212,7 +1211,7 @@ func (z *Waiver) Msgsize() (s int) {
 	for za0002 := range z.With {
 		s += 1 + 5 + z.With[za0002].Node.Msgsize() + 5 + z.With[za0002].Gaps.Msgsize()
 	}
-	s += 9 + msgp.Uint8Size
+	s += 9 + msgp.Uint8Size + 8 + msgp.StringPrefixSize + len(z.Witness) + 6 + msgp.StringPrefixSize + len(z.Token)
 	return
 }
 

@@ -60,8 +60,6 @@ type Report struct {
 	CountsIn *base.Descriptor `msg:",omitempty" since:"5"`
 	// MadeUp is the Seq below which its ranges have made up for whatever its log forgot.
 	MadeUp uint64 `msg:",omitempty" since:"5"`
-	// Unexcused has the gaps of a lone voter for which no operator has answered.
-	Unexcused base.Gaps `msg:",omitzero" since:"5"`
 }
 
 // Waiver records that a node went on, in a way that no quorum would correct, while some members were not heard.
@@ -74,6 +72,9 @@ type Waiver struct {
 	// With, unless it is empty, says that a quorum does correct the node, if none of these has gone back too.
 	With     []Fellow `json:"with,omitempty"`
 	Standing Standing `json:"standing,omitempty"`
+	Witness  string   `json:"witness,omitempty"` // the address of a node that has refuted it
+	// Token is set if the node voted alone. Its two histories may then have given any other id to two stores.
+	Token string `json:"token,omitempty"`
 }
 
 // Fellow is a node that votes in one of another's ranges, with the gaps that it had yet to make up for when that other one started.
@@ -131,6 +132,8 @@ type Self struct {
 	Shown bool
 	// Excused is the Seq up to which an operator has answered for whatever it forgot while it voted alone.
 	Excused uint64
+	// Copied says that its files were copied since it last ran, as they are from a backup.
+	Copied bool
 	// Rules says that it runs as the meta group's only voter. It has then admitted every member itself.
 	Rules bool
 	// Unmigrated says that its folder has an earlier release's format.

@@ -146,10 +146,10 @@ func (r round) yieldToTwin() *Decision {
 	return nil
 }
 
-// awaitCall keeps a process from running under an address that does not lead to it. At its old address, a storage node depends on no export node.
+// awaitCall keeps a process from running under an address that does not lead to it. At its old address, a storage node depends on no export node, unless it was restored.
 func (r round) awaitCall() *Decision {
 	callers := r.kin
-	if !r.Moving {
+	if !r.Moving && !r.isRestored() {
 		callers = r.storage
 	}
 	if r.Reached || len(callers) == 0 || r.Vouched && !r.Moving {
@@ -195,8 +195,11 @@ func (r round) awaitVouch() *Decision {
 	return v
 }
 
+// isRestored reports whether a lone voter runs on a copy of its folder, under its old address. That may be a backup, or have an original that runs.
+func (r round) isRestored() bool { return r.Alone && r.Copied && !r.Moving }
+
 // awaitWitness has a lone voter hear another storage node first, unless none is left that could have seen more of its log.
-// It then still listens for a moment, since its folder may be from before others joined.
+// It then still listens for a moment, since its folder may be from before others joined. A restored one waits for every member.
 func (r round) awaitWitness() *Decision {
 	if !r.Alone || len(r.storage) > 0 {
 		return nil
@@ -205,6 +208,11 @@ func (r round) awaitWitness() *Decision {
 		successor, answered := r.answers[m.Addr]
 		return answered && successor.Cluster == ""
 	})
+	if r.isRestored() {
+		silent = slices.DeleteFunc(slices.Clone(r.Roster.Members), func(m meta.Node) bool {
+			return m.ID == r.Node || m.Lost || r.others.has(m.ID) || slices.Contains(r.GivenUp, m.ID)
+		})
+	}
 	switch {
 	case len(silent) > 0 && !r.Vouched:
 		return wait("this node is the only voter, and compares its log with %s first. If no disk was put back from an image, 'tidemark nodes vouch' ends the wait", describe(silent))
@@ -267,7 +275,7 @@ func (r round) forgetful() group {
 // that it knew, and that are still members, have gone back. That is for the rollbacks which no waiver covers.
 func (r round) followRollback() *Decision {
 	forgetful := r.forgetful()
-	if r.isStorage() || r.Serving || forgetful.any(func(p heard) bool { return p.Unexcused.Hold(r.Marks[p.Node]) }) {
+	if r.isStorage() || r.Serving || len(r.refute()) > 0 {
 		return nil
 	}
 	for _, p := range forgetful.where(func(p heard) bool { return p.Serving && p.Roster.Has(r.Token) }) {

@@ -41,7 +41,7 @@ func TestTheRulesOfAStart(t *testing.T) {
 	observer := with(selfOf(starting(exporter, all)), func(s *Self) { s.Marks = map[base.NodeID]uint64{1: 500, 2: 500, 3: 500} })
 	observed := rosterOf(1, exporter)
 	lone, accuser := selfOf(starting(1, observed)), saw(101, starting(exporter, observed))
-	itsObserver := with(observer, func(s *Self) { s.Roster = observed })
+	itsObserver := with(observer, func(s *Self) { s.Roster, s.MarksByRun = observed, map[base.NodeID][]uint64{1: {500}} })
 	far := func(r Report) Report { r.Seq = 500; return r }
 
 	for name, c := range map[string]ruling{
@@ -96,7 +96,7 @@ func TestTheRulesOfAStart(t *testing.T) {
 		"an export node, after most did":           {observer, []Report{wentBack(serving(1, all)), wentBack(serving(2, all))}, Wait, "rolled back"},
 		"after the last that it knew did":          {observer, []Report{wentBack(serving(1, all.With(rosterOf(1, exporter, 10, 11).Members)))}, Wait, "rolled back"},
 		"while those do not serve":                 {observer, []Report{wentBack(starting(1, all)), wentBack(starting(2, all))}, Run, ""},
-		"before a lone voter has heard it":         {itsObserver, []Report{with(wentBack(serving(1, observed)), func(r *Report) { r.Unexcused = r.Skipped.InQuorum })}, Run, ""},
+		"before a lone voter has heard it":         {itsObserver, []Report{with(wentBack(serving(1, observed)), func(r *Report) { r.Waivers = Waivers{WaiveAlone(lone, r.Skipped.InQuorum[0])} })}, Run, ""},
 	} {
 		t.Run(name, func(t *testing.T) { c.check(t, Start(c.self, answersOf(c.answers...))) })
 	}

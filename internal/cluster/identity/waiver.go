@@ -13,8 +13,8 @@ import (
 // whose terms and indexes Raft would take for this one's. So the node first tells the others which Seqs it has skipped, and whom it has not heard.
 // They admit none of those until it has found that it saw no such Seq. One that did see one is left behind, and keeps its data.
 //
-// Two voters of a range that have both restarted take the same risk with no operator's word, so each makes a waiver too.
-// A node that saw Seqs which both skipped refutes it, and the cluster then serves nothing until an operator vouches.
+// Two voters of a range that have both restarted take the same risk with no operator's word, so each makes a waiver too, as does a lone voter.
+// A node that saw Seqs which they skipped refutes it, and the cluster then serves nothing until an operator vouches.
 
 // WaiversSince is the first version that has waivers.
 const WaiversSince base.Version = 5
@@ -33,6 +33,15 @@ func Waive(self Self, number uint64, gaps base.Gaps, answers Answers) Waiver {
 		if m.ID != self.Node && !kin.any(takesPart) {
 			w.Unheard = append(w.Unheard, m.ID)
 		}
+	}
+	return w
+}
+
+// WaiveAlone returns the waiver by which a lone voter goes on after a gap. Its witnesses refuse it by themselves, so it awaits none.
+func WaiveAlone(self Self, gap [2]uint64) Waiver {
+	w := Waiver{Node: self.Node, Token: self.Token, Number: gap[1] - 1, Gaps: base.Gaps{gap}, Standing: Presumed}
+	if self.Vouched || self.Excused >= gap[1] {
+		w.Standing = Vouched
 	}
 	return w
 }
@@ -97,8 +106,12 @@ func (all Waivers) Objection() string {
 	if i < 0 {
 		return ""
 	}
-	return fmt.Sprintf("the disks of node %d and of another were rolled back together, so the cluster may have gone on without writes that it had acknowledged. "+
-		"The node that has shown this keeps its data, and 'tidemark ranges rescue' reads the rows out of any node's folder. To go on without those writes, run 'tidemark nodes vouch'", all[i].Node)
+	finding := fmt.Sprintf("the disks of node %d and of another were rolled back together", all[i].Node)
+	if all[i].Token != "" {
+		finding = fmt.Sprintf("node %d's disk has gone back while it was the only voter", all[i].Node)
+	}
+	return finding + ", so the cluster may have gone on without writes that it had acknowledged. " +
+		"The node at " + all[i].Witness + " has shown this, and keeps its data, which 'tidemark ranges rescue' reads. To go on without those writes, run 'tidemark nodes vouch'"
 }
 
 // disproves reports whether this node has seen the Seqs without which a waiver went on. It has passed any waiver that it holds.
@@ -119,18 +132,20 @@ func (s Self) leftBehindBy(all Waivers) (found *Waiver) {
 
 // refute returns the peers' presumed waivers that this node disproves, unless an operator has already answered for one that it does.
 func (r round) refute() (refuted Waivers) {
-	for _, p := range r.kin.where(func(p heard) bool { return r.Roster.Has(p.Token) || p.Roster.Has(r.Token) }) {
+	for _, p := range r.others.where(func(p heard) bool { return p.Lineage.Name == r.Lineage.Name && len(p.Waivers) > 0 }) {
+		sharesIDs := r.isKin(p) && (r.Roster.Has(p.Token) || p.Roster.Has(r.Token))
 		for _, w := range p.Waivers {
 			switch i, listed := slices.BinarySearchFunc(refuted, w, compareWaivers); {
-			case !r.disproves(w):
+			case !r.disproves(w), !sharesIDs && (w.Token == "" || w.Token != r.Roster.tokens()[w.Node]):
 			case w.Standing == Vouched:
 				return nil
 			case w.Standing == Presumed && !listed:
+				w.Standing, w.Witness = Refuted, r.Addr
 				refuted = slices.Insert(refuted, i, w)
 			}
 		}
 	}
-	return refuted.As(Refuted)
+	return refuted
 }
 
 // WithWaivers returns the process's waivers once it has taken in some more, and has struck itself from those.
@@ -144,14 +159,14 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 		i, known := slices.BinarySearchFunc(all, w, compareWaivers)
 		switch {
 		case known:
-		case w.Standing == Presumed && len(w.Unheard) == 0 && w.Node != s.Node: // every full restart makes these, and they keep nobody out
+		case w.Standing == Presumed && len(w.Unheard) == 0 && w.Node != s.Node && w.Token == "": // every full restart makes these, and they keep nobody out
 			continue
 		case w.Standing != Vouched && s.disproves(w): // it is another history's, which must not stop this one
 			continue
 		default:
 			all = slices.Insert(all, i, w)
 		}
-		all[i].Standing = min(all[i].Standing, w.Standing)
+		all[i].Standing, all[i].Witness = min(all[i].Standing, w.Standing), cmp.Or(all[i].Witness, w.Witness)
 		all[i].Unheard = slices.DeleteFunc(slices.Clone(all[i].Unheard), func(node base.NodeID) bool {
 			return node == s.Node || !slices.Contains(w.Unheard, node)
 		})
@@ -179,7 +194,8 @@ func (s Self) PassesVouch(given, next Waivers) bool {
 // HearWaivers is [Self.WithWaivers] for those of the members that have answered.
 func HearWaivers(self Self, answers Answers) Waivers {
 	for _, p := range newRound(self, answers).kin {
-		if self.Roster.Has(p.Token) && p.Roster.Has(self.Token) {
+		outgrown := p.Roster.VotesAlone(p.Node) && !self.Roster.VotesAlone(p.Node)
+		if self.Roster.Has(p.Token) && p.Roster.Has(self.Token) && !outgrown {
 			self.Waivers = self.WithWaivers(p.Waivers)
 		}
 	}

@@ -228,6 +228,8 @@ func TestTheSecondOfTwoDoesNotFollowAVoterThatRanWithoutItsWrites(t *testing.T) 
 	noError(t, errors.Join(os.RemoveAll(second.Dir), os.Rename(second.Dir+".disk", second.Dir)))
 	startNodes(t, second)
 	r.refusesFor(5*time.Second, second)
+	r.awaitObjection(voter, wentBack)
+	r.vouchAt(voter)
 	r.awaitLogged(second, "data stays in place")
 	must.Equal(t, "the folders that it has set aside", len(setAside(second)), 0)
 }

@@ -48,6 +48,17 @@ func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsDown(t *testing.T) {
 	r.keepTheirData(r.Nodes()...)
 }
 
+func TestAWitnessThatStartsAMomentLateIsHeard(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	witness, forgetful, absent := r.forgetWrites()
+	startNodes(t, forgetful, absent)
+	time.Sleep(time.Second / 2)
+	startNodes(t, witness)
+	r.holdsBalances(2)
+}
+
 func TestARolledBackDiskLosesNoWriteWhileItsWitnessIsPaused(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-// Strays are nodes that joined the first node while it ran on an old copy. Its two histories are then two clusters, which leave each other alone.
+// Strays are nodes that joined the first node while it ran on an old copy. Its two histories are then two clusters, and the one that lacks the other's writes stops until an operator vouches.
 
 // strayFromFounder grows a lone node to three, stops those, and has some nodes join the founder's old copy, which it leaves running with them.
 func strayFromFounder(t *testing.T, count int) (r *rig, sound, strays []*localcluster.Node) {
@@ -123,11 +123,35 @@ func TestABackupFromBeforeARollbackDoesNotStopTheClusterThatGrewSince(t *testing
 	t.Parallel()
 	r, former, added := strayFromFounder(t, 2)
 	founder := former[0]
+	r.vouchAt(founder)
 	founder.Kill()
 	noError(t, faults.Restore(founder.Dir, founder.Dir+".other"))
 	startNodes(t, founder)
 	r.refusesFor(5*time.Second, founder)
 	for _, n := range added {
 		r.insist(n, http.MethodPost, "/v1/txn", addToAll()).is(200)
+	}
+}
+
+func TestAForkThatHasGrownIsStoppedAsAWholeByOneSoundNode(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	for name, c := range map[string]struct{ strays, witness int }{"as large": {2, 1}, "larger": {3, 1}, "by the founder's real folder": {2, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, sound, strays := strayFromFounder(t, c.strays)
+			if c.witness == 0 {
+				swapFolders(t, sound[0])
+			} else {
+				strays = append(strays, sound[0])
+			}
+			startNodes(t, sound[c.witness])
+			for _, n := range strays {
+				r.awaitObjection(n, wentBack)
+			}
+			startNodes(t, sound[2])
+			r.vouchAt(sound[2])
+			r.keepTheirData(sound[c.witness], sound[2])
+		})
 	}
 }

@@ -42,8 +42,9 @@ func CopyFolder(to, from string) error {
 }
 
 // Restore replaces a node's folder with an earlier copy.
+// As with an image of the disk, nothing shows the files to be copies.
 func Restore(dir, backup string) error {
-	return errors.Join(EmptyFolder(dir), CopyFolder(dir, backup))
+	return errors.Join(EmptyFolder(dir), CopyFolder(dir, backup), os.RemoveAll(filepath.Join(dir, "data", "origin")))
 }
 
 // The files that [Corrupt] can damage.

@@ -148,6 +148,13 @@ func TestAWitnessKeepsItsWritesHoweverFarTheClusterHasGone(t *testing.T) {
 			time.Sleep(c.DeadAfter + outageTime)
 			c.Storage[1].PowerOff()
 		},
+		"it meets only nodes that have joined since": func(c *Cluster, witness *Machine) {
+			for range 4 {
+				c.Add(meta.StorageNode).Start()
+			}
+			time.Sleep(20 * time.Second)
+			c.Cut(witness, c.Storage[1], c.Storage[2])
+		},
 		"it has lost its identity": func(_ *Cluster, witness *Machine) {
 			witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/data/identity.json")) })
 		},
@@ -193,6 +200,26 @@ func TestAnExportNodeKeepsATrustedOldDiskFromMakingAMajority(t *testing.T) {
 		witness.Start()
 		c.count(c.Storage, "later", 1)
 		c.mustOnlyRead(6, time.Second)
+	})
+}
+
+func TestAWitnessThatJoinedAfterAnImageIsAsked(t *testing.T) {
+	needLongStories(t)
+	eachSeed(t, Options{Storage: 3, Tune: trustDisks}, func(c *Cluster) {
+		c.restWithCounter()
+		witness, others := c.Storage[0], c.Storage[1:]
+		others[1].PowerOff()
+		putBack := imagesOf(others[0])
+		c.Add(meta.ExportNode).Start()
+		c.count(c.Storage[:2], "lost", 5)
+		c.mustCount(c.Export, 5)
+		time.Sleep(3 * time.Second) // for the marks to spread
+		witness.PowerOff()
+		putBack()
+		cutPower(0, others...)
+		c.mustOnlyRead(5, 20*time.Second)
+		witness.Start()
+		c.mustCount(c.Machines(), 5)
 	})
 }
 

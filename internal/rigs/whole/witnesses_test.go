@@ -186,6 +186,29 @@ func TestANodeThatJoinedAfterTheImagesShowsThatTheDisksWentBack(t *testing.T) {
 	}
 }
 
+func TestAWitnessOfALoneVoterStopsTheClusterThatHasGrownSince(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 1, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+		c.restWithCounter()
+		witness, putBack := c.Export[0], imagesOf(c.Storage...)
+		witness.Harmed = true
+		c.count(c.Storage, "lost", 5)
+		time.Sleep(time.Second)
+		witness.Stop()
+		putBack()
+		c.Storage[0].Start()
+		for range 2 {
+			c.Add(meta.StorageNode).Start()
+		}
+		time.Sleep(20 * time.Second)
+		c.mustCount(c.Storage, 0)
+		witness.Start()
+		time.Sleep(4 * time.Second)
+		c.mustAskForAVouch(witness)
+		c.goOnWithout(witness)
+	})
+}
+
 // Each range has had one old disk at a time, and so has lost nothing.
 func TestAnExportNodeThatMissedDisksGoingBackInTurnStopsNothing(t *testing.T) {
 	needLongStories(t)

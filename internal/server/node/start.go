@@ -68,6 +68,6 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.inheritedTrust = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
-	n.run, err = n.membership.BeginRun(floor)
+	n.run, err = n.membership.BeginRun(floor, n.inheritedTrust.Vouched || n.inheritedTrust.Meta || len(n.inheritedTrust.Spans) > 0)
 	return err
 }

@@ -14,6 +14,10 @@ import (
 // Identify opens the transport to the other members, once this store may run or has joined.
 func (g *Guard) Identify(run uint64) {
 	id := g.cfg.Folder.Identity()
+	if id.GapsAlone.End() == run && g.cfg.Folder.Version() >= identity.WaiversSince {
+		g.cfg.Peers.TakeWaivers(identity.Waivers{identity.WaiveAlone(g.cfg.Peers.Facts(), id.GapsAlone[len(id.GapsAlone)-1])})
+	}
+	_ = g.cfg.Folder.NoteOrigin() // on a full disk, the last note stands
 	g.cfg.Peers.LiftRefusal()
 	g.cfg.Peers.Resume(id.Roster())
 	g.cfg.Book.Learn(append(slices.Clone(id.Members), g.cfg.Self()))

@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// listenTime is how long a lone voter waits for a call. Running members dial an absent storage node more often than that.
-	listenTime = 3 * watchEvery / 2
-	// explainEvery is how often a node that waits says why. It is over listenTime.
-	explainEvery = 2 * listenTime
+	// explainEvery is how often a node that waits says why. It is over peers.ListenTime.
+	explainEvery = 2 * peers.ListenTime
 	// runSpread keeps two clones of a folder whose clocks are behind from giving their runs one number. It is about a second of the clock's numbers.
 	runSpread = 1 << 20
 )
@@ -31,6 +29,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 	explained := began
 	var leads []string
 	var moves uint32
+	copied := g.cfg.Folder.IsCopy()
 	for {
 		self := g.cfg.Peers.Facts()
 		members := self.Roster.Members
@@ -44,7 +43,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 		if self.Alone {
 			g.cfg.Peers.DialSelf(ctx, answers)
 		}
-		self.Listened = time.Since(began) >= listenTime
+		self.Listened, self.Copied = time.Since(began) >= peers.ListenTime, copied
 		v := identity.Start(self, answers)
 		g.recordFindings(v, answers)
 		moves = max(moves, v.Moves)
@@ -61,6 +60,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 		case identity.Rebuild:
 			return 0, false, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
 		case identity.Move:
+			copied = false // it has parted from its original
 			g.cfg.Logger.Info("the cluster has moved", "reason", v.Why, "lineage", v.Lineage.Name)
 			if err := g.cfg.Folder.Update(func(id *folder.Identity) { id.MoveTo(g.cfg.Addr, v.Lineage, *v.Roster) }); err != nil {
 				return 0, false, err
@@ -98,13 +98,14 @@ func (g *Guard) settleIn(moves uint32) error {
 
 // BeginRun moves the log's Seq above every run of the node that it has heard of, and up to the time of day, and records the gap.
 // That Seq is the run's number. Any run that the log has forgotten lies in the gap. A full disk must not keep the node from starting.
-func (g *Guard) BeginRun(floor uint64) (number uint64, _ error) {
+// continues says that the process has its predecessor's confirmations.
+func (g *Guard) BeginRun(floor uint64, continues bool) (number uint64, _ error) {
 	id, log, alone := g.cfg.Folder.Identity(), g.cfg.Log(), g.cfg.Peers.VotesAlone() || !g.cfg.Folder.IsMigrated()
 	if err := g.cfg.Folder.Migrate(); err != nil {
 		return 0, err
 	}
 	before := log.Seq()
-	number = max(max(before, floor, id.Reached, log.Gaps().End())+1+rand.Uint64N(runSpread), uint64(max(g.cfg.Clock.Wall().UnixMicro(), 0)))
+	number = runNumber(max(before, floor, id.Reached, log.Gaps().End()), g.cfg.Clock.Wall(), continues)
 	log.ReleaseGaps(id.MadeUp)
 	log.NoteRun(id.Node, number) // as the meta leader, it passes its own marks on
 	err := errors.Join(log.Migrate(), log.BeginRun(number))
@@ -115,4 +116,12 @@ func (g *Guard) BeginRun(floor uint64) (number uint64, _ error) {
 		g.cfg.Logger.Warn("could not record this start", "error", err)
 	}
 	return number, nil
+}
+
+// runNumber returns one above a floor. A run that continues another takes the lowest, so that it outranks no clone which has taken that one's place unseen.
+func runNumber(floor uint64, now time.Time, continues bool) uint64 {
+	if continues {
+		return floor + 1
+	}
+	return max(floor+1+rand.Uint64N(runSpread), uint64(max(now.UnixMicro(), 0)))
 }

@@ -43,8 +43,11 @@ func (g *Guard) Watch() {
 			addrs = g.cfg.Peers.Addresses(storage, addrs...)
 		case !self.Serving || !self.Reached && len(storage) > 1:
 			addrs = append(peers.Sample(addrs), peers.Sample(g.cfg.Peers.Addresses(storage))...)
-		case !self.Alone:
+		case self.Alone:
+		case len(addrs) == 0:
 			continue
+		default: // they may have gone on without writes that this node has
+			addrs = peers.Sample(addrs)
 		}
 		answers := g.cfg.Peers.Ask(g.life, addrs)
 		now := g.cfg.Peers.Facts()
@@ -103,7 +106,11 @@ func (g *Guard) recordFindings(v identity.Decision, answers identity.Answers) {
 		holders := slices.DeleteFunc(slices.Collect(maps.Keys(answers)), func(addr string) bool { return len(v.Refuted.Among(answers[addr].Waivers)) == 0 })
 		g.cfg.Peers.Tell(g.life, holders, v.Refuted)
 	}
-	if own := g.cfg.Peers.Waivers().Of(identity.Refuted); len(own) > 0 {
-		g.cfg.Peers.Tell(g.life, g.cfg.Peers.Addresses(g.cfg.Book.Latest(g.cfg.Peers.Roster().Members)), own)
+	if own := g.cfg.Peers.Waivers().Of(identity.Refuted); len(own) > 0 && !g.cfg.Peers.VotesAlone() { // without a lone voter, nobody serves in any case
+		var members []string
+		for _, m := range g.cfg.Book.Latest(g.cfg.Peers.Roster().Members) {
+			members = append(members, m.Addr)
+		}
+		g.cfg.Peers.Tell(g.life, members, own)
 	}
 }

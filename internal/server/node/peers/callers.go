@@ -10,13 +10,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// mostCallers bounds the addresses that a node keeps to ask.
-const mostCallers = 1024
+// mostCallers bounds the addresses that a node keeps to ask, and latestCallers those that a vouch asks again.
+const mostCallers, latestCallers = 1024, 32
 
 // callers holds the addresses of nodes that have called, and that this one is not connected to. They may have joined or moved while it was down.
 type callers struct {
 	mu     sync.Mutex
 	addrs  map[string]bool
+	latest []string // whether or not they have been taken
 	called chan struct{}
 }
 
@@ -34,6 +35,13 @@ func (s *Service) NoteCaller(caller transport.Identity, addr string) {
 // TakeCallers returns the addresses that have been noted since the last call.
 func (s *Service) TakeCallers() []string { return s.callers.take() }
 
+// LatestCallers returns the last few addresses that were noted.
+func (s *Service) LatestCallers() []string {
+	s.callers.mu.Lock()
+	defer s.callers.mu.Unlock()
+	return slices.Clone(s.callers.latest)
+}
+
 // Called has a token once a caller has been noted.
 func (s *Service) Called() <-chan struct{} { return s.callers.called }
 
@@ -45,6 +53,9 @@ func (c *callers) put(addr string) {
 	}
 	if len(c.addrs) < mostCallers {
 		c.addrs[addr] = true
+	}
+	if !slices.Contains(c.latest, addr) {
+		c.latest = append(c.latest[max(len(c.latest)+1-latestCallers, 0):], addr)
 	}
 	wait.Signal(c.called)
 }

@@ -22,6 +22,8 @@ import (
 const (
 	// AskTime bounds one round of questions.
 	AskTime = time.Second
+	// ListenTime is how long a node that has started waits for a call. Running members dial an absent storage node more often than that.
+	ListenTime = 1500 * time.Millisecond
 	// RetryPause lies between two rounds.
 	RetryPause = 100 * time.Millisecond
 	// RefusalPause follows a refusal that only a change in the cluster can lift.

@@ -35,9 +35,6 @@ func (s *Service) Report() identity.Report {
 		if r.MadeUp = id.MadeUp; len(id.Accepted) > 0 {
 			r.MadeUp = id.Accepted[0][0]
 		}
-		if gaps := id.GapsAlone.Above(id.Excused); len(gaps) > 0 && s.VotesAlone() {
-			r.Unexcused = gaps
-		}
 	}
 	return r
 }

@@ -16,6 +16,7 @@ type waivers struct {
 	changing sync.Mutex
 	mu       sync.Mutex
 	latest   identity.Waivers
+	token    string   // of the store that those belong to, which may have been set aside since
 	settling sync.Map // the addresses that [Service.Settle] is asking
 
 	owesTails   atomic.Pointer[bool]
@@ -31,8 +32,8 @@ func (s *Service) Waivers() identity.Waivers {
 
 // latestWaivers needs s.waivers.mu.
 func (s *Service) latestWaivers() identity.Waivers {
-	if s.waivers.latest == nil {
-		return s.cfg.Folder.Identity().Waivers
+	if id := s.cfg.Folder.Identity(); s.waivers.latest == nil || s.waivers.token != id.Token {
+		return id.Waivers
 	}
 	return s.waivers.latest
 }
@@ -63,7 +64,7 @@ func (s *Service) changeWaivers(given identity.Waivers, change func(identity.Sel
 		s.cfg.Logger.Warn("could not record which nodes the cluster went on without", "error", err)
 	}
 	s.waivers.mu.Lock()
-	s.waivers.latest = next
+	s.waivers.latest, s.waivers.token = next, self.Token
 	s.waivers.mu.Unlock()
 	if why := next.Objection(); why != "" && self.Waivers.Objection() == "" {
 		s.cfg.Directory.Refuse(why)
@@ -82,12 +83,12 @@ func (s *Service) Tell(ctx context.Context, addrs []string, waivers identity.Wai
 // hearNews is the other end of [Service.Tell].
 func (s *Service) hearNews(q question) {
 	id := s.cfg.Folder.Identity()
-	if q.News == nil || q.Cluster != id.Cluster || q.News.Lineage != id.LineageName || s.Roster().Excludes(q.Node, q.News.Token) {
+	if q.News == nil || q.Cluster != id.Cluster || q.News.Lineage != id.LineageName {
 		return
 	}
-	told := q.News.Waivers
-	if refuted := told.Of(identity.Refuted); len(refuted) > 0 && !s.Roster().Has(q.News.Token) { // it may be of another history, which must not stop this one
-		told = refuted.Among(s.Waivers())
+	told, refuted := q.News.Waivers, q.News.Waivers.Of(identity.Refuted)
+	if roster := s.Roster(); roster.Excludes(q.Node, q.News.Token) || len(refuted) > 0 && !roster.Has(q.News.Token) {
+		told = refuted.Among(s.Waivers()) // it may be of another history, whose own waivers must not stop this one
 	}
 	if s.TakeWaivers(told); told.Awaits(id.Node) {
 		s.callers.put(q.Addr)

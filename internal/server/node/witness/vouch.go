@@ -3,9 +3,11 @@ package witness
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -72,7 +74,8 @@ func (q *Inquiry) honourVouches(host *replica.Host) {
 // tryVouch reports whether the word has been dealt with.
 func (q *Inquiry) tryVouch(host *replica.Host) bool {
 	if gaps := q.openGaps(); len(gaps) > 0 {
-		answers := q.cfg.Peers.AskEveryWay(q.life, q.cfg.Peers.Addresses(q.cfg.Book.Latest(q.cfg.Peers.Roster().Members)))
+		listened := time.Since(q.began) >= peers.ListenTime // for nodes that joined after an image
+		answers := q.cfg.Peers.AskEveryWay(q.life, q.cfg.Peers.Addresses(q.cfg.Book.Latest(q.cfg.Peers.Roster().Members), q.cfg.Peers.LatestCallers()...))
 		q.Hear(answers)
 		self := q.cfg.Peers.Facts()
 		switch {
@@ -81,8 +84,10 @@ func (q *Inquiry) tryVouch(host *replica.Host) bool {
 			return true
 		case q.acceptLoss():
 			return true
-		case q.cfg.Folder.Version() < identity.WaiversSince:
 		case self.Roster.VotesAlone(self.Node): // its one peer refuses it, and stops it, if it has gone back
+		case !listened && !self.Serving:
+			return false
+		case q.cfg.Folder.Version() < identity.WaiversSince:
 		case !identity.MayGoOn(self, answers) || !q.waive(self, gaps, answers):
 			return false
 		}

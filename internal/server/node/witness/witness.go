@@ -46,8 +46,9 @@ type Config struct {
 
 // Inquiry is what a process has learnt by asking them.
 type Inquiry struct {
-	cfg  Config
-	life context.Context
+	cfg   Config
+	life  context.Context
+	began time.Time
 
 	wentBack     atomic.Bool
 	meta, tables atomic.Bool // enough nodes have answered for those ranges
@@ -68,7 +69,7 @@ type Inquiry struct {
 
 // New returns an inquiry that ends with ctx at the latest.
 func New(ctx context.Context, cfg Config) *Inquiry {
-	q := &Inquiry{cfg: cfg, life: ctx, vouched: make(chan struct{}, 1), restarts: identity.Restarts{}}
+	q := &Inquiry{cfg: cfg, life: ctx, began: time.Now(), vouched: make(chan struct{}, 1), restarts: identity.Restarts{}}
 	if cfg.TrustDisks {
 		q.word.Store(int32(settings))
 		q.answeredFor.Store(true)

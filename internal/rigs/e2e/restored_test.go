@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/localcluster"
+)
+
+// These tests start nodes on files that were copied, which, unlike an image of a disk, shows.
+
+func copyInto(t *testing.T, n *localcluster.Node, from string) {
+	noError(t, errors.Join(faults.EmptyFolder(n.Dir), faults.CopyFolder(n.Dir, from)))
+}
+
+func TestACopyWaitsForThePartnerThatBootedWithoutItsDisk(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newPair(t)
+	copied, partner := r.Nodes()[0], r.Nodes()[1]
+	backup := r.backUp(copied)
+	r.raiseBalances()
+	killNodes(copied, partner)
+	copyInto(t, copied, backup)
+	noError(t, os.Rename(partner.Dir, partner.Dir+".disk"))
+	startNodes(t, partner, copied)
+	r.refusesFor(7*time.Second, copied)
+}
+
+func TestACopyWaitsForThePartnerThatWasDeadWhenItWasMade(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newPair(t, "--dead-after", "3s")
+	copied, partner := r.Nodes()[0], r.Nodes()[1]
+	partner.Kill()
+	r.awaitEmptyNode(copied, 2)
+	backup := r.backUp(copied)
+	r.revive()
+	r.raiseBalances()
+	killNodes(copied, partner)
+	copyInto(t, copied, backup)
+	startNodes(t, copied)
+	r.refusesFor(5*time.Second, copied)
+	r.vouchAt(copied)
+}
+
+func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	exporter := must.Get(r.AddExportNode(t.Context()))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	twin := r.twinOf(r.Nodes()[0])
+	copyInto(t, twin, r.Nodes()[0].Dir)
+	startNodes(t, twin)
+	r.awaitLogged(twin, "do not reach it at its --advertise")
+	exporter.Kill()
+	r.refusesFor(9*time.Second, twin)
+	startNodes(t, r.Nodes()[0], exporter)
+	r.insist(exporter, http.MethodPost, "/v1/txn", addToAll()).is(200)
+}
+
+func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	moved, other, backup := r.Nodes()[0], r.Nodes()[1], t.TempDir()
+	killNodes(r.Nodes()...)
+	noError(t, faults.CopyFolder(backup, moved.Dir))
+	copyInto(t, moved, backup)
+	startNodes(t, moved, other)
+	r.refusesFor(3*time.Second, moved)
+	r.vouchAt(moved)
+	r.holdsBalances(1)
+}
