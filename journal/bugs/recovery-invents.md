@@ -22,7 +22,7 @@ The leader's disk is the same in both. A second sync before each answer would on
 So no rule can both keep every acknowledged write and drop every uncommitted one, unless each write waits for a node outside the two that are lost, and then a range could not serve with one node down.
 
 **An older version beneath a bad block** used to show as the current row. Leaving out all rows between the block's bounds could empty a range for the sake of three rows. But the block's file has a Bloom filter, which says which of them it may have had.
-Just those are left out, and their node writes them to a file. That costs about one sound row in a hundred between the bounds, or all of them if the filter is unreadable too.
-Two kinds of row can still be out of date, among the keys that the plan names for that: one that a lagging replica supplies in place of a bad block, and one of a replica that has lost its state.
+Just those are left out, and the range's founder writes them to a file. That costs about one sound row in a hundred between the bounds, or all of them if the filter is unreadable too.
+A replica that lags still gives its rows as it has them, also in place of another's bad block. They lack their last writes, as the plan says of those keys.
 
 **The tests** are `whole.TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone`, `whole.TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone`, `whole.TestARecoveryNamesAWriteWhoseFateNobodyKnows`, `whole.TestARecoveryShowsNoOlderVersionFromBeneathABadBlock`, and [the model](recovery-tears.md).

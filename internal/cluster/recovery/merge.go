@@ -9,8 +9,8 @@ import (
 type Reader func(c *Replica, start, end string) (Page, error)
 
 // Merge yields in order the records of an interval that any of some replicas has. Where several have one, it is the first replica's, unless later says that another's replaces it.
-// A record is left out if a bad block may have replaced it, and no replica that has come as far shows otherwise.
-func Merge(read Reader, replicas []*Replica, start, end string, later func(a, than []byte) bool, yield func(key string, value []byte) error) error {
+// A record is shadowed if a bad block may have replaced it, and no replica that has come as far shows otherwise.
+func Merge(read Reader, replicas []*Replica, start, end string, later func(a, than []byte) bool, yield func(key string, value []byte, shadowed bool) error) error {
 	for start < end && len(replicas) > 0 {
 		records, shadowed, next := map[string][]byte{}, map[string]bool{}, end
 		for _, c := range replicas {
@@ -32,10 +32,7 @@ func Merge(read Reader, replicas []*Replica, start, end string, later func(a, th
 			if key >= next {
 				break
 			}
-			if shadowed[key] {
-				continue
-			}
-			if err := yield(key, records[key]); err != nil {
+			if err := yield(key, records[key], shadowed[key]); err != nil {
 				return err
 			}
 		}

@@ -29,7 +29,7 @@ func TestAMergeHasTheLatestVersionOfEachRecordWhereverThePagesEnd(t *testing.T) 
 			return page, nil
 		}
 		var keys []string
-		must.Do(Merge(read, replicas, "a", "z", func(a, than []byte) bool { return a[0] > than[0] }, func(key string, value []byte) error {
+		must.Do(Merge(read, replicas, "a", "z", func(a, than []byte) bool { return a[0] > than[0] }, func(key string, value []byte, _ bool) error {
 			keys = append(keys, key)
 			must.Equal(t, key, value[0], want[key])
 			return nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +14,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
-	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // Replica says what has been written of one.
@@ -36,7 +34,7 @@ func Write(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
 		return out, err
 	}
 	out.Path = strings.TrimSuffix(out.Path, pendingSuffix) + ".ndjson"
-	err = writeFile(files, out.Path, func(w io.Writer) error { return out.copyRows(w, m, parts, false) })
+	err = writeFile(files, out.Path, func(w io.Writer) error { return out.copyRows(w, m, parts) })
 	return out, err
 }
 
@@ -46,17 +44,20 @@ func WritePending(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
 	return out, err
 }
 
-// WriteLeftOut is [WritePending] for a damaged replica. It also writes the rows that a bad block may have replaced, if there are any.
-func WriteLeftOut(files vfs.FS, dir string, m *replay.Result) (Replica, error) {
-	out, parts, err := writePending(files, dir, m)
-	if err != nil {
-		return out, err
+// WriteOlder keeps the records of rows that a recovery leaves out of a range, which fill passes on. If there are none, it leaves no file.
+func WriteOlder(files vfs.FS, dir string, in *ranges.Range, fill func(keep func(record []byte) error) error) (Replica, error) {
+	out := Replica{Table: in.TableName()}
+	out.Path = files.PathJoin(dir, fmt.Sprintf("%s.%d.older.ndjson", url.PathEscape(out.Table), in.Descriptor().ID))
+	err := writeFile(files, out.Path, func(w io.Writer) error {
+		return fill(func(record []byte) error {
+			out.Rows++
+			_, err := w.Write(in.AppendRowLine(nil, record))
+			return err
+		})
+	})
+	if err == nil && out.Rows == 0 {
+		err = files.Remove(out.Path)
 	}
-	path := strings.TrimSuffix(out.Path, pendingSuffix) + ".older.ndjson"
-	if err = writeFile(files, path, func(w io.Writer) error { return out.copyRows(w, m, parts, true) }); err == nil && out.Rows == 0 {
-		return out, files.Remove(path)
-	}
-	out.Path = path
 	return out, err
 }
 
@@ -82,14 +83,11 @@ func writePending(files vfs.FS, dir string, m *replay.Result) (out Replica, part
 	return out, parts, writeFile(files, out.Path, func(w io.Writer) error { _, err := w.Write(lines); return err })
 }
 
-func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Range, onlyShadowed bool) error {
+func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Range) error {
 	var lines []byte
 	for _, part := range parts {
 		for in := ranges.RowsOf(part.Descriptor().Span); in.Start < in.End; lines = lines[:0] {
 			page := m.Page(in)
-			if onlyShadowed {
-				page.Values = valuesOf(page, m.Shadowed(page))
-			}
 			for _, record := range page.Values {
 				lines = part.AppendRowLine(lines, record)
 			}
@@ -100,14 +98,6 @@ func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Rang
 		}
 	}
 	return nil
-}
-
-func valuesOf(page store.Page, keys []string) (values [][]byte) {
-	for _, key := range keys {
-		i, _ := slices.BinarySearch(page.Keys, key)
-		values = append(values, page.Values[i])
-	}
-	return values
 }
 
 func writeFile(files vfs.FS, path string, write func(io.Writer) error) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/server/rescue"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -42,11 +43,17 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 			return answer, err
 		}
 	}
+	empty, err := ranges.Open(ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes).State(), nil)
+	if err != nil {
+		return answer, err
+	}
 	err = k.Host.Found(plan.Range, retired, func(set func(string, []byte) error) ([]byte, error) {
-		if err := f.copyRecords(ctx, set); err != nil {
-			return nil, err
+		older, err := rescue.WriteOlder(k.FS, k.FS.PathJoin(k.Dir, "rescued"), empty, func(keep func([]byte) error) error { return f.copyRecords(ctx, set, keep) })
+		if err == nil && older.Rows > 0 {
+			k.Logger.Error("a bad block may have had later versions of some rows, so the recovered range lacks those: they are kept in a file until you delete it",
+				"table", older.Table, "file", older.Path, "rows", older.Rows)
 		}
-		return f.state.State(), nil
+		return f.state.State(), err
 	})
 	k.Nudge()
 	for _, c := range f.replicas {
@@ -111,8 +118,8 @@ func (f *founder) gather(ctx context.Context, view *meta.View) error {
 	return nil
 }
 
-// copyRecords passes on the rows, and then the outcomes by which repeats are known.
-func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) error) error {
+// copyRecords passes on the rows, and then the outcomes by which repeats are known. It sets aside the rows that a bad block may have replaced.
+func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) error, setAside func([]byte) error) error {
 	read := func(c *recovery.Replica, start, end string) (recovery.Page, error) {
 		ctx, cancel := context.WithTimeout(ctx, pageTime)
 		defer cancel()
@@ -121,7 +128,10 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 	}
 	for _, s := range f.stretches {
 		in := filedUnder(statemachine.RowSpace, s.Span)
-		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte) error {
+		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte, shadowed bool) error {
+			if shadowed {
+				return setAside(value)
+			}
 			f.state.AddRow([]byte(key), value)
 			return set(key, value)
 		})
@@ -129,6 +139,7 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 			return err
 		}
 	}
+	setOutcome := func(key string, value []byte, _ bool) error { return set(key, value) }
 	for _, prefix := range f.state.OutcomePrefixes() {
 		for _, s := range f.stretches {
 			// An outcome is written once, so any replica will do, and those of a damaged one may be in a bad block.
@@ -136,7 +147,7 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 			if sound := slices.IndexFunc(sources, func(c *recovery.Replica) bool { return !c.Damaged }); sound >= 0 {
 				sources = sources[:sound+1]
 			}
-			if err := recovery.Merge(read, sources, in.Start, in.End, func(_, _ []byte) bool { return false }, set); err != nil {
+			if err := recovery.Merge(read, sources, in.Start, in.End, func(_, _ []byte) bool { return false }, setOutcome); err != nil {
 				return err
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -48,7 +47,6 @@ func (k *Keeper) retire(r *replica.Replica, by *meta.Recovery) {
 
 // rescue writes a retired replica's rows out, if it may have writes that the recovered range lacks. That is so if the recovery did not see it,
 // or has left out the end of its log. And a write that is prepared here is aborted there, if its verdict has been forgotten.
-// Nor does that range take the rows beneath a bad block.
 func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 	missed, source := by.Missed(k.Host.Node), slices.Contains(by.Sources, k.Host.Node)
 	cut := overtaken(by.Terms(), r) != math.MaxUint64
@@ -57,10 +55,8 @@ func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 	case missed && control.PressureOf(k.diskLoad()) >= control.NoNewPins:
 		return errors.New("the disk is short of room")
 	case missed || cut:
-	case source && !k.Host.Damaged:
-		write = rescue.WritePending
 	case source:
-		write = rescue.WriteLeftOut
+		write = rescue.WritePending
 	default:
 		return nil
 	}
@@ -69,7 +65,7 @@ func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 		return nil
 	}
 	written, err := write(k.FS, k.FS.PathJoin(k.Dir, "rescued"), m)
-	if err == nil && (missed || cut || written.Pending+written.Rows > 0) {
+	if err == nil && (missed || cut || written.Pending > 0) {
 		k.Logger.Error("this node's old replica may have acknowledged writes that the recovered range lacks: its rows are kept in a file until you delete it",
 			"table", written.Table, "file", written.Path, "rows", written.Rows, "pending", written.Pending)
 	}
@@ -277,7 +273,7 @@ func (k *Keeper) read(ctx context.Context, plan *meta.Recovery, retired []*repli
 	in := statemachine.Interval{Start: q.Start, End: q.End}
 	if q.Range == 0 {
 		page, err := k.Host.ArchivePage(in)
-		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}, err
+		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next, Shadowed: page.Shadowed}, err
 	}
 	for _, r := range retired {
 		if m := k.replayOf(plan, r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
@@ -285,11 +281,7 @@ func (k *Keeper) read(ctx context.Context, plan *meta.Recovery, retired []*repli
 			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
 				break
 			}
-			answer := recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}
-			if strings.HasPrefix(in.Start, statemachine.RowSpace) { // no other record is ever replaced
-				answer.Shadowed = m.Shadowed(page)
-			}
-			return answer, err
+			return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next, Shadowed: m.Shadowed(page)}, err
 		}
 	}
 	return recovery.Page{}, errAltered

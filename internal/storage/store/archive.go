@@ -171,7 +171,7 @@ func (s *Store) ArchivePage(in statemachine.Interval, bytes int) (Page, error) {
 	s.archive.Lock()
 	defer s.archive.Unlock()
 	all, err := s.cfg.archives()
-	records, known := map[string][]byte{}, false
+	records, shadowed, known := map[string][]byte{}, map[string]bool{}, false
 	var outdated []statemachine.Interval
 	for _, k := range all {
 		err = errors.Join(err, k.read(s, func(old *Store) {
@@ -183,10 +183,15 @@ func (s *Store) ArchivePage(in statemachine.Interval, bytes int) (Page, error) {
 				return known && key[:1] == statemachine.RowSpace && !covers(outdated, key)
 			})
 			maps.Copy(records, later)
+			maps.DeleteFunc(shadowed, func(key string, _ bool) bool { _, replaced := later[key]; return replaced })
+			for _, key := range old.shadowed(slices.Sorted(maps.Keys(later)), page.Doubtful) {
+				shadowed[key] = true
+			}
 		}))
 		outdated, known = k.outdated()
 	}
-	return Page{Next: in.End}.with(records), err
+	maps.DeleteFunc(shadowed, func(key string, _ bool) bool { return records[key] == nil })
+	return Page{Next: in.End, Shadowed: slices.Sorted(maps.Keys(shadowed))}.with(records), err
 }
 
 // DropArchives deletes them all. A crash leaves the oldest ones, whole.

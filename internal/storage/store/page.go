@@ -26,6 +26,8 @@ type Page struct {
 	// Doubtful has the intervals in which a bad block may have had other records, later versions, or deletions. They may overlap.
 	Doubtful []statemachine.Interval
 	Next     string // the key at which to go on
+	// Shadowed is set only by [Store.ArchivePage]; see [Buffer.Shadowed].
+	Shadowed []string
 }
 
 // Page returns about so many bytes of what can be read of an interval, as the buffered writes leave it.

@@ -6,9 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// Shadowed returns, in order, those of a [Buffer.Page]'s records that a bad block may have replaced or deleted. A block's bounds can span
+// Shadowed returns, in order, those of a [Buffer.Page]'s rows that a bad block may have replaced or deleted. A block's bounds can span
 // a whole range, so it asks the filter of the block's file, which passes about one key in a hundred that the file never had.
 func (b *Buffer) Shadowed(page Page) []string {
 	if len(page.Doubtful) == 0 {
@@ -18,15 +20,20 @@ func (b *Buffer) Shadowed(page Page) []string {
 	for _, w := range b.sorted(func(key string) bool { return covers(page.Doubtful, key) }) {
 		written[w.key] = true
 	}
-	keys := slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return written[key] || !covers(page.Doubtful, key) })
-	levels, err := b.store.db.SSTables()
-	b.store.check(err)
+	return b.store.shadowed(slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return written[key] }), page.Doubtful)
+}
+
+// shadowed reuses keys, which are in order.
+func (s *Store) shadowed(keys []string, doubtful []statemachine.Interval) []string {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key[:1] != statemachine.RowSpace || !covers(doubtful, key) })
+	levels, err := s.db.SSTables()
+	s.check(err)
 	readable, hidden := map[string]pebble.SeqNum{}, map[string]pebble.SeqNum{}
 	for _, t := range slices.Concat(levels...) {
 		bounds := boundsOf(t)
 		first, _ := slices.BinarySearch(keys, bounds.Start)
 		end, _ := slices.BinarySearch(keys, bounds.End)
-		b.store.probe(t, keys[first:end], readable, hidden)
+		s.probe(t, keys[first:end], readable, hidden)
 	}
 	return slices.DeleteFunc(keys, func(key string) bool { return hidden[key] <= readable[key] })
 }
@@ -41,7 +48,9 @@ func (s *Store) probe(t pebble.SSTableInfo, keys []string, readable, hidden map[
 		defer reader.Close()
 		if opened, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err == nil {
 			defer opened.Close()
-			iter = opened
+			if eachDeletion(context.Background(), reader, 0, func(statemachine.Interval, pebble.SeqNum) {}) == nil { // no filter says what those had cleared
+				iter = opened
+			}
 		}
 	}
 	for _, key := range keys {
