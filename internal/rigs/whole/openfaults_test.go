@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/known"
-	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // These stories show the faults that the cluster does not outlast yet.
@@ -46,25 +45,6 @@ func serves(m *Machine, row string) error {
 		return known.Broken("%v", err)
 	}
 	return nil
-}
-
-func TestTheMetaGroupIsRecoveredFromItsLastDisk(t *testing.T) {
-	known.Bug(t, "meta-group-lost", shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
-		last, lost := c.Storage[0], c.Storage[1:]
-		ids := []uint32{c.ID(lost[0]), c.ID(lost[1])}
-		for _, m := range lost {
-			m.PowerOff()
-		}
-		last.Stop()
-		must.Equal(t, "the rows that can be read out of its folder", c.rescued(last, "counter"), countRow(1, 0))
-		last.Start()
-		time.Sleep(2 * c.DeadAfter)
-		for _, id := range ids {
-			c.GiveUp(id)
-		}
-		c.Vouch()
-		return serves(last, counterRow)
-	}))
 }
 
 func TestARestartJustAfterAnotherNodesDeathNeedsNoOperator(t *testing.T) {

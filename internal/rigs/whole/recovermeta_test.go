@@ -98,6 +98,29 @@ func TestTheMetaGroupIsRecoveredFromAMinority(t *testing.T) {
 	}
 }
 
+func TestTheMetaGroupIsRecoveredFromItsLastDisk(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		c.AwaitWhole()
+		c.Clients.Rest(true)
+		time.Sleep(20 * time.Second)
+		defer c.Clients.Recovering()()
+		last, lost := c.Storage[0], slices.Clone(c.Storage[1:])
+		ids := c.idsOf(lost)
+		for _, m := range lost {
+			m.PowerOff()
+		}
+		last.Stop()
+		must.Equal(t, "the rows that can be read out of its folder", c.rescued(last, "counter"), countRow(1, 0))
+		last.Start()
+		time.Sleep(2 * c.DeadAfter)
+		c.recoverMeta(ids...)
+		c.replaceAndHeal(lost)
+		c.check(last.Call(http.MethodGet, counterRow, "", nil))
+		c.Clients.Rest(false)
+	})
+}
+
 // The survivor was down while a key was deleted and a table created. Only the export node has heard of those.
 func TestARecoveredMetaGroupTakesInWhatOnlyOtherNodesHaveHeard(t *testing.T) {
 	eachSeed(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
