@@ -16,7 +16,7 @@
 | Also two lanes | 538 |
 | Also eight gatherings | 428, but over 512 once beside a busy disk, so there are now four |
 
-The first guess was that spare buffers were to blame, since a `sync.Pool` hides one in each core's private place. The table shows that they were not the main cause. That change stays, because it bounds the spares by what was in use at once, whatever the cores.
+The first guess was that spare buffers were to blame, since a `sync.Pool` hides one in each core's private place. The table shows that they were not the main cause. They matter with more threads: with 32, the peak was up to 569 until the encoders were shared among cores too, and then up to 448.
 
 **Cost.** Under 4 GiB, large slices have less parallelism. With more memory the bounds are as before.
 

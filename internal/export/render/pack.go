@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
@@ -17,15 +16,16 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 var errOtherText = fmt.Errorf("%w: it does not give the text of its rows", columns.ErrMalformed)
 
-var spareEncoders = sync.Pool{New: func() any { return new(columns.Encoder) }}
+var spareEncoders memory.Shelf[columns.Encoder]
 
 // packOr lends pack an encoder. If the encoder fails it, packOr takes back what it has added to the buffer, and calls asText.
 func (r *job) packOr(pack func(*columns.Encoder) error, asText func() error) error {
-	encoder, rewind := spareEncoders.Get().(*columns.Encoder), r.out.Mark()
+	encoder, rewind := spareEncoders.Get(), r.out.Mark()
 	encoder.Reset(r.table)
 	err := contain.Call(func() error { return pack(encoder) })
 	if _, panicked := errors.AsType[*contain.PanicError](err); !panicked && !errors.Is(err, columns.ErrMalformed) {
