@@ -74,7 +74,7 @@ func (r round) roster() Roster {
 // been put back, and the peer be left over. Only one of the node's own storage nodes can show otherwise, unless they have all left.
 func (r round) mayLearnFrom(p heard) bool {
 	fellowStays := slices.ContainsFunc(r.Roster.storage(), func(m meta.Node) bool { return m.ID != r.Node && p.Roster.Has(m.Token) })
-	return !r.hasForgotten(p.Seen) || p.isStorage() && r.Roster.Has(p.Token) || !r.Alone && p.Serving && !fellowStays
+	return !r.hasForgotten(p.Seen) || p.isStorage() && r.Roster.Has(p.Token) || !r.Alone && (p.Serving || p.isStorage() && p.Running) && !fellowStays
 }
 
 // awaited returns the storage nodes that may hold something, itself included. It leaves out those that an operator has given up,

@@ -87,6 +87,7 @@ func TestANodeLearnsOfNewMembersOnlyFromItsOwnHistory(t *testing.T) {
 		"one that still serves":                        {wentBack(starting(2, three)), saw(500, serving(4, rosterOf(1, 2, 3, 4))), 0},
 		"an export node that knows one":                {wentBack(starting(2, rosterOf(1, 2, 3, exporter))), saw(500, serving(exporter, rosterOf(1, 2, 3, exporter, 10))), 0},
 		"an old image, and all that it knew have left": {wentBack(starting(2, three)), saw(500, serving(4, later)), 6},
+		"and those wait for its vote":                  {wentBack(starting(2, three)), saw(500, running(starting(4, later))), 6},
 		"a lone voter":                                 {starting(1, one), serving(2, three), 0},
 		"a node of another history":                    {starting(1, three), serving(4, rival.extended(rosterOf(4))), 0},
 	} {

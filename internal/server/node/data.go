@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
@@ -78,6 +79,9 @@ func (n *node) openLog() error {
 		raftlog.RemoveSpill(n.FS, n.folder.Data("log"))
 	}
 	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+	for n.acceptsCut(err) { // zeros can complete a header, whose record is then cut short
+		log, err = raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+	}
 	switch {
 	case err != nil:
 		return err
@@ -92,6 +96,20 @@ func (n *node) openLog() error {
 	log.Shrink(n.Memory.Scale)
 	n.log.Store(log)
 	return nil
+}
+
+// acceptsCut reports whether a log that failed to open has only lost its end, and is now ready to be opened as one that has gone back.
+// It can then still vote, without which peers that have restarted too could not confirm each other. No quorum corrects a lone voter.
+func (n *node) acceptsCut(err error) bool {
+	id := n.folder.Identity()
+	cut, isCut := errors.AsType[*raftlog.CutShortError](err)
+	if !isCut || id.Node == 0 || n.peers.VotesAlone() || n.folder.Role() != meta.StorageNode || !n.folder.IsMigrated() {
+		return false
+	}
+	return n.folder.Update(func(id *folder.Identity) {
+		id.Reached = max(id.Reached, cut.Seq+1)
+		id.Forgot = max(id.Forgot, id.Reached, id.MadeUp+1)
+	}) == nil && cut.Accept(n.FS) == nil
 }
 
 // startAfresh gives a store that has no id a new token. The folder may be an image from before its node joined,

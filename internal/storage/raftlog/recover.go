@@ -153,8 +153,8 @@ func errDamaged(s *segment) error {
 // An erased header keeps its salt, so that the next start erases it again in case this start's sync fails.
 func (f *files) dropTornTail(data []byte, seq uint64) error {
 	s := f.active
-	if s.version == formatVersion && s.salt.cutShort(data[s.end:]) {
-		return fmt.Errorf("%w: segment %d is cut short at offset %d", ErrCorrupt, s.id, len(data))
+	if needed := s.end + s.salt.leastLength(data[s.end:]); s.version == formatVersion && int64(len(data)) < needed {
+		return &CutShortError{Seq: seq, segment: s.id, path: f.path(s.id.fileName()), length: int64(len(data)), needed: needed}
 	}
 	var strays []int64
 	for offset, synced := range s.salt.headersFrom(data, s.end) {

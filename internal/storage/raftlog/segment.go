@@ -107,9 +107,12 @@ func (s salt) payload(b []byte) ([]byte, bool) {
 	return payload, checksum(payload) == le.Uint32(b[16:])
 }
 
-// cutShort reports whether a file that goes on with b, after its last intact record, has lost its end.
-func (s salt) cutShort(b []byte) bool {
-	return len(b) < recordHeaderSize || s.startsRecord(b) && int64(le.Uint32(b[8:])) > int64(len(b)-2*recordHeaderSize)
+// leastLength returns how long b, which follows a file's last intact record, is unless the file has lost its end.
+func (s salt) leastLength(b []byte) int64 {
+	if len(b) >= recordHeaderSize && s.startsRecord(b) {
+		return int64(le.Uint32(b[8:])) + 2*recordHeaderSize
+	}
+	return recordHeaderSize
 }
 
 // syncedIn returns how much of the segment was durable when the record that starts b was written.
