@@ -15,6 +15,10 @@ The moments of being down came from the lock on the folder's identity, which was
 
 The identity is now read without the lock.
 
+**A second limit behind the first.** With leaders elected, a transaction across ranges still got 504 whenever the slow disk was needed. A node gave up on a verdict after at most 1.6 s, and each new try queued behind the same syncs.
+It now waits for up to 8 s, as long as that leader goes on answering its other requests. So it leaves a leader that has hung at most one period of patience later than before, which is usually 0.5 s.
+With syncs of 1.5 s on all three real nodes, a transaction over eight ranges then took 6 to 9 s. Much slower disks still pass a transaction's own limit of 10 s.
+
 **Safety.** The rules only leave ticks out, and send one message sooner. There is no read lease: each read hears from a majority, and the promise not to vote only spares a leader. The models of reads and quorums have no clocks, and let an election begin at any step, so they cover every such timing.
 
 **What was tried.** These are virtual seconds until a read is answered, in 20 or 30 runs of the test's story with one slow disk.
@@ -28,6 +32,6 @@ The identity is now read without the lock.
 Without the second rule, one sync released the slow node's answers to both candidates at the same moment, so the vote was split again and again.
 A longer timeout for all would lengthen every failover. Backing off alone would spend several terms, each of several syncs, on finding the right timeout.
 
-**Tests.** `replica.TestAnElectionWaitsForTheVotesOfSlowDisks`, `replica.TestAnElectionEndsOverLinksThatAreSlowerThanItsTimeout`, `replica.TestAVoteThatIsNeverSavedHoldsUpNoLaterElection` and `folder.TestTheIdentityCanBeReadWhileAChangeIsBeingSaved`.
+**Tests.** `replica.TestAnElectionWaitsForTheVotesOfSlowDisks`, `replica.TestAnElectionEndsOverLinksThatAreSlowerThanItsTimeout`, `replica.TestAVoteThatIsNeverSavedHoldsUpNoLaterElection`, `control.TestAVerdictIsAwaitedForAsLongAsItsLeaderAnswersOtherRequests` and `folder.TestTheIdentityCanBeReadWhileAChangeIsBeingSaved`.
 
 **Cost.** A disk that begins to hang during an election which then fails holds up the next for 5 s, where it was about one.

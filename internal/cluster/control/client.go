@@ -162,13 +162,22 @@ func (c *Client) askQuickly(ctx context.Context, addr string, req *Request) (Res
 // askThen calls done once, which must not block: with the answer, or when its patience has run out. It times an answer that comes later too.
 func (c *Client) askThen(addr string, req *Request, done func(Response, error)) {
 	body, began := statemachine.Encode(nil, req), time.Now()
-	patience := time.AfterFunc(c.Patience(), func() { done(Response{}, context.DeadlineExceeded) })
-	c.transport.Go(addr, route.MethodMeta, body, mostPatience, func(body []byte, err error) {
+	limit := mostPatience
+	if req.awaitsLog() {
+		limit = logPatience
+	}
+	answers := c.patience.answers.Load()
+	deadline := newDeadline(c.Patience(), func() { done(Response{}, context.DeadlineExceeded) }, func() bool {
+		before := answers
+		answers = c.patience.answers.Load()
+		return limit == logPatience && answers != before && *c.leader.Load() == addr
+	})
+	c.transport.Go(addr, route.MethodMeta, body, limit, func(body []byte, err error) {
 		resp, err := decodeResponse(body, err)
 		if err == nil && !resp.Elsewhere {
-			c.patience.answered(time.Since(began))
+			c.patience.answered(min(time.Since(began), mostPatience))
 		}
-		if patience.Stop() {
+		if deadline.stop() {
 			done(resp, err)
 		}
 	})

@@ -29,6 +29,11 @@ func newOracleClient(t *testing.T, delay time.Duration) (c *Client, batches, iss
 
 // newClientOf returns the client of a leader whose answers take some time to arrive.
 func newClientOf(t *testing.T, delay time.Duration, answer func(Request) Response) *Client {
+	return newClientWith(t, func(req Request) (Response, time.Duration) { return answer(req), delay })
+}
+
+// newClientWith is newClientOf with a time for each answer.
+func newClientWith(t *testing.T, answer func(Request) (Response, time.Duration)) *Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -42,7 +47,7 @@ func newClientOf(t *testing.T, delay time.Duration, answer func(Request) Respons
 	wire.Handle(route.MethodMeta, func(body []byte, reply func([]byte, error)) {
 		var req Request
 		_, err := req.UnmarshalMsg(body)
-		resp := answer(req)
+		resp, delay := answer(req)
 		time.AfterFunc(delay, func() { reply(statemachine.Encode(nil, &resp), err) })
 	})
 	wire.Listen(listener)

@@ -116,7 +116,10 @@ func (c *Client) sendBatch(req *Request, done func(Response, error)) {
 			done(call(ctx, req))
 		})
 	}
-	if addr == "" || c.local.Load() != nil {
+	if local := c.local.Load() != nil; addr == "" || local {
+		if local && req.awaitsLog() {
+			patience = logPatience
+		}
 		goOn(c.Call)
 		return
 	}
@@ -171,6 +174,9 @@ func (c *Client) Inquire(ctx context.Context, attempts []ranges.TxnID) (*ranges.
 func (r *Request) concernsVerdicts() bool {
 	return r.VerdictRequests != nil || r.Finished != nil || r.Inquiry != nil
 }
+
+// awaitsLog reports whether a request that is tried with a limit is answered only once it has been committed.
+func (r *Request) awaitsLog() bool { return r.VerdictRequests != nil || r.Finished != nil }
 
 // logVerdicts logs the verdicts on a batch of requests. It proposes under the oracle's lock, so that they are in the order of their timestamps.
 func (l *Leader) logVerdicts(ctx context.Context, req *Request) (meta.Result, error) {
