@@ -321,7 +321,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		behind := g.backlog.long(g.hard.Commit, g.appliedIndex, g.stepper.now)
-		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.host.writer.Stalled(g.stepper.now) || g.host.leaving.Load()
+		lags := behind || g.hard.Commit > g.appliedIndex+closeEnough || g.stepper.diskStalled() || g.host.leaving.Load()
 		g.stepper.out.Add(g.rangeID, answerKind(lags, g.backpressure()), g.stamp(g.markBacklogged(m)))
 	case raftpb.MsgHeartbeat:
 		k := wire.Plain

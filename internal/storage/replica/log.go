@@ -21,8 +21,8 @@ func (h *Host) newLogWriter() *logwriter.Writer[*group] {
 	})
 }
 
-// DiskHangs reports whether a write to the log has had no answer for a long time. A full disk does answer.
-func (h *Host) DiskHangs() bool { return h.writer.Hangs() }
+// DiskHangs reports whether a write to the log, or a call for one of the store's files, has had no answer for a long time. A full disk does answer.
+func (h *Host) DiskHangs() bool { return h.writer.Hangs() || h.Store.Hangs(h.now()) }
 
 // DiskIsFull reports whether the log or the store is waiting for room.
 func (h *Host) DiskIsFull() bool { return h.writer.Full() || h.Store.Full() }

@@ -43,7 +43,7 @@ func (g *group) wakeIfNeeded() {
 	alive := g.host.Network.Alive
 	switch {
 	case g.stepper.ticks%livenessTicks != 0:
-	case g.leading && (g.host.leaving.Load() || slices.ContainsFunc(g.sleep.behind, alive)):
+	case g.leading && (g.host.leaving.Load() || g.stepper.storeHangs || slices.ContainsFunc(g.sleep.behind, alive)):
 		g.wake()
 	case !g.leading && !alive(g.promise.leader):
 		g.wakeForRequest()

@@ -33,6 +33,7 @@ type stepper struct {
 	holders    holders
 	now        time.Duration // when this round began
 	ticks      int
+	storeHangs bool // at the last tick
 	trust      trust
 	expulsions expulsions
 
@@ -138,12 +139,16 @@ func (s *stepper) tick() {
 	if s.ticks++; s.ticks%electionTicks == 0 {
 		maps.DeleteFunc(s.early, func(id base.RangeID, _ wire.Message) bool { return !s.host.isArriving(id) })
 	}
-	stalled := s.host.writer.Stalled(s.now)
+	s.storeHangs = s.host.Store.Hangs(s.now)
+	stalled := s.diskStalled()
 	for _, g := range s.groups {
 		g.tick(stalled || g.sitsOut())
 	}
 	s.sendNodeHeartbeats(stalled)
 }
+
+// diskStalled reports whether the disk is too slow for the node to lead.
+func (s *stepper) diskStalled() bool { return s.storeHangs || s.host.writer.Stalled(s.now) }
 
 // deliver gives a message to its group. The caller reuses m afterwards.
 func (s *stepper) deliver(m *wire.Message) {

@@ -36,6 +36,7 @@ func unitBytes(cfg Config) int64 {
 }
 
 func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble.Options {
+	cfg.FS = countedFS{cfg.FS, &pacer.reads, &pacer.writes}
 	memTable := min(max(cfg.CacheBytes/8, 2*minMemTableBytes), unit)
 	o := &pebble.Options{
 		FS:                          yieldingFS{steppingFS{patientFS{cfg.rereading(), cfg.Dir, pacer, cfg.Logger}}, pacer},

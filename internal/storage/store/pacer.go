@@ -40,7 +40,8 @@ type pacer struct {
 	deep           atomic.Bool  // level 0 is, so commits wait
 	compactionGate compactionGate
 
-	shortage shortage
+	shortage      shortage
+	reads, writes diskCalls
 }
 
 // pressure is what decides the pace.

@@ -10,6 +10,7 @@
 //   - 0: For Raft.
 //   - 1: A heartbeat, after which the leader sleeps.
 //   - 2: A request that the group wake. A replica also sends it when it starts unconfirmed, and when it is confirmed.
+//     With a Term, it goes every 100 ms while the sender is saving its vote in that term. That may be ignored.
 //   - 3: News that the last message's addressee is not on the node.
 //   - 4: The answer to a heartbeat, from a follower that would be slow to lead.
 //   - 5: Hints: records that the leader read from its store, so that followers need not. Each is an entry with the index of the
