@@ -33,7 +33,7 @@ type disk struct {
 	fuse atomic.Int64 // how many more syncs are begun before blow is called; zero for no limit
 	blow func()
 
-	stalledTo atomic.Pointer[time.Time] // before which no sync ends
+	stalledTo atomic.Pointer[time.Time] // before which no sync of the Raft log ends
 }
 
 func newDisk(from Image) *disk {
@@ -79,7 +79,11 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 }
 
 func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.open(func() (vfs.File, error) { return d.MemFS.OpenReadWrite(name, category, options...) })
+	opened, err := d.open(func() (vfs.File, error) { return d.MemFS.OpenReadWrite(name, category, options...) })
+	if err != nil {
+		return nil, err
+	}
+	return logFile{opened, d}, nil
 }
 
 func (d *disk) OpenDir(name string) (vfs.File, error) {
@@ -137,10 +141,17 @@ func (f file) Sync() error {
 	if f.disk.fuse.Load() > 0 && f.disk.fuse.Add(-1) == 0 {
 		f.disk.blow()
 	}
-	if end := f.disk.stalledTo.Load(); end != nil {
-		time.Sleep(time.Until(*end))
-	}
 	return f.disk.change(f.File.Sync)
 }
 
 func (f file) SyncData() error { return f.Sync() }
+
+// logFile is one that is written in place, as the Raft log's are.
+type logFile file
+
+func (f logFile) SyncData() error {
+	if end := f.disk.stalledTo.Load(); end != nil {
+		time.Sleep(time.Until(*end))
+	}
+	return f.File.SyncData()
+}

@@ -14,14 +14,14 @@ func TestANodeThatIsCutOffAcceptsNoSecretPastItsTime(t *testing.T) {
 	secretsEndDuring(t, "has not heard from the meta group", func(leader *Machine, rest []*Machine) {
 		leader.Pause()
 		rest[0].Pause()
-		rest[1].StallDisk(6 * time.Second) // so it cannot vote for a successor
+		rest[1].StallLog(6 * time.Second) // so it cannot vote for a successor
 	})
 }
 
 func TestNoSecretOutlastsItsTimeWhileTheMetaGroupCannotLog(t *testing.T) {
 	secretsEndDuring(t, "unavailable", func(leader *Machine, rest []*Machine) {
 		for _, m := range append(rest, leader) {
-			m.StallDisk(6 * time.Second)
+			m.StallLog(6 * time.Second)
 		}
 	})
 }

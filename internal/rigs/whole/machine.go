@@ -241,9 +241,10 @@ func (m *Machine) PowerOffInSync(nth int, limit time.Duration) {
 	m.PowerOff()
 }
 
-// StallDisk holds up the running process's syncs for some time, and returns at once.
-func (m *Machine) StallDisk(length time.Duration) {
-	m.do("stall the disk", func() { m.process.disk.stalledTo.Store(new(time.Now().Add(length))) })
+// StallLog holds up the syncs of the running process's Raft log for some time, and returns at once.
+// No replica may be made, moved or removed meanwhile, since that waits for the log with a mutex held, and virtual time would stand still.
+func (m *Machine) StallLog(length time.Duration) {
+	m.do("stall the log", func() { m.process.disk.stalledTo.Store(new(time.Now().Add(length))) })
 }
 
 // Stop asks the node to stop, as SIGTERM does, and waits until it has.

@@ -12,14 +12,16 @@ import (
 const counterRow = "/v1/tables/counter/row?id=1"
 
 // besideTheMetaLeader divides five nodes into a majority of the counter's range, the meta leader, and the rest.
+// It rests the rig's clients, which make and delete tables, so that a log can be stalled.
 func (c *Cluster) besideTheMetaLeader() (two []*Machine, leader *Machine, rest []*Machine) {
+	c.Clients.Rest(true)
 	for range 10 {
+		time.Sleep(failoverTime)
 		two, _ = c.countersMajority()
 		if leader = c.Oracle(); !slices.Contains(two, leader) {
 			return two, leader, Without(Without(c.Storage, two...), leader)
 		}
 		leader.Restart()
-		time.Sleep(failoverTime)
 	}
 	c.Fatalf("the counter's range always needs the meta leader")
 	return nil, nil, nil
@@ -31,7 +33,7 @@ func TestReadsGoOnWhileTheMetaGroupHasNoLeader(t *testing.T) {
 		two, leader, rest := c.besideTheMetaLeader()
 		leader.Pause()
 		rest[0].Pause()
-		rest[1].StallDisk(4 * time.Second) // so it cannot vote for a successor
+		rest[1].StallLog(4 * time.Second) // so it cannot vote for a successor
 		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 			for _, m := range slices.Concat(two, c.Export) {
 				began := time.Now()
