@@ -3,10 +3,10 @@ package whole
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/client"
@@ -139,35 +138,37 @@ func TestBadBlocksOnEveryNodeCostOnlyTheRowsThatARecoveryNames(t *testing.T) {
 	}
 }
 
-// spoilStates flips a bit in the first block of each file that has saved states of a machine's replicas. The meta group's comes first.
-func spoilStates(m *Machine) {
-	m.EditDisk(func(fs vfs.FS) {
-		for _, path := range filesUnder(fs, fs.PathJoin(Dir, "data", "store")) {
-			if strings.HasSuffix(path, ".sst") && strings.HasPrefix(firstKeyOf(fs, path), statemachine.StateSpace) {
-				flipBit(fs, path, 10)
+// spoilStates flips a bit in the first block of each file that has saved states of a machine's replicas, or their spares. The meta group's comes first.
+// It returns the tables' ranges that have a record in such a block of each kind, by their ids.
+func spoilStates(m *Machine, spaces ...string) (hit map[string]bool) {
+	kinds, spoilt := map[string]string{}, ""
+	for _, b := range blocksOf(m) {
+		if space := b.records[0].key[:1]; b.path != spoilt && slices.Contains(spaces, space) {
+			m.EditDisk(func(fs vfs.FS) { flipBit(fs, b.path, 10) })
+			spoilt = b.path
+			for _, r := range b.records {
+				kinds[r.key[1:min(len(r.key), len(metaStateKey))]] += space
 			}
 		}
-	})
+	}
+	hit = map[string]bool{}
+	for id, in := range kinds {
+		hit[id] = id != metaStateKey[1:] && strings.Contains(in, statemachine.StateSpace) && strings.Contains(in, statemachine.SpareSpace)
+	}
+	return hit
 }
 
-func firstKeyOf(fs vfs.FS, path string) string {
-	file := must.Get(sstable.NewSimpleReadable(must.Get(fs.Open(path))))
-	table, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{})
-	if err != nil { // the node stopped while it was writing this one
-		must.Do(file.Close())
-		return ""
-	}
-	defer table.Close()
-	records := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles))
-	defer records.Close()
-	if first := records.First(); first != nil {
-		return string(first.K.UserKey)
-	}
-	return ""
-}
+var statesAndSpares = []string{statemachine.StateSpace, statemachine.SpareSpace}
 
 // The third node is gone, so nobody can answer either of the two until it has started. Only the founder can make the meta group's state again.
-func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
+func TestNodesThatHaveAllLostStatesStart(t *testing.T) { loseStatesOnBoth(t, statesAndSpares...) }
+
+func TestRangesWhoseStatesAreInBadBlocksOnEveryNodeNeedNoRecovery(t *testing.T) {
+	loseStatesOnBoth(t, statemachine.StateSpace)
+}
+
+// loseStatesOnBoth allows a recovery only if the disks show that some range has no copy of its state left, and a client finds that a range is down.
+func loseStatesOnBoth(t *testing.T, spaces ...string) {
 	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
 		machines := slices.SortedFunc(slices.Values(c.Storage), func(a, b *Machine) int { return cmp.Compare(c.ID(a), c.ID(b)) })
 		left, away := machines[:2], machines[2]
@@ -179,22 +180,26 @@ func TestNodesThatHaveAllLostStatesStart(t *testing.T) {
 		for _, m := range left {
 			m.Stop()
 		}
-		for _, m := range left {
-			spoilStates(m)
-			m.Start()
-		}
+		first := spoilStates(left[0], spaces...)
+		left[0].Start()
+		lostOnBoth := spoilStates(left[1], spaces...)
+		left[1].Start()
+		maps.DeleteFunc(lostOnBoth, func(id string, hit bool) bool { return !hit || !first[id] })
 		c.Clients.Rest(false)
 		c.awaitLogged("keeping this node's data in place")
-		if !c.Clients.Write(outageTime) { // both have lost the state of a range that has split off
-			c.recoverAll(func() {})
-		} else if time.Sleep(10 * time.Second); !Await(outageTime, func() bool {
-			return !slices.ContainsFunc(c.Status().Outages, func(o client.Outage) bool { return len(o.LostState) == len(left) })
-		}) {
-			c.recoverAll(func() {}) // that write did not need the range
+		if !c.Clients.Write(outageTime) || !Await(outageTime, func() bool { return c.countsEveryTable(left[0]) }) {
+			if lost := c.recoverAll(func() {}); len(lost) > len(lostOnBoth) {
+				c.Fatalf("%d ranges needed a recovery, but only %d have lost their states on both nodes", len(lost), len(lostOnBoth))
+			}
 		}
 		c.MustServe(outageTime)
 		c.Add(meta.StorageNode)
 	})
+}
+
+// countsEveryTable reports whether every range answers.
+func (c *Cluster) countsEveryTable(m *Machine) bool {
+	return !slices.ContainsFunc(c.lastingTables(), func(table string) bool { return m.Call(http.MethodPost, "/v1/tables/"+table+"/count", "", nil) != nil })
 }
 
 // The voter's logs have been cut, so it starts with neither the meta group nor a way to found that again.
@@ -208,7 +213,7 @@ func TestALoneVoterTakesItsLostStatesFromALearnerThatComesLate(t *testing.T) {
 		for _, m := range c.Storage {
 			m.Stop()
 		}
-		spoilStates(voter)
+		spoilStates(voter, statesAndSpares...)
 		voter.Tune = func(cfg *node.Config) { cfg.TrustDisks = true } // or it would first compare its log with the learner's
 		voter.Start()
 		c.awaitLogged("no peer has supplied some replicas")

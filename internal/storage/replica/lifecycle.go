@@ -23,6 +23,9 @@ func (h *Host) load() error {
 	if err != nil {
 		return err
 	}
+	if h.Damaged || len(h.Log.Groups()) == 0 { // any other start must not wait for room on the disk
+		h.tendSpares(h.Damaged)
+	}
 	h.droppedKeys.Store(h.Damaged || salvaged)
 	stored := map[base.RangeID]bool{}
 	// All are registered before any runs, or a split could land among replicas that are not there yet.
@@ -56,6 +59,17 @@ func (h *Host) load() error {
 		h.running.Go(h.salvager().DropArchive)
 	}
 	return nil
+}
+
+// tendSpares has the store keep a second copy of each state and, if asked, replace one that has a bad block.
+func (h *Host) tendSpares(check bool) {
+	err := h.Store.KeepSpares()
+	if check && err == nil {
+		err = h.Store.RenewBadSpares()
+	}
+	if err != nil {
+		h.Logger.Warn("could not make second copies of the replicas' states yet", "error", err)
+	}
 }
 
 // open makes a replica of a record that is in the store.

@@ -200,6 +200,7 @@ func (r *Replica) replaceWith(parts []snapshot.Snapshot, changes *store.Buffer) 
 // DeleteUnowned deletes the parts of some intervals that no replica needs, and returns the rest.
 // A bad block has keys of several replicas, or of several epochs, and hides whatever lies between those too.
 func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statemachine.Interval) {
+	h.tendSpares(true)
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
 	replicas := h.Replicas()
@@ -210,7 +211,7 @@ func (h *Host) DeleteUnowned(intervals []statemachine.Interval) (needed []statem
 	if !slices.Equal(replicas, h.Replicas()) { // one has split meanwhile
 		return intervals
 	}
-	owned := []statemachine.Interval{record.WholeSpace(statemachine.StateSpace), record.WholeSpace(statemachine.TombstoneSpace)}
+	owned := []statemachine.Interval{record.WholeSpace(statemachine.StateSpace), record.WholeSpace(statemachine.SpareSpace), record.WholeSpace(statemachine.TombstoneSpace)}
 	owned = slices.AppendSeq(owned, h.savedIntervals)
 	unowned, buffer := statemachine.Without(intervals, owned), h.Store.NewBuffer()
 	for _, in := range unowned {

@@ -36,6 +36,9 @@ type retentionHost struct{ services }
 func (s retentionHost) Node() base.NodeID { return s.host.Node }
 
 func (s retentionHost) SaveDue() record.Indexes {
+	if s.host.full.Load() == nil {
+		s.host.tendSpares(false)
+	}
 	return s.host.saveAll(saveEvery, (*Replica).saveIfRoom)
 }
 func (s retentionHost) Checkpoint() record.Indexes { return s.host.checkpoint((*Replica).save) }

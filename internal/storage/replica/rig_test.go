@@ -161,6 +161,7 @@ type rig struct {
 	logBytes   int64
 	spillBytes int64         // the budget of the nodes that start from now on
 	damaged    []base.NodeID // which start as such
+	version    base.Version  // of the stores, which keep no spares before 5
 	// Unless noCatalog is set, a node hears at its start who is expelled.
 	expelled       []base.Expulsion
 	noCatalog      bool
@@ -228,9 +229,10 @@ func panicWith(err error) { panic(err) }
 
 func (r *rig) open(id base.NodeID, disk vfs.FS) (*store.Store, *raftlog.Log) {
 	r.t.Helper()
+	version := r.version
 	log, err := raftlog.Open(disk, "/log", 16<<10)
 	r.check(err)
-	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Damaged: slices.Contains(r.damaged, id), Logger: slog.New(slog.DiscardHandler), Fail: panicWith})
+	db, err := store.Open(store.Config{FS: disk, Dir: "/store", CacheBytes: 1 << 20, Version: func() base.Version { return version }, Damaged: slices.Contains(r.damaged, id), Logger: slog.New(slog.DiscardHandler), Fail: panicWith})
 	r.check(err)
 	return db, log
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -188,6 +190,49 @@ func TestARangeThatTheLearnerNeverHadBeginsAgainFromItsLog(t *testing.T) {
 	})
 }
 
+// The store begins to keep spares when it has states already.
+func TestAStateThatNoPeerHasComesBackFromItsSpare(t *testing.T) {
+	withPair(t, []string{"b 1", "x 1", "split m"}, func(r *rig) {
+		r.write("b", "b 2", "keep "+stateText("b"))
+		r.write("x", "x 2", "keep "+stateText("x"))
+		r.host(2).Remove(r.host(2).Holding("x"))
+		r.version = base.LatestVersion
+		r.restart(1)
+		time.Sleep(time.Second)
+		want := "12"
+		for _, space := range []string{statemachine.StateSpace, statemachine.SpareSpace, statemachine.StateSpace} {
+			r.cutLog(firstRange)
+			r.cutLog(secondRange)
+			r.loseState()
+			r.spoilFilesOf(1, space)
+			r.servesAfterRestarts(map[base.Key]string{"b": "12", "x": want})
+			r.host(1).Holding("x").Inspect(func(m statemachine.Machine) { must.Equal(r.t, "the state", string(m.(*notebook).kept), stateText("x")) })
+			r.write("x", "x .")
+			want += "."
+		}
+	})
+}
+
+// spoilFilesOf spoils the first block of each file that has one kind of record.
+func (r *rig) spoilFilesOf(id base.NodeID, space string) {
+	spoilt := false
+	for _, name := range must.Get(r.disks[id].List("/store")) {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		file := must.Get(r.disks[id].OpenReadWrite("/store/"+name, vfs.WriteCategoryUnspecified))
+		table := must.Get(sstable.NewMemReader(must.Get(io.ReadAll(file)), sstable.ReaderOptions{}))
+		records := must.Get(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles))
+		if first := records.First(); first != nil && first.K.UserKey[0] == space[0] {
+			spoilt = must.Get(file.WriteAt([]byte("bad"), 5)) > 0
+		}
+		_ = records.Close() // it fails for a file that was spoilt before
+		must.Do(table.Close(), file.Sync(), file.Close())
+	}
+	must.Equal(r.t, "whether the store has such a file", spoilt, true)
+}
+
+// This store keeps no spares.
 func TestAStateThatNoPeerHasHoldsUpNoOtherRangeAndLeavesItsRowsForARecovery(t *testing.T) {
 	withPair(t, []string{"b 1", "x 1", "split m"}, func(r *rig) {
 		r.write("b", "b 2", "keep "+stateText("b"))

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -256,7 +254,7 @@ func (b *Buffer) Commit() {
 		}
 	}
 	s.markShreds(batch, b.shredded)
-	s.watch.commit(writes, func() { s.check(batch.Commit(pebble.NoSync)) })
+	s.commitWithSpares(batch, deleted, writes)
 	s.committed(deleted, writes)
 	s.written.Add(int64(b.bytes))
 	s.reclaimer.note(deleted)

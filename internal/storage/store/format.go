@@ -33,6 +33,7 @@ package store
 //     transactions are prepared.
 //   - s, range id (8), +: The part of a range's state that writes do not change: its ready pins, and the buckets that cannot grow.
 //     It is rewritten only when the pins change.
+//   - t, the rest of any key of s: The same value, in case that one is in a bad block. From version 5.
 //   - x, range id (8): The id of a replica that was removed.
 //   - z, random text: The length of a key (4), that key and another, between which erased values wait for a compaction. From version 5.
 //

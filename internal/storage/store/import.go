@@ -33,17 +33,24 @@ type Import struct {
 
 	cleared, toClear []statemachine.Interval // all that it replaces, and the part that no file deletes yet
 
+	spares bool                  // the store keeps them
+	states []statemachine.Record // whose spares have yet to be added
+
 	firstRow, lastRow []byte   // for the row cache
 	outcomes          []uint64 // for the filter
 }
 
 // NewImport starts an import. The caller must Discard it in the end.
-func (s *Store) NewImport() *Import { return &Import{store: s} }
+func (s *Store) NewImport() *Import { return s.NewReplacement(nil) }
 
 // NewReplacement starts an import that also deletes what is in some intervals, in the same atomic step.
 func (s *Store) NewReplacement(cleared []statemachine.Interval) *Import {
+	spares := s.hasSpares()
+	if spares {
+		cleared = withSpares(cleared)
+	}
 	cleared = statemachine.Union(cleared)
-	return &Import{store: s, cleared: cleared, toClear: slices.Clone(cleared)}
+	return &Import{store: s, spares: spares, cleared: cleared, toClear: slices.Clone(cleared)}
 }
 
 // importDir is emptied at each start.
@@ -122,6 +129,11 @@ func (im *Import) finishBefore(key string) error {
 }
 
 func (im *Import) set(key, value []byte) error {
+	if key[0] > statemachine.SpareSpace[0] {
+		if err := im.addSpares(); err != nil {
+			return err
+		}
+	}
 	// Between two epochs lie other ranges' newest outcomes, and a file that spans any record of a memtable forces its flush.
 	newEpoch := key[0] == statemachine.RepeatSpace[0] && len(key) > statemachine.EpochPrefixLen && im.epoch != string(key[:statemachine.EpochPrefixLen])
 	if newEpoch {
@@ -143,6 +155,10 @@ func (im *Import) set(key, value []byte) error {
 	case statemachine.HistorySpace:
 		if prefix, shelved := statemachine.BucketOf(string(key)); shelved {
 			im.store.buckets.add(prefix, int64(len(value)))
+		}
+	case statemachine.StateSpace:
+		if im.spares {
+			im.states = append(im.states, statemachine.Record{Key: string(key), Value: bytes.Clone(value)})
 		}
 	case statemachine.RepeatSpace:
 		im.outcomes = append(im.outcomes, im.store.repeats.hash(string(key)))
@@ -166,7 +182,12 @@ func (im *Import) closeFile() error {
 }
 
 // Finish writes out the last file.
-func (im *Import) Finish() error { return im.checkDisk(im.finishBefore("\xff")) }
+func (im *Import) Finish() error {
+	if err := im.addSpares(); err != nil {
+		return im.checkDisk(err)
+	}
+	return im.checkDisk(im.finishBefore("\xff"))
+}
 
 // Commit adds the finished records, atomically and durably. They become durable ahead of any
 // batch that is not yet flushed, so flush first if one of those must not be replayed over them.
@@ -178,6 +199,9 @@ func (im *Import) Commit() { im.commit(nil) }
 func (im *Import) ReplaceSpace(space byte) {
 	im.store.Flush()
 	all := spaceOf(space)
+	if isState(all.Start) { // their spares come next
+		all.End = spaceOf(statemachine.SpareSpace[0]).End
+	}
 	im.commit(&pebble.KeyRange{Start: []byte(all.Start), End: []byte(all.End)})
 }
 

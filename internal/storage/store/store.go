@@ -68,6 +68,7 @@ type Store struct {
 	unflushed unflushed
 	overshoot overshoot
 	quota     quota
+	spares    spares
 	archive   sync.Mutex // held while that is open
 
 	running    context.Context // ends on Close

@@ -1,7 +1,7 @@
 // Package salvage brings back the replicas of a node that has a bad block among their saved states. Without it, a range
 // that has no other voter would be down for good.
 //
-// It begins before any replica runs. The log still says which replicas there are, and those whose records can be read stay.
+// It begins before any replica runs. The log still says which replicas there are, and those whose records or their spares can be read stay.
 // Each other one takes a state from which its log goes on, and then applies its log again. One that gets none is missing,
 // but its log and its vote are not. The others start without it, and [Salvager.Resupply] keeps asking.
 //
@@ -180,12 +180,19 @@ func (s *attempt) keepReadable() error {
 // lookUpRecord returns all the values of a replica's record, or none. A scan would fail at an older version too, or at a neighbour.
 func (s *attempt) lookUpRecord(id base.RangeID) map[string][]byte {
 	stored, found, readable := s.Store.NewBuffer(), map[string][]byte{}, true
-	has := func(key string) bool {
-		value, err := stored.TryGet(key)
-		if err != nil && readable {
-			value, readable = s.Store.FindInFiles(key)
+	lookUp := func(key string) (value []byte, certain bool) {
+		if value, err := stored.TryGet(key); err == nil {
+			return value, true
 		}
-		if value != nil {
+		return s.Store.FindInFiles(key)
+	}
+	spare, _ := lookUp(store.SpareOf(record.PartKey(id, 0)))
+	has := func(key string) bool {
+		value, certain := lookUp(key)
+		if !certain && spare != nil {
+			value, certain = lookUp(store.SpareOf(key))
+		}
+		if readable = readable && certain; value != nil {
 			found[key] = value
 		}
 		return value != nil

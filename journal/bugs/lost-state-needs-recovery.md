@@ -1,0 +1,32 @@
+# One bad block on each replica cost a range its saved state
+
+Narrowed to the case in which [every copy of the state is gone](#what-is-left).
+
+**Found by** the test of whole nodes, in which two nodes lost the same states in half of the runs.
+
+**How it showed.** The range stayed down until `ranges recover` was run, although its rows were intact. A lone voter needed only one bad block, if its log no longer went back to a state that a peer had.
+
+**Cause.** Each node had one copy of a replica's state, and the states of many replicas share a block. Nothing else has a state's locks, prepared writes, pins and buckets.
+
+**Fix.** From version 5 the store keeps a spare of each record of a state, in another file (`store/spares.go`). The same batch or import writes both, so they are always of the same entry. A start that cannot read a record takes its spare, and needs no peer and no log.
+Spares that have a bad block are made again from the states. The meta group's state has them too.
+
+| Design | Why not |
+|---|---|
+| Keep a state in the log | The rows in the store are of a later entry, and a log cannot be replayed over those. |
+| Recover the range without an operator | It can lose a committed write, as below. |
+| Have each writer of a state also write its spare | There are eight, and a spare that one of them forgot would be an older state for the newer rows. |
+
+**Cost.** A save writes its state twice, and a flush or a snapshot makes one more file. A replica's first save after `upgrade finish` waits until all states have been copied once.
+
+**Tests.** `replica.TestAStateThatNoPeerHasComesBackFromItsSpare` again requires what an earlier test had been turned from. `store.TestTheSparesAreTheSameAsTheStatesFromVersion5` and `whole.TestRangesWhoseStatesAreInBadBlocksOnEveryNodeNeedNoRecovery`.
+`whole.TestNodesThatHaveAllLostStatesStart` now spoils the spares too. It had come to allow a recovery because `status` asked for one. It now allows one only if a client finds a range down, and for no more ranges than the spoilt blocks hold on both nodes.
+
+## What is left
+
+If a state and its spare are both in bad blocks on every replica, and no log goes back to the range's founding, the range still needs `ranges recover`. `whole.TestARangeWhoseRowsAreIntactOutlastsItsSavedState` shows that, and is expected to fail.
+
+No rule can do without the operator in general. A transaction is acknowledged once its writes are durable somewhere, and any design keeps them in a finite number of places until they are applied. Take two histories that differ only in the value of such a write, and destroy those places.
+All that can be read is then the same in both, so a range that went on by itself would be wrong in one.
+
+That does not cover a range that had no such write. A rule could find that out from the meta group's verdicts and the logs, and recover it unasked. None was built, since it would also end the table's exports and snapshots.
