@@ -108,3 +108,9 @@ A node's stalls do not count against it while its own process fills its cores. I
 
 The benchmark's last check took two minutes after the collapse. The logs show that it was waiting for its final export, first to be created, while the nodes worked off their backlog, and then 23 s for its bytes.
 A slow node claimed to have live traffic so as to go on measuring itself, and so paced its exports. It no longer does. We did not confirm that this was the cause of those 23 s.
+
+## A smaller model
+
+Six nodes on two cores, with `--clients 3 --rows 50000 --reads 2700 --writes 1300 --hot 1300`, the same stall and data on a tmpfs, are about four fifths busy. Of two runs, one failed no transaction, and the other 15,840 of 47,587.
+In that one, every hot transaction that began during the stall committed within 7.1 s. Those that failed began afterwards, and 13,842 reads were refused as unavailable. So it was a second collapse, and not the backlog's own deadlines.
+We did not keep its logs. In the good run a node was marked as slow 5 s after the stall, and moving leaders at that moment is our first suspect. No fix was tried, and no test fails reliably.

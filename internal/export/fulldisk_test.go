@@ -16,6 +16,7 @@ func TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull(t *testing.T) {
 		o := exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 1, Rows: 2000, RowsPerPiece: 200}
 		c := exporttest.Start(t, o)
 		e, want, home := c.Export(base.NDJSON, 1), c.File(base.NDJSON), c.Nodes[1]
+		home.Governor.OwnCores.Store(true)
 		take := func(from int64) {
 			t.Helper()
 			got := must.Get(read(t, open(t, home, e), from, from+100, false))
@@ -35,16 +36,17 @@ func TestStorageNodesTakeOverFromAPacedExportNodeWhoseDiskIsFull(t *testing.T) {
 	memnet.Simulate(t, func(t *testing.T) {
 		c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 1, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
 		e, want, storage, exporter := c.Export(base.NDJSON, 1), c.File(base.NDJSON), c.Nodes[0], c.Nodes[1]
-		homeAfterReading := func(from int64) base.NodeID {
+		homeAfterReading := func(through *exporttest.Node, from int64) base.NodeID {
 			t.Helper()
-			file := open(t, storage, e)
+			file := open(t, through, e)
 			must.Equal(t, "the bytes are right", bytes.Equal(must.Get(read(t, file, from, from+100, false)), want[from:from+100]), true)
 			return must.Get(file.Pieces(t.Context(), from))[0].Home.ID
 		}
 		exporter.SetCacheLimit(0)
-		must.Equal(t, "the home while the disk is full", homeAfterReading(0), storage.Self())
+		must.Equal(t, "the home while the disk is full", homeAfterReading(storage, 0), storage.Self())
+		must.Equal(t, "and by its own account", homeAfterReading(exporter, 0), storage.Self())
 		exporter.SetCacheLimit(1 << 30)
 		time.Sleep(5 * time.Second)
-		must.Equal(t, "the home once there is room", homeAfterReading(int64(len(want)/2)), exporter.Self())
+		must.Equal(t, "the home once there is room", homeAfterReading(storage, int64(len(want)/2)), exporter.Self())
 	})
 }

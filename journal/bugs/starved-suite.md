@@ -72,3 +72,16 @@ These are single runs on a noisy machine, and we did not measure the two changes
 In `export.TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull`, five short requests cost five scans of a piece before, and one now.
 
 **What is left.** At the least memory limit, the set has 7 MB, which is one or two pieces of these rows. The suite's many partners push each other's pieces out of it.
+
+## A second attempt
+
+**Late turns.** A node that was allowed 50 millicores still used only 7 to 27. The governor grants a slice only after an alarm, which on full cores rings late, and its bucket holds 200 µs. The rest of what work had earned meanwhile was spilled.
+That credit is now owed to the consumers that were waiting, up to 4 ms in all and until the period ends, and they spend it without another wait. Turns that are up to 2 ms late change nothing.
+In `governor.TestWorkGetsMostOfItsShareThoughEveryTurnIsLate`, work whose turns were 10 ms late had a fifth of its share, and now has over 0.7.
+
+**Full disks.** An export node that has no room for a cache, and shares cores with live traffic, is now the home of no piece. It answers its peers with 507, and they choose homes as if it were down, which older releases do too.
+A node with cores of its own still keeps its pieces. The test is `export.TestStorageNodesTakeOverFromAPacedExportNodeWhoseDiskIsFull`.
+
+**Neither is shown to be enough.** We made one run of the command for full disks, at 512 MiB, on three cores that also ran a compiler. It had the 507, but the node still took itself for a home.
+With one export node's disk full, the longest pause was 40 s, and the work was not done within 90 s. The whole cluster was overloaded: the median write took 3 to 5 s, the longest 177 s, and nodes answered 503 for want of word from the meta group. We ended it after that fault.
+The build without these changes was as overloaded when we ended its run after a minute. The run with paused nodes was not repeated.

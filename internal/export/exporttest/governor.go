@@ -15,6 +15,8 @@ type Governor struct {
 	Sends atomic.Int64
 	// NarrowLink makes those writes small.
 	NarrowLink atomic.Bool
+	// OwnCores says that the live traffic runs on others.
+	OwnCores atomic.Bool
 	// Shut makes all work but sending wait, and Waiting counts the goroutines that do.
 	Shut    atomic.Bool
 	Waiting atomic.Int64
@@ -56,4 +58,4 @@ func (g *Governor) Send(_ context.Context, _ governor.Consumer, bytes int64, wri
 func (*Governor) Limited() bool { return true }
 
 // SharesCores implements [pace.Governor].
-func (*Governor) SharesCores() bool { return true }
+func (g *Governor) SharesCores() bool { return !g.OwnCores.Load() }

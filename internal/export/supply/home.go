@@ -16,16 +16,22 @@ import (
 // Home returns the node that caches a piece, at every instant and in every form. Rendezvous hashing moves only the
 // pieces of a node that comes or goes, and if two nodes disagree for a moment, that costs only an extra scan.
 func (s *Supplier) Home(id piece.ID) meta.Node {
-	home := Choose(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), s.peers.suspects), string(id.Recipe)+string(id.Span.Start))
+	unfit := func(n meta.Node) bool { return s.peers.suspects(n) || n.ID == s.source.Self() && s.isCramped() }
+	home := Choose(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), unfit), string(id.Recipe)+string(id.Span.Start))
 	home.ID = cmp.Or(home.ID, s.source.Self())
 	return home
 }
 
-// unlessCramped has an export node turn its peers away while its cache has no room and it shares cores with live traffic.
-// It would render a whole piece for each request, at no better a pace than theirs. They then take another node for the home, as if this one were down.
+// isCramped reports whether this is an export node that has no room for a cache, and shares cores with live traffic.
+// It is then the home of nothing, since it would render a whole piece for each request, at no better a pace than a storage node's.
+func (s *Supplier) isCramped() bool {
+	return s.pacer.SharesCores() && s.onExportNode() && s.cache.Limit() == 0
+}
+
+// unlessCramped has a cramped node turn its peers away. They then choose homes as if it were down.
 func (s *Supplier) unlessCramped(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if s.cache.Limit() == 0 && s.pacer.SharesCores() && s.onExportNode() {
+		if s.isCramped() {
 			http.Error(w, "the node has no room for a cache", http.StatusInsufficientStorage)
 			return
 		}
