@@ -160,6 +160,21 @@ In the floods, 7 to 9% of the calls were refused or ran out of time, and wrote n
 
 These runs did not cover latency, power cuts, memory and disk limits, proxies, deliveries, `give-up`, `ranges recover`, clones or bad blocks in the meta group. Only the suite had wrong clocks, corrupt or full disks, and rolling upgrades.
 
+## The wait for export nodes
+
+These runs [traced that check's failures](bugs/export-node-delays-writes.md). All had the default limits and rate, on a machine whose other cores and whose disk were busy. Every other promise held in each.
+The first fixes are those to repeats, gathering, shared pins and admission. The later ones are those to seals, small pieces, late turns, and the peers of a full export node.
+
+| Build | Run | Cores | Commits | Faults | Breaches of that check |
+|---|---|--:|--:|--:|---|
+| Before | Seed 5, ended after ten minutes | 3 | 195,000 | 18 | **1,320** |
+| | A control, whose fault does nothing | 3 | 89,000 | 0 | **878** |
+| First fixes | Seed 5 | 6 | 701,000 | 47 | **3,** of 2.0 to 2.2 s, as both export nodes died. Tests ran on the same cores, at the lowest priority. |
+| Later fixes | Seed 303477398, ended once it had failed | 6 | 187,000 | 15 | **428,** all while the disk's syncs took over 100 ms |
+| | Seed 5, six kinds of fault of export nodes | 6 | 83,000 | 6 | **1,** of 2.2 s, while the last run's nodes and checker were still on the same cores |
+
+Eight controls of 40 or 45 s compared settings of the scheduler, a lower rate and six cores. They were killed, and not checked. Two runs with wide rows are [on their own page](bugs/starved-suite.md#a-second-attempt).
+
 ## Recovery times
 
 Each time below is the worst that one run saw for its kind of fault, and is not a bound. A write counts from its first attempt to its outcome. All are from before [confirmed replicas](confirmed-replicas.md).

@@ -45,6 +45,6 @@ A profile has no part that could be dropped. The largest besides requests is com
 
 One pin of all the tables that are wanted would be quicker still. We did not build it, since a stuck table would then hold up every other each time.
 
-A transaction that meets its table's deletion and creation asks its other tables for an earlier outcome twice, once for each refusal. Those are most of the writes that take over 1 s on six cores. We left that as it is.
+A transaction that meets its table's deletion and creation asks its other tables for an earlier outcome twice, once for each refusal. In one run on six cores, writes to that table were most of those that took over 1 s. We left that as it is.
 
 **Cost.** A storage node with no idle time makes at most 50 pieces a second, which matters only for very small ranges. The waves of two tables' pins can overlap.
