@@ -77,9 +77,21 @@ func (r round) followMove() *Decision {
 	case !p.Roster.Has(r.Token) || r.isStorage() && !slices.Contains(p.Lineage.Movers, Mover{r.Node, r.Seq}) && !r.sleptThroughMove(p):
 		return wait("the cluster at %s was moved or copied without this folder. To add this node to it, move the folder aside and start the node without", p.Addr)
 	case !r.isStorage() && later.any(func(o heard) bool { return o.isStorage() && o.hasForgotten(r.Marks[o.Node]) }):
-		return &Decision{Action: Clear, Why: "this node has run with the original since its cluster was copied, so it drops its observers", Roster: &r.Roster}
+		return r.yieldToClone(later)
 	case !r.Reached && r.Moving:
 		return wait("its peers do not reach it at its --advertise, %s, which may be mistyped or lead to another process", r.Addr)
 	}
 	return &Decision{Action: Move, Why: "this node follows its cluster, which has moved", Lineage: p.Lineage, Roster: &p.Roster}
+}
+
+// yieldToClone keeps an export node out of a cluster that was copied before the node's last writes. That may be a rollback, so it is treated as one.
+// The node keeps its lineage, since the runs that it knows are the original's, and only its empty successor joins.
+func (r round) yieldToClone(clone group) *Decision {
+	v := wait("the cluster that --join names was copied from older folders than this node has seen, %s", leftBehind)
+	if v.Refuted = r.refute(clone); len(v.Refuted) == 0 {
+		if serving := clone.where(isServing).where(isStorage); len(serving) > 0 {
+			v.Successor = serving[0].at
+		}
+	}
+	return v
 }

@@ -81,7 +81,7 @@ func (w world) ask(i int, mask uint) world {
 		d.home, d.lineage, d.roster = d.at, v.Lineage, *v.Roster
 	case Exit:
 		d.phase = stopped
-	case Wait, Restart, Rebuild, Clear:
+	case Wait, Restart, Rebuild:
 	}
 	return next
 }

@@ -166,7 +166,6 @@ const (
 	Restart               // end this run, and start again
 	Rebuild               // treat the folder as damaged
 	Move                  // save the decision's Lineage and Roster, and the process's address, and ask again
-	Clear                 // delete an export node's observers and marks, save the decision's Roster, and ask again
 )
 
 // Decision is the outcome of a round of questions.
@@ -222,8 +221,12 @@ func (s Self) others(answers Answers) (all group) {
 }
 
 // isKin reports whether a peer is another member in the same history, as far as the two rosters show.
-func (s Self) isKin(p heard) bool {
-	return p.Lineage.Name == s.Lineage.Name && p.Node != s.Node && s.Roster.agreesWith(p.Roster) && !s.Roster.Excludes(p.Node, p.Token) && !s.Roster.leavesBehind(p.Report)
+func (s Self) isKin(p heard) bool { return s.sharesLineage(p) && s.sharesMembers(p) }
+
+func (s Self) sharesLineage(p heard) bool { return p.Lineage.Name == s.Lineage.Name }
+
+func (s Self) sharesMembers(p heard) bool {
+	return p.Node != s.Node && s.Roster.agreesWith(p.Roster) && !s.Roster.Excludes(p.Node, p.Token) && !s.Roster.leavesBehind(p.Report)
 }
 
 func (g group) where(holds func(heard) bool) group {

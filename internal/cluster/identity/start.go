@@ -37,7 +37,9 @@ func (r round) decide(rules ...func() *Decision) Decision {
 			break
 		}
 	}
-	v.Dismisser, v.Served, v.Refuted = r.dismisser(), r.kin.any(isServing), r.refute()
+	if v.Dismisser, v.Served = r.dismisser(), r.kin.any(isServing); v.Refuted == nil {
+		v.Refuted = r.refute(r.others.where(r.sharesLineage))
+	}
 	for _, p := range r.kin {
 		v.Floor, v.Moves = max(v.Floor, p.Seen, p.Run.Number), max(v.Moves, p.Roster.entry(r.Token).Moves)
 		if r.Moving {
@@ -275,7 +277,7 @@ func (r round) forgetful() group {
 // that it knew, and that are still members, have gone back. That is for the rollbacks which no waiver covers.
 func (r round) followRollback() *Decision {
 	forgetful := r.forgetful()
-	if r.isStorage() || r.Serving || len(r.refute()) > 0 {
+	if r.isStorage() || r.Serving || len(r.refute(r.others.where(r.sharesLineage))) > 0 {
 		return nil
 	}
 	for _, p := range forgetful.where(func(p heard) bool { return p.Serving && p.Roster.Has(r.Token) }) {

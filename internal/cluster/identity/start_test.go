@@ -133,7 +133,7 @@ func TestAMemberFollowsAMoveOnlyByItsJoinOrItsNewAddress(t *testing.T) {
 		"whose join names both":       {joining(starting(exporter, all), "new1", "old2"), []Report{clone, serving(2, all)}, Run, ""},
 		"whose join names two clones": {joining(starting(exporter, all), "new1", "third1"), []Report{clone, other}, Wait, "two clones"},
 		"that has run with the original": {
-			with(joining(starting(exporter, all), "new1"), func(s *Self) { s.Marks = map[base.NodeID]uint64{1: 500} }), []Report{clone}, Clear, "drops its observers",
+			with(joining(starting(exporter, all), "new1"), func(s *Self) { s.Marks = map[base.NodeID]uint64{1: 500} }), []Report{clone}, Wait, "keeps its data",
 		},
 	} {
 		t.Run(name, func(t *testing.T) { c.check(t, Start(c.self, answersOf(c.answers...))) })

@@ -131,9 +131,9 @@ func (s Self) leftBehindBy(all Waivers) (found *Waiver) {
 }
 
 // refute returns the peers' presumed waivers that this node disproves, unless an operator has already answered for one that it does.
-func (r round) refute() (refuted Waivers) {
-	for _, p := range r.others.where(func(p heard) bool { return p.Lineage.Name == r.Lineage.Name && len(p.Waivers) > 0 }) {
-		sharesIDs := r.isKin(p) && (r.Roster.Has(p.Token) || p.Roster.Has(r.Token))
+func (r round) refute(peers group) (refuted Waivers) {
+	for _, p := range peers.where(func(p heard) bool { return len(p.Waivers) > 0 }) {
+		sharesIDs := r.sharesMembers(p) && (r.Roster.Has(p.Token) || p.Roster.Has(r.Token))
 		for _, w := range p.Waivers {
 			switch i, listed := slices.BinarySearchFunc(refuted, w, compareWaivers); {
 			case !r.disproves(w), !sharesIDs && (w.Token == "" || w.Token != r.Roster.tokens()[w.Node]):

@@ -11,8 +11,12 @@ import (
 func Watch(self Self, run base.Run, answers Answers) Decision {
 	r := newRound(self, answers)
 	restartToMove := func() *Decision {
-		if v := r.followMove(); v != nil && v.Action != Wait && !r.Serving && !r.isStorage() {
+		switch v := r.followMove(); {
+		case v == nil || r.Serving || r.isStorage():
+		case v.Action != Wait:
 			return &Decision{Action: Restart, Why: v.Why}
+		case v.Successor != "" || v.Refuted != nil:
+			return v
 		}
 		return nil
 	}

@@ -128,7 +128,7 @@ func TestAnExportNodeTakesBackOneRolledBackDisk(t *testing.T) {
 	r.holdsBalances(2)
 	startNodes(t, exporter)
 	r.keepTheirData(r.AllNodes()...)
-	must.Equal(t, "whether it has dropped its observers", strings.Contains(readText(t, exporter.Log), "starting afresh"), false)
+	must.Equal(t, "whether it has dropped its observers", strings.Contains(readText(t, exporter.Log), "rejoining with none"), false)
 }
 
 func TestARunningExportNodeForgetsWhatARollbackHasUndone(t *testing.T) {
@@ -163,6 +163,7 @@ func TestARunningExportNodeForgetsWhatARollbackHasUndone(t *testing.T) {
 	for id := 0; id < accountRows; id += 50 {
 		r.insist(exporter, http.MethodGet, fmt.Sprint("/v1/tables/t/row?id=", id), "").is(200).has("row.balance", "1")
 	}
+	r.awaitLogged(exporter, "the cluster has gone on from another history")
 	r.awaitLogged(exporter, "it is kept until you delete it")
 }
 

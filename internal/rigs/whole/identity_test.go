@@ -198,7 +198,7 @@ func TestAWholeClusterMovesAndItsExportNodeFollowsItsJoin(t *testing.T) {
 		if moves := c.Logged("the cluster has moved"); moves != 4 {
 			c.Fatalf("%d nodes have taken a new lineage", moves)
 		}
-		c.neverLogged("starting afresh")
+		c.neverLogged("rejoining with none")
 	})
 }
 

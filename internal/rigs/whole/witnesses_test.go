@@ -209,6 +209,33 @@ func TestAWitnessOfALoneVoterStopsTheClusterThatHasGrownSince(t *testing.T) {
 	})
 }
 
+func TestAnExportNodeThatFollowsAMoveShowsThatTheDisksWentBack(t *testing.T) {
+	needLongStories(t)
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			Run(t, Options{Storage: nodes, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+				c.restWithCounter()
+				witness, putBack := c.Export[0], imagesOf(c.Storage...)
+				witness.Harmed = true
+				c.count(c.Storage, "lost", 5)
+				time.Sleep(time.Second)
+				witness.Stop()
+				putBack()
+				for _, m := range c.Storage {
+					m.TakeName("new-" + m.Name())
+				}
+				c.Publish()
+				cutPower(0, c.Storage...)
+				c.mustCount(c.Storage, 0)
+				witness.Start()
+				time.Sleep(6 * time.Second)
+				c.mustAskForAVouch(witness)
+				c.goOnWithout(witness)
+			})
+		})
+	}
+}
+
 // Each range has had one old disk at a time, and so has lost nothing.
 func TestAnExportNodeThatMissedDisksGoingBackInTurnStopsNothing(t *testing.T) {
 	needLongStories(t)

@@ -96,7 +96,7 @@ func (n *node) assembleMembership() {
 	})
 	n.membership = membership.New(n.life, membership.Config{
 		Addr: n.Addr, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Peers: n.peers,
-		Inquiry: n.inquiry, Damage: n.damage, Logger: n.Logger, Log: n.log.Load, Self: n.self, ClearObservers: n.clearObservers,
+		Inquiry: n.inquiry, Damage: n.damage, Logger: n.Logger, Log: n.log.Load, Self: n.self,
 		Checkpoint: func() { wait.AtMost(drainTime, n.host().Checkpoint) },
 	})
 	n.housekeeper = housekeeping.New(n.life, housekeeping.Config{

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
@@ -53,7 +52,7 @@ func (n *node) openData(ctx context.Context) (*store.Store, error) {
 	}
 	if err == nil {
 		db, err = store.Open(store.Config{
-			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0 && !n.emptied, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
+			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
 			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damage.Damaged(), Version: n.folder.Version, Logger: n.Logger, Fail: n.damage.Fail,
 		})
 	}
@@ -119,15 +118,6 @@ func (n *node) startAfresh(log *raftlog.Log) error {
 		return fmt.Errorf("%w: its log is a member's, and its identity has no id", folder.ErrDamaged)
 	}
 	return n.folder.RenewToken()
-}
-
-// clearObservers gives an export node an empty log and store. After a crash meanwhile, it lacks one of them, and joins as a new member.
-func (n *node) clearObservers(roster identity.Roster) error {
-	if err := errors.Join(n.log.Swap(nil).Close(), n.FS.RemoveAll(n.folder.Data("store")), n.FS.RemoveAll(n.folder.Data("log"))); err != nil {
-		return err
-	}
-	n.emptied = true
-	return errors.Join(n.folder.Update(func(id *folder.Identity) { id.SetRoster(roster); id.Runs = nil }), n.openLog())
 }
 
 func (n *node) errRemoved() error {

@@ -66,7 +66,6 @@ type node struct {
 
 	run            uint64            // the number of this process's run
 	inheritedTrust replica.DiskTrust // from the process that this one has replaced
-	emptied        bool              // it is a member, and has deleted its store on purpose
 
 	log      atomic.Pointer[raftlog.Log]
 	member   atomic.Pointer[member] // once it has joined

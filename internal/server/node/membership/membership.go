@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
@@ -35,8 +34,6 @@ type Config struct {
 	Log func() *raftlog.Log
 	// Self returns the node as the catalog should list it.
 	Self func() meta.Node
-	// ClearObservers gives an export node an empty log and store, and saves a roster.
-	ClearObservers func(identity.Roster) error
 	// Checkpoint saves the replicas, within a bounded time.
 	Checkpoint func()
 }

@@ -66,12 +66,6 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 				return 0, false, err
 			}
 			continue
-		case identity.Clear:
-			g.cfg.Logger.Warn("starting afresh", "reason", v.Why)
-			if err := g.cfg.ClearObservers(*v.Roster); err != nil {
-				return 0, false, err
-			}
-			continue
 		case identity.Wait:
 			if time.Since(explained) >= explainEvery {
 				explained = time.Now()

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -83,11 +84,11 @@ func (s *Service) Tell(ctx context.Context, addrs []string, waivers identity.Wai
 // hearNews is the other end of [Service.Tell].
 func (s *Service) hearNews(q question) {
 	id := s.cfg.Folder.Identity()
-	if q.News == nil || q.Cluster != id.Cluster || q.News.Lineage != id.LineageName {
+	if q.News == nil || q.Cluster != id.Cluster || q.News.Lineage != id.LineageName && !slices.Contains(id.Ancestors, q.News.Lineage) {
 		return
 	}
 	told, refuted := q.News.Waivers, q.News.Waivers.Of(identity.Refuted)
-	if roster := s.Roster(); roster.Excludes(q.Node, q.News.Token) || len(refuted) > 0 && !roster.Has(q.News.Token) {
+	if roster := s.Roster(); q.News.Lineage != id.LineageName || roster.Excludes(q.Node, q.News.Token) || len(refuted) > 0 && !roster.Has(q.News.Token) {
 		told = refuted.Among(s.Waivers()) // it may be of another history, whose own waivers must not stop this one
 	}
 	if s.TakeWaivers(told); told.Awaits(id.Node) {
