@@ -46,7 +46,7 @@ type Settings struct {
 // Drop is the last time before a backup that a column of some name was dropped.
 type Drop struct {
 	Table  string `json:"table"`
-	Column string `json:"column"`
+	Column string `json:"column"` // empty for whatever a backup without a list has left untold
 	ID     uint64 `json:"id,string"`
 }
 

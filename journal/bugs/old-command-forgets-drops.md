@@ -6,7 +6,10 @@
 
 **Cause.** The list passes through the command, and that one ignores it.
 
-**What was done.** The manual says that both commands must be current, and `restore` says when a backup has no list. No change to the nodes can make the old program copy the list.
-Refusing it would stop every nightly backup whose machine is upgraded last, which is worse than behaving as that release did.
+**Fix.** No change to the nodes can make the old program copy the list, so the cluster remembers that it does not know. A table that comes from another cluster's backup without a list gets a drop of no column, whose id is that backup's instant. Its own backups hand that on like any other. A backup that lacks it, and is not the very one, needs `--revive-columns`.
 
-**Test.** The backups without a list in `meta.TestAColumnKeepsItsIdentityThroughRestores`.
+Refusing the old command lost, since it would stop every nightly backup whose machine is upgraded last. A notice alone was the first answer, and stopped nothing. A drop for every column lost to the limits on a backup's size.
+
+**Cost.** Such a restore asks even if no column was ever dropped.
+
+**Test.** `e2e.TestAClusterThatIsRebuiltFromAnEarlierCommandsBackupKnowsWhichColumnsWereDropped`.

@@ -9332,8 +9332,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -9350,6 +9350,10 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Revived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Unlisted == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -9408,6 +9412,11 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0002 := range z.Revived {
 				o = msgp.AppendString(o, z.Revived[za0002])
 			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Unlisted"
+			o = append(o, 0xa8, 0x55, 0x6e, 0x6c, 0x69, 0x73, 0x74, 0x65, 0x64)
+			o = msgp.AppendUint64(o, uint64(z.Unlisted))
 		}
 	}
 	return
@@ -9519,6 +9528,16 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unlisted":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unlisted")
+					return
+				}
+				z.Unlisted = DropID(zb0006)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9541,6 +9560,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0002 := range z.Revived {
 		s += msgp.StringPrefixSize + len(z.Revived[za0002])
 	}
+	s += 9 + msgp.Uint64Size
 	return
 }
 

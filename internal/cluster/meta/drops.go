@@ -100,7 +100,7 @@ func (m *Machine) lastDrop(table, column string) DropID {
 // revival refuses, unless the restore asks for that, to put a column's values into another of its name.
 func (m *Machine) revival(c *BeginRestore, drops map[columnName]DropID, backup, table schema.Definition) *Result {
 	if others := m.otherColumns(c, drops, backup, table); len(others) > 0 && !c.ReviveColumns {
-		return new(failure(base.ConditionFailed, "column %q of table %q was dropped and added again, so the backup may have the dropped one's values", others[0], table.Name))
+		return new(failure(base.ConditionFailed, "column %q of table %q may have been dropped and added again, so the backup may have the dropped one's values", others[0], table.Name))
 	}
 	return nil
 }
@@ -113,19 +113,40 @@ func (m *Machine) otherColumns(c *BeginRestore, drops map[columnName]DropID, bac
 		return own != drops[columnName{table.Name, column}] && (own != 0 || m.isGranted(table.Name, column))
 	}
 	if drops == nil { // the backup does not list them
-		var instant base.Timestamp // another cluster's says nothing of which came first
-		if (m.liveSnapshot(c.Snapshot) != nil || m.endOfSnapshot(c.Snapshot) != "") && c.SnapshotTS <= m.Catalog.Ceiling {
-			instant = c.SnapshotTS
-		}
+		instant := m.ownInstant(c)
 		isOther = func(column string) bool { return m.columnHistory(table.Name, column).Dropped > instant }
 	}
 	had := index(backup.Columns, func(c *schema.Column) string { return c.Name })
+	own := m.lastDrop(table.Name, unlisted)
+	inDoubt := own != 0 && own != m.unlistedIn(c, drops, table.Name)
 	for _, now := range table.Columns {
-		if had[now.Name] != nil && isOther(now.Name) {
+		if had[now.Name] != nil && (isOther(now.Name) || inDoubt && now.Nullable) { // as every added column is
 			names = append(names, now.Name)
 		}
 	}
 	return names
+}
+
+// ownInstant returns a backup's instant if it is of this cluster, and else zero. Another cluster's says nothing of which came first.
+func (m *Machine) ownInstant(c *BeginRestore) base.Timestamp {
+	if (m.liveSnapshot(c.Snapshot) != nil || m.endOfSnapshot(c.Snapshot) != "") && c.SnapshotTS <= m.Catalog.Ceiling {
+		return c.SnapshotTS
+	}
+	return 0
+}
+
+// unlisted is the name of no column. Its drop stands for all that a table may have had before it came from a backup without a list, and has that backup's instant for an id.
+const unlisted = ""
+
+// unlistedIn returns the id of that drop in a backup's table.
+func (m *Machine) unlistedIn(c *BeginRestore, drops map[columnName]DropID, table string) DropID {
+	switch {
+	case drops != nil:
+		return drops[columnName{table, unlisted}]
+	case m.ownInstant(c) != 0:
+		return m.lastDrop(table, unlisted)
+	}
+	return DropID(c.SnapshotTS)
 }
 
 // isGranted reports whether some grant lists or tests a column.
@@ -146,7 +167,7 @@ func (m *Machine) dropsToTake(backup *Drops, loads []HiddenTable) (taken []Drop)
 	for _, d := range cmp.Or(backup, new(Drops)).All {
 		own, t := m.lastDrop(d.Table, d.Column), m.table(d.Table)
 		inUse := t != nil && slices.ContainsFunc(t.Definition.Columns, func(c schema.Column) bool { return c.Name == d.Column })
-		if own == d.ID || own != 0 && inUse || t != nil && restored[d.Table] == nil {
+		if d.Column == unlisted || own == d.ID || own != 0 && inUse || t != nil && restored[d.Table] == nil {
 			continue
 		}
 		if own != 0 || m.isGranted(d.Table, d.Column) { // nothing says which drop is the later, or the grant is not on the backup's column
@@ -156,6 +177,9 @@ func (m *Machine) dropsToTake(backup *Drops, loads []HiddenTable) (taken []Drop)
 	}
 	for _, l := range loads {
 		name := l.ID.Table()
+		if l.Unlisted != m.lastDrop(name, unlisted) && (m.table(name) == nil || m.lastDrop(name, unlisted) == 0) {
+			taken = append(taken, Drop{name, unlisted, l.Unlisted})
+		}
 		for _, column := range l.Revived { // each becomes the backup's, unless that is known to be the earlier one, or this cluster added it
 			if id := ids[columnName{name, column}]; id != 0 && !m.droppedItself(name, column) {
 				taken = append(taken, Drop{name, column, id})

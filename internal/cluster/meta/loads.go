@@ -37,6 +37,8 @@ type HiddenTable struct {
 	NewCluster bool      `msg:",omitempty"`
 	// Revived are the columns that its restore was asked to fill from others of their names.
 	Revived []string `msg:",omitempty" since:"5"`
+	// Unlisted is what its backup gives for [unlisted].
+	Unlisted DropID `msg:",omitempty" since:"5"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.

@@ -54,6 +54,9 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		if t := m.table(def.Name); m.Format >= 5 && t != nil {
 			l.Revived = m.otherColumns(c, drops, def, t.Definition)
 		}
+		if m.Format >= 5 {
+			l.Unlisted = m.unlistedIn(c, drops, def.Name)
+		}
 		result.Loads = append(result.Loads, l)
 	}
 	result.NewCluster = m.takesSettingsWith(result.Loads)

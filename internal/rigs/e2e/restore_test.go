@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -50,21 +49,25 @@ func TestARebuiltClusterKnowsWhichColumnsWereDropped(t *testing.T) {
 func TestAClusterThatIsRebuiltFromAnEarlierCommandsBackupKnowsWhichColumnsWereDropped(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
-	known.Bug(t, "old-command-forgets-drops", func() error {
-		earlier := filepath.Join(newRelease("cc3de3c1", "").programs(t), "tidemark")
-		cluster, monday, tuesday := startWithMemo(t, schema.String), t.TempDir(), t.TempDir()
-		tidemark(t, cluster, "backup", monday)
-		tidemark(t, cluster, "tables", "alter", "t", "--drop", "memo", "--add", "memo:string")
-		backup := command(t, cluster, "backup", tuesday)
-		backup.Path = earlier
-		noError(t, backup.Run())
+	earlier := filepath.Join(newRelease("cc3de3c1", "").programs(t), "tidemark")
+	cluster, monday, latest := startWithMemo(t, schema.String), t.TempDir(), t.TempDir()
+	tidemark(t, cluster, "backup", monday)
+	tidemark(t, cluster, "tables", "alter", "t", "--drop", "memo", "--add", "memo:string")
+	backup := command(t, cluster, "backup", latest)
+	backup.Path = earlier
+	noError(t, backup.Run())
+	for range 2 { // the doubt is handed on
 		rebuilt := startCluster(t, 1)
-		tidemark(t, rebuilt, "restore", tuesday, "--no-keys")
-		if command(t, rebuilt, "restore", monday, "--replace").Run() == nil && tidemark(t, rebuilt, "pull", "t", "-o", "-") == privateMemo {
-			return known.Broken("the dropped column's values came back unasked")
+		tidemark(t, rebuilt, "restore", latest, "--no-keys")
+		if out, err := command(t, rebuilt, "restore", monday, "--replace").CombinedOutput(); err == nil || !strings.Contains(string(out), "--revive-columns") {
+			t.Fatalf("restoring the dropped column gave %v: %s", err, out)
 		}
-		return nil
-	})
+		tidemark(t, rebuilt, "restore", latest, "--replace")
+		latest = t.TempDir()
+		tidemark(t, rebuilt, "backup", latest)
+		tidemark(t, rebuilt, "restore", latest, "--replace")
+		tidemark(t, rebuilt, "restore", monday, "--replace", "--revive-columns")
+	}
 }
 
 func TestAKeyHasADroppedColumnJustWhileItsListingShowsThat(t *testing.T) {

@@ -256,7 +256,7 @@ func TestARestoreBringsADroppedColumnBackOnlyIfAsked(t *testing.T) {
 		defer b.Client.Close()
 		b.must(b.take("", client.Shard{}), c.Storage[0].Change("PATCH", "/v1/tables/notes", `{"drop_columns":["n"],"add_columns":[{"name":"n","type":"int64"}]}`, nil))
 		wantRefusal := func() {
-			if err := b.restore(ownTables, client.Shard{}); !strings.Contains(fmt.Sprint(err), `column "n" of table "notes" was dropped and added again`) {
+			if err := b.restore(ownTables, client.Shard{}); !strings.Contains(fmt.Sprint(err), `column "n" of table "notes" may have been dropped and added again`) {
 				c.Fatalf("the restore gave %v", err)
 			}
 		}

@@ -128,8 +128,8 @@ func (c *call) dropsAndShard(given []client.Drop, asking *client.RestoreShard) (
 		drops = new(meta.Drops)
 	}
 	for i, d := range given {
-		if d.Table == "" || d.Column == "" || max(len(d.Table), len(d.Column)) > longestDroppedName || d.ID == 0 {
-			return nil, nil, input.At("drops", i, base.Errorf(base.BadRequest, `a drop needs the names of a "table" and a "column", and an "id"`))
+		if d.Table == "" || max(len(d.Table), len(d.Column)) > longestDroppedName || d.ID == 0 {
+			return nil, nil, input.At("drops", i, base.Errorf(base.BadRequest, `a drop needs the name of a "table", and an "id"`))
 		}
 		drops.All = append(drops.All, meta.Drop{Table: d.Table, Column: d.Column, ID: meta.DropID(d.ID)})
 	}
