@@ -113,4 +113,4 @@ Longer limits would delay the recovery from a cut, since the kernel backs its SY
 By our reading, its replicas had been rebuilt elsewhere, so the first node did not wait for it, and named the lineage 4 ms after starting, before it had reached that node. Only the logs that the lineage listed could follow it.
 
 Such a node now follows, if it has a new address and has heard no mover's log go further than the move took it. Its log is then from before the move, and so has no entry that the original wrote since.
-Following without its log was the first idea. But its marks make it a witness, and a rule that empties a storage node's folder would turn a wrong `--join` into a lost replica. It still waits if the cluster has moved twice, since a lineage lists only the last movers.
+Following without its log was the first idea. But its marks make it a witness, and a rule that empties a storage node's folder would turn a wrong `--join` into a lost replica. It also follows [several moves](bugs/node-waits-after-moves.md).

@@ -145,31 +145,65 @@ func (z *Former) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendUint32(o, z.Name)
-	// string "Ancestors"
-	o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
-	for za0001 := range z.Ancestors {
-		o = msgp.AppendUint32(o, z.Ancestors[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Earlier == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Movers"
-	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Movers)))
-	for za0002 := range z.Movers {
-		// map header, size 2
-		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o, err = z.Movers[za0002].Node.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Movers", za0002, "Node")
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendUint32(o, z.Name)
+		// string "Ancestors"
+		o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+		for za0001 := range z.Ancestors {
+			o = msgp.AppendUint32(o, z.Ancestors[za0001])
 		}
-		// string "Seq"
-		o = append(o, 0xa3, 0x53, 0x65, 0x71)
-		o = msgp.AppendUint64(o, z.Movers[za0002].Seq)
+		// string "Movers"
+		o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Movers)))
+		for za0002 := range z.Movers {
+			// map header, size 2
+			// string "Node"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o, err = z.Movers[za0002].Node.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Movers", za0002, "Node")
+				return
+			}
+			// string "Seq"
+			o = append(o, 0xa3, 0x53, 0x65, 0x71)
+			o = msgp.AppendUint64(o, z.Movers[za0002].Seq)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Earlier"
+			o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+			for za0003 := range z.Earlier {
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier[za0003])))
+				for za0004 := range z.Earlier[za0003] {
+					// map header, size 2
+					// string "Node"
+					o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+					o, err = z.Earlier[za0003][za0004].Node.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Earlier", za0003, za0004, "Node")
+						return
+					}
+					// string "Seq"
+					o = append(o, 0xa3, 0x53, 0x65, 0x71)
+					o = msgp.AppendUint64(o, z.Earlier[za0003][za0004].Seq)
+				}
+			}
+		}
 	}
 	return
 }
@@ -265,6 +299,67 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Earlier":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier")
+				return
+			}
+			if cap(z.Earlier) >= int(zb0005) {
+				z.Earlier = (z.Earlier)[:zb0005]
+			} else {
+				z.Earlier = make([][]Mover, zb0005)
+			}
+			for za0003 := range z.Earlier {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0003)
+					return
+				}
+				if cap(z.Earlier[za0003]) >= int(zb0006) {
+					z.Earlier[za0003] = (z.Earlier[za0003])[:zb0006]
+				} else {
+					z.Earlier[za0003] = make([]Mover, zb0006)
+				}
+				for za0004 := range z.Earlier[za0003] {
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Earlier", za0003, za0004)
+						return
+					}
+					for zb0007 > 0 {
+						zb0007--
+						field, bts, err = msgp.ReadMapKeyZC(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Earlier", za0003, za0004)
+							return
+						}
+						switch msgp.UnsafeString(field) {
+						case "Node":
+							bts, err = z.Earlier[za0003][za0004].Node.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Earlier", za0003, za0004, "Node")
+								return
+							}
+						case "Seq":
+							z.Earlier[za0003][za0004].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Earlier", za0003, za0004, "Seq")
+								return
+							}
+						default:
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Earlier", za0003, za0004)
+								return
+							}
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -282,6 +377,13 @@ func (z *Lineage) Msgsize() (s int) {
 	s = 1 + 5 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Movers {
 		s += 1 + 5 + z.Movers[za0002].Node.Msgsize() + 4 + msgp.Uint64Size
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Earlier {
+		s += msgp.ArrayHeaderSize
+		for za0004 := range z.Earlier[za0003] {
+			s += 1 + 5 + z.Earlier[za0003][za0004].Node.Msgsize() + 4 + msgp.Uint64Size
+		}
 	}
 	return
 }

@@ -36,9 +36,18 @@ func (r round) settleAddress() *Decision {
 	return r.beginLineage()
 }
 
+// earlierMoversSince is the first version in which a lineage has more than its last move.
+const earlierMoversSince = 5
+
+// moves returns the movers of the last few moves, in order.
+func (l Lineage) moves() [][]Mover { return append(slices.Clone(l.Earlier), l.Movers) }
+
 func (r round) beginLineage() *Decision {
 	roster := r.roster()
 	lineage := Lineage{Name: r.Fresh, Ancestors: append(slices.Clone(r.Lineage.Ancestors), r.Lineage.Name)}
+	if r.Version >= earlierMoversSince && len(r.Lineage.Ancestors) > 0 {
+		lineage.Earlier = r.Lineage.moves()
+	}
 	movers := append(group{{Report: r.Report}}, r.storage.where(func(p heard) bool { return p.Moving && p.Reached })...)
 	roster.Members = slices.Clone(roster.Members)
 	for i, m := range roster.Members {
@@ -52,9 +61,14 @@ func (r round) beginLineage() *Decision {
 
 // sleptThroughMove reports whether a peer's cluster moved without this node only because that held nothing, and the node has not heard of the original since.
 func (r round) sleptThroughMove(p heard) bool {
-	isNext := p.Lineage.Ancestors[len(p.Lineage.Ancestors)-1] == r.Lineage.Name // the movers are those of the last move
-	return r.Moving && isNext && slices.Contains(p.Empty, r.Node) && !p.Roster.entry(r.Token).Lost &&
-		!slices.ContainsFunc(p.Lineage.Movers, func(m Mover) bool { return m.Node == r.Node || r.Marks[m.Node] > m.Seq })
+	moves, missed := p.Lineage.moves(), len(p.Lineage.Ancestors)-slices.Index(p.Lineage.Ancestors, r.Lineage.Name)
+	if missed > len(moves) {
+		return false
+	}
+	moves = moves[len(moves)-missed:] // the first parted from this node's lineage, and only its Seqs compare with the node's marks
+	return r.Moving && slices.Contains(p.Empty, r.Node) && !p.Roster.entry(r.Token).Lost &&
+		!slices.ContainsFunc(moves[0], func(m Mover) bool { return r.Marks[m.Node] > m.Seq }) &&
+		!slices.ContainsFunc(slices.Concat(moves...), func(m Mover) bool { return m.Node == r.Node })
 }
 
 // followMove takes a node into a later lineage of its cluster, if that expects it at its new address, or is all that its --join names.

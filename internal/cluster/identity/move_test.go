@@ -197,17 +197,24 @@ func TestMistypedAddressesLeaveNoTrace(t *testing.T) {
 }
 
 func TestANodeThatAMoveLeftOutFollowsOnlyIfItHeldNothingAndHasNotRunSince(t *testing.T) {
+	moveAgain := func(p *Report) {
+		p.Lineage = Lineage{Name: 8, Ancestors: []uint32{0, 7}, Movers: []Mover{{1, 80}, {2, 90}, {3, 110}}, Earlier: p.Lineage.moves()}
+	}
 	for name, c := range map[string]struct {
 		change func(self *Self, peer *Report)
 		want   Action
 	}{
-		"it slept through the move":       {func(*Self, *Report) {}, Move},
-		"it has heard the original since": {func(s *Self, _ *Report) { s.Marks[2]++ }, Wait},
-		"it is at its old address":        {func(s *Self, _ *Report) { s.Addr, s.Moving = oldAddr(4), false }, Wait},
-		"it holds something":              {func(_ *Self, p *Report) { p.Empty = nil }, Wait},
-		"it was given up":                 {func(_ *Self, p *Report) { p.Roster.Members[3].Lost = true }, Wait},
-		"another of its logs was moved":   {func(_ *Self, p *Report) { p.Lineage.Movers[2].Node = 4 }, Wait},
-		"the cluster has moved again":     {func(_ *Self, p *Report) { p.Lineage.Ancestors = []uint32{0, 6} }, Wait},
+		"it slept through the move":                       {func(*Self, *Report) {}, Move},
+		"it has heard the original since":                 {func(s *Self, _ *Report) { s.Marks[2]++ }, Wait},
+		"it is at its old address":                        {func(s *Self, _ *Report) { s.Addr, s.Moving = oldAddr(4), false }, Wait},
+		"it holds something":                              {func(_ *Self, p *Report) { p.Empty = nil }, Wait},
+		"it was given up":                                 {func(_ *Self, p *Report) { p.Roster.Members[3].Lost = true }, Wait},
+		"another of its logs was moved":                   {func(_ *Self, p *Report) { p.Lineage.Movers[2].Node = 4 }, Wait},
+		"it slept through two moves":                      {func(_ *Self, p *Report) { moveAgain(p) }, Move},
+		"it ran between two moves":                        {func(s *Self, p *Report) { s.Marks[2]++; moveAgain(p) }, Wait},
+		"the first of two moves took another of its logs": {func(_ *Self, p *Report) { p.Lineage.Movers[2].Node = 4; moveAgain(p) }, Wait},
+		"the second did":                                  {func(_ *Self, p *Report) { moveAgain(p); p.Lineage.Movers[2].Node = 4 }, Wait},
+		"the first of two moves is not on record":         {func(_ *Self, p *Report) { p.Lineage.Ancestors = []uint32{0, 6} }, Wait},
 	} {
 		self, peer := selfOf(starting(4, rosterOf(1, 2, 3, 4))), serving(1, rosterOf(1, 2, 3, 4))
 		peer.Addr, peer.Empty = newAddr(1), []base.NodeID{4}

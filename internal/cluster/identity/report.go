@@ -101,6 +101,8 @@ type Lineage struct {
 	Name      uint32   // zero in a new cluster, and random after each move
 	Ancestors []uint32 // its earlier names
 	Movers    []Mover  // the storage nodes that the last move took along
+	// Earlier has the same for the moves before it, in order, as far back as they are known.
+	Earlier [][]Mover `msg:",omitempty" since:"5"`
 }
 
 // Mover is a storage node's folder as it stood when its cluster moved.
@@ -150,6 +152,8 @@ type Self struct {
 	GivenUp []base.NodeID
 	// Fresh is a random name, other than zero, in case it has to begin a lineage.
 	Fresh uint32
+	// Version is that of its folder.
+	Version base.Version
 }
 
 // Answers has the reports of one round of questions, by the address that was asked.

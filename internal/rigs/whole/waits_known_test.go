@@ -65,18 +65,8 @@ func TestANodeThatHeldNothingFollowsTwoMoves(t *testing.T) {
 			time.Sleep(2 * c.DeadAfter)
 		}
 		late.Start()
-		known.Bug(t, "node-waits-after-moves", func() error {
-			if !Await(30*time.Second, func() bool { return late.Call(http.MethodGet, "/healthz", "", nil) == nil }) {
-				c.awaitLogged("waiting for peers")
-				return known.Broken("the node that missed two moves does not serve")
-			}
-			return nil
-		})
-		c.Retire(late)
-		for _, n := range c.Status().Nodes {
-			if n.State != "up" {
-				c.Remove(n.ID)
-			}
+		if !Await(30*time.Second, func() bool { return late.Call(http.MethodGet, "/healthz", "", nil) == nil }) {
+			c.Fatalf("the node that missed two moves does not serve")
 		}
 	})
 }

@@ -34,9 +34,10 @@ type Identity struct {
 	// Moves is how often Addr has changed, or more.
 	Moves uint32 `json:"moves,omitempty"`
 	// These are an [identity.Lineage].
-	LineageName uint32           `json:"lineage,omitempty"`
-	Ancestors   []uint32         `json:"ancestors,omitempty"`
-	Movers      []identity.Mover `json:"movers,omitempty"`
+	LineageName uint32             `json:"lineage,omitempty"`
+	Ancestors   []uint32           `json:"ancestors,omitempty"`
+	Movers      []identity.Mover   `json:"movers,omitempty"`
+	Earlier     [][]identity.Mover `json:"earlier_movers,omitempty"`
 	// Boot ties the cluster's clock to one that nobody can set, until the machine starts again.
 	Boot    Boot `json:"boot,omitzero"`
 	Removed bool `json:"removed,omitempty"`
@@ -114,12 +115,13 @@ func (id *Identity) SetRoster(r identity.Roster) {
 
 // Lineage returns the part of the cluster's id that tells it from its clones.
 func (id Identity) Lineage() identity.Lineage {
-	return identity.Lineage{Name: id.LineageName, Ancestors: id.Ancestors, Movers: id.Movers}
+	return identity.Lineage{Name: id.LineageName, Ancestors: id.Ancestors, Movers: id.Movers, Earlier: id.Earlier}
 }
 
 // MoveTo puts the store at an address, in a lineage with its members. The runs that it knew were those of another lineage.
 func (id *Identity) MoveTo(addr string, l identity.Lineage, r identity.Roster) {
-	id.Addr, id.Moving, id.LineageName, id.Ancestors, id.Movers, id.Runs = addr, false, l.Name, l.Ancestors, l.Movers, nil
+	id.Addr, id.Moving, id.Runs = addr, false, nil
+	id.LineageName, id.Ancestors, id.Movers, id.Earlier = l.Name, l.Ancestors, l.Movers, l.Earlier
 	id.SetRoster(r)
 }
 

@@ -44,7 +44,7 @@ func (s *Service) Facts() identity.Self { return s.factsWith(s.cfg.Log()) }
 
 func (s *Service) factsWith(log *raftlog.Log) identity.Self {
 	self := identity.Self{
-		Report: s.Report(), Alone: s.VotesAlone(), Unmigrated: !s.cfg.Folder.IsMigrated(),
+		Report: s.Report(), Alone: s.VotesAlone(), Unmigrated: !s.cfg.Folder.IsMigrated(), Version: s.cfg.Folder.Version(),
 		Marks: map[base.NodeID]uint64{}, MarksByRun: log.SeqsByRun(), Fresh: 1 + rand.Uint32N(math.MaxUint32),
 	}
 	id := s.cfg.Folder.Identity()
