@@ -13,5 +13,8 @@ A node that stops saves its marks before its observers. Comparing terms with the
 
 **Test.** `whole.TestAnExportNodeNoticesTheRollbackOfAShortRun`.
 
-**What is left.** Marks are saved within a second. An export node that is killed in the second in which its store flushes or takes a seed can have rows from that second and no mark of it.
-It then misses a rollback to an image from that same second. A sync before every save of an observer would end that, and was not built.
+**A wrong guess.** We took it that marks which are saved within a second can miss only an image from that second. A model-run tester killed an export node just after it had returned and taken a seed, and it then missed a rollback to any time in its absence (seeded-observer-keeps-undone-rows).
+A node now asks for the marks before it asks for a seed, and saves those of a source's first answer after a pause at once. That costs a round trip for each seed, and a sync after each pause. The test is `whole.TestAnExportNodeThatIsKilledJustAfterASeedStillShowsARollback`.
+
+**What is left.** An export node that is killed within a second of a flush or a seed can have rows from its last two seconds and no mark of them, and so miss a rollback to an image from that time. A sync before every save of an observer would end that, and was not built.
+The tester also saw slices stall at an observer that mismatched, where whole exports fell back to a voter. That has not been traced.

@@ -133,10 +133,13 @@ func (s Self) leftBehindBy(all Waivers) (found *Waiver) {
 // refute returns the peers' presumed waivers that this node disproves, unless an operator has already answered for one that it does.
 func (r round) refute(peers group) (refuted Waivers) {
 	for _, p := range peers.where(func(p heard) bool { return len(p.Waivers) > 0 }) {
-		sharesIDs := r.sharesMembers(p) && (r.Roster.Has(p.Token) || p.Roster.Has(r.Token))
+		ours, theirs := r.Roster.tokens(), p.Roster.tokens()
+		differs := func(f Fellow) bool { return ours[f.Node] == "" || ours[f.Node] != theirs[f.Node] } // a cluster that has gone back gives ids out again
 		for _, w := range p.Waivers {
+			shared := w
+			shared.With = slices.DeleteFunc(slices.Clone(w.With), differs)
 			switch i, listed := slices.BinarySearchFunc(refuted, w, compareWaivers); {
-			case !r.disproves(w), !sharesIDs && (w.Token == "" || w.Token != r.Roster.tokens()[w.Node]):
+			case ours[w.Node] == "", ours[w.Node] != cmp.Or(w.Token, theirs[w.Node]), len(w.With) > 0 && len(shared.With) == 0, !r.disproves(shared):
 			case w.Standing == Vouched:
 				return nil
 			case w.Standing == Presumed && !listed:

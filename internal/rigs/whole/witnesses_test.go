@@ -8,8 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // In these stories, the only node that can show a rollback is an export node, or comes late.
@@ -236,6 +240,98 @@ func TestAnExportNodeThatFollowsAMoveShowsThatTheDisksWentBack(t *testing.T) {
 	}
 }
 
+func TestAWitnessCountsThoughItsIDHasBeenGivenOutAgain(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.restWithCounter()
+		putBack, witness := imagesOf(c.Storage...), c.Add(meta.ExportNode)
+		witness.Start()
+		c.count(c.Storage, "lost", 5)
+		time.Sleep(5 * time.Second)
+		witness.Stop()
+		c.unlist(witness)
+		putBack()
+		cutPower(0, c.Storage...)
+		c.Add(meta.ExportNode).Start()
+		c.mustCount(c.Machines(), 0)
+		witness.Start()
+		time.Sleep(6 * time.Second)
+		c.mustAskForAVouch(witness)
+		c.Vouch()
+		c.mustCount(c.Machines(), 0)
+	})
+}
+
+func TestAnExportNodeThatIsKilledJustAfterASeedStillShowsARollback(t *testing.T) {
+	needLongStories(t)
+	eachSeed(t, Options{Storage: 3, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+		witness := c.Export[0]
+		c.Clients.Rest(true)
+		witness.Harmed = true
+		witness.Stop()
+		c.addCounter("counter")
+		time.Sleep(30 * time.Second)
+		putBack := imagesOf(c.Storage...)
+		c.count(c.Storage, "lost", 5)
+		installed, began := c.Logged("installed a replica"), time.Now()
+		for witness.Start(); c.Logged("installed a replica") == installed; time.Sleep(time.Millisecond) {
+			if time.Since(began) > HealTime {
+				c.Fatalf("the export node takes no seed")
+			}
+		}
+		witness.Kill()
+		putBack()
+		c.Mend()
+		c.mustAskForAVouch(witness)
+		c.Vouch()
+	})
+}
+
+func TestAnExportNodeThatHasLostItsIdentityKeepsWhatARollbackHasUndone(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+		c.restWithCounter()
+		witness, putBack := c.Export[0], imagesOf(c.Storage...)
+		c.count(c.Storage, "lost", 5)
+		time.Sleep(time.Second)
+		witness.Stop()
+		witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/data/identity.json")) })
+		putBack()
+		cutPower(0, c.Storage...)
+		c.mustCount(c.Storage, 0)
+		witness.Start()
+		c.AwaitWhole()
+		time.Sleep(5 * time.Second) // for any sweep
+		c.mustHaveKeptFive(witness)
+	})
+}
+
+func TestALateStorageNodeShowsThatTheOtherFourWentBack(t *testing.T) {
+	needLongStories(t)
+	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
+		c.restWithCounter()
+		witness := c.holdersOf("counter")[0]
+		others := Without(c.Storage, witness)
+		putBack := imagesOf(others...)
+		witness.Harmed = true
+		c.count(c.Storage, "lost", 5)
+		time.Sleep(4 * time.Second)
+		witness.PowerOff()
+		putBack()
+		cutPower(0, others...)
+		c.mustOnlyRead(5, 10*time.Second)
+		witness.Start()
+		c.mustOnlyRead(5, 10*time.Second)
+		c.awaitLogged("this node does not serve")
+		for range 2 { // to accept the loss, and to go on without that node
+			c.Vouch()
+			time.Sleep(5 * time.Second)
+		}
+		c.AwaitWhole()
+		c.mustHaveKeptFive(witness)
+	})
+}
+
 // Each range has had one old disk at a time, and so has lost nothing.
 func TestAnExportNodeThatMissedDisksGoingBackInTurnStopsNothing(t *testing.T) {
 	needLongStories(t)
@@ -272,4 +368,22 @@ func TestAnExportNodeThatMissedDisksGoingBackInTurnStopsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its log is whole, and has the marks.
+func TestAWitnessThatHasLostItsIdentityStillShowsARollback(t *testing.T) {
+	known.Bug(t, "witness-unheard", shownBy(t, Options{Storage: 1, Export: 1}, func(c *Cluster) error {
+		witness, putBack := c.Export[0], imagesOf(c.Storage...)
+		c.count(c.Storage, "lost", 5)
+		time.Sleep(time.Second)
+		witness.Stop()
+		witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/data/identity.json")) })
+		putBack()
+		c.Mend()
+		time.Sleep(30 * time.Second)
+		if c.Storage[0].Call(http.MethodGet, counterRow, "", nil) == nil {
+			return known.Broken("the voter serves without the count that its export node had")
+		}
+		return nil
+	}))
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,16 +29,27 @@ func (r *Replica) Observes() bool { return isObserver(r.id) }
 
 // StartFeed starts the feed of the host's observers, which runs until the host closes.
 func (h *Host) StartFeed(directory observer.Directory) *observer.Feed {
-	return observer.StartFeed(feedHost{services{h}}, directory, h.Logger)
+	return observer.StartFeed(feedHost{services{h}, new(sync.Map)}, directory, h.Logger)
 }
 
 // feedHost implements [observer.Host].
-type feedHost struct{ services }
+type feedHost struct {
+	services
+	answered *sync.Map // when each source last did
+}
 
 func (f feedHost) NewFrame() []byte { return f.host.sender.NewFrame(nil) }
 
+// Ask saves the marks of a source's first answer after a pause at once, since what follows may span all of that pause.
 func (f feedHost) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
-	return f.host.ask(to, frame, timeout)
+	answers, err := f.host.ask(to, frame, timeout)
+	if now := f.host.now(); err == nil {
+		if last, ever := f.answered.Load(to); !ever || now-last.(time.Duration) > time.Second {
+			f.host.SaveMarks()
+		}
+		f.answered.Store(to, now)
+	}
+	return answers, err
 }
 
 // takeMarks notes the marks among some answers, and returns the others.

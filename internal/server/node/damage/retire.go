@@ -109,20 +109,23 @@ func (h *Handler) retireVia(ctx context.Context, via peers.Sponsor) (meta.Result
 	if err == nil { // a store that has lost its identity learns its node only now
 		err = h.preserveIfAwaited(via, resp.Result.Node)
 	}
-	if err == nil && resp.Result.Node == 0 && slices.ContainsFunc(risked(via), func(w identity.Waiver) bool { return len(w.Unheard) > 0 }) {
+	if err == nil && resp.Result.Node == 0 && slices.ContainsFunc(h.risked(via), func(w identity.Waiver) bool { return len(w.Unheard) > 0 }) {
 		err = h.cfg.Folder.Preserve() // it may have been any of those
 	}
 	return resp.Result, err
 }
 
-// risked returns a sponsor's waivers, but for those of ordinary restarts.
-func risked(via peers.Sponsor) identity.Waivers {
+// risked returns a sponsor's waivers. A storage node leaves out those of ordinary restarts, after which it will need the room.
+func (h *Handler) risked(via peers.Sponsor) identity.Waivers {
+	if h.cfg.Folder.Role() == meta.ExportNode {
+		return via.Waivers
+	}
 	return via.Waivers.Of(identity.Vouched, identity.Refuted)
 }
 
 // preserveIfAwaited keeps the data of a node that has not shown that the cluster has all of its writes.
 func (h *Handler) preserveIfAwaited(via peers.Sponsor, node base.NodeID) error {
-	if !risked(via).Awaits(node) {
+	if !h.risked(via).Awaits(node) {
 		return nil
 	}
 	return h.cfg.Folder.Preserve()

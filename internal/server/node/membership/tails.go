@@ -38,6 +38,7 @@ func (g *Guard) keepTails(host *replica.Host, files vfs.FS) {
 		g.cfg.Logger.Error("could not keep this node's last writes, which are lost if a vouch that it has missed was wrong", "error", err)
 		return
 	}
+	g.cfg.Logger.Info("this node has missed a vouch, and has written its last writes out", "file", path)
 	go func() {
 		for caughtUp := false; !caughtUp && len(ends) > 0; maps.DeleteFunc(ends, host.HasApplied) {
 			if wait.For(g.life, peers.RetryPause) != nil {
