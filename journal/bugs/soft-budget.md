@@ -4,9 +4,9 @@
 
 **How it showed.** An unused export with an idle limit of 20 s was active after 48 s, in which the meta leader restarted four times.
 
-**Cause.** The time of an export's last use was only in the leader's memory. And any node that could not serve started every export's idle time again, since [its partner might be asking there](idle-while-503.md).
+**Cause.** The time of an export's last use was only in the leader's memory.
 
-**Fix.** From cluster version 5, the leader logs how long each export has been idle, in steps of up to 10 s, and the next leader counts on from that. A node that an export has never used now only stops its idle time, and leaves at least 5 s for a retry.
+**Fix.** From cluster version 5, the leader logs how long each export has been idle, in steps of up to 10 s, and the next leader counts on from that. It still starts again when [the partner may be asking a node that cannot serve](idle-while-503.md).
 
 The danger is a logged figure that is too high: a partner returns just before the limit, and the leader dies before it has logged that. So the leader answers a question about such an export, or a report of its use, only once the figure is back at zero.
 
@@ -14,15 +14,19 @@ The danger is a logged figure that is too high: a partner returns just before th
 |---|---|
 | Log the time of the last use | An outage, in which nobody could ask, would count as idleness. |
 | Give a new leader some slack for what was not logged | One request that was lost is worth the whole limit. |
-| Only stop the idle time for the export's own nodes too | A partner that comes once in most of its limit, and finds its node down, would lose its export before its next visit. |
+| Only stop the idle time while a node cannot serve | A partner that comes once in most of its limit, and finds its node down, would lose its export before its next visit. |
 
 **Cost.** The first request after a pause of 10 s waits for one entry of the meta group's log.
 
-**Tests.** `whole.TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging`, `whole.TestAUseJustBeforeAFailoverStartsTheIdleTimeAgain`, `control.TestANewLeaderCountsOnFromTheLoggedIdleTime` and `control.TestANodeThatAnExportNeverUsedOnlyStopsItsIdleTime`.
+**Tests.** `whole.TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging`, `whole.TestAUseJustBeforeAFailoverStartsTheIdleTimeAgain`, `control.TestANewLeaderCountsOnFromTheLoggedIdleTime` and `control.TestAPartnerThatMovesToASilentNodeHasItsWholeIdleLimitAfterThat`.
+
+**A wrong first version.** A model-run tester found that it ended exports early in two ways. Starting again at each failover had hidden that no leader sees a node which restarts along with it, or within 2 s.
+A node's first heartbeat now starts its own exports' idle time again (`whole.TestARestartOfAnExportsOwnNodeStartsItsIdleTimeAgain`). We had also let a node that an export never used only stop the time. That took from a partner that moves what the fault model promises it, so we undid it.
+The first test had made its export at a node that was at times among those that restart, which must start the idle time again. It now uses an export node.
 
 ## What no rule can tell
 
-**An export whose own node keeps failing.** A node that is down sees no request. So a partner that has gone looks the same as one that asked during each failure, and an export that is kept for the second is kept for the first, up to its lease.
+**An export while nodes keep failing.** A node that is down sees no request. So a partner that has gone looks the same as one that asked during each failure, and an export that is kept for the second is kept for the first, up to its lease.
 
 **A storage budget is passed for a moment.** Let an export hold just under its budget, in two ranges on different nodes, so that there is room for one more old version. A write to either range alone must keep its old version, since the export is within its budget.
 It must not wait to hear from the other range, since exports must not slow live writes. So when both ranges are written at once, each does what it would do alone, and the sum is over the budget until a message has passed.

@@ -27,7 +27,7 @@ type nodeReport struct {
 	heard     time.Time
 	absent    time.Duration // of the leader's [presence], by then
 	madeUp    uint64        // see [Heartbeat]
-	refuses   bool          // it answers users with 503
+	refusing  time.Time     // since when it has said that it answers users with 503, or zero
 	wall      time.Time     // its time of day then
 	wallAt    time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
 	catalog   meta.CatalogVersion
@@ -39,6 +39,11 @@ type nodeReport struct {
 	unconfirmed map[base.RangeID]bool // replaced, and never changed
 	confirmed   map[base.RangeID]bool // likewise
 	deleted     []base.Expulsion
+}
+
+// keepsRefusing reports whether a node has refused users for as long as a silent one takes to count as down.
+func (n *nodeReport) keepsRefusing() bool {
+	return !n.refusing.IsZero() && time.Since(n.refusing) >= downAfter
 }
 
 type rangeReport struct {
@@ -202,7 +207,12 @@ func (l *Leader) record(hb *Heartbeat) {
 	n.unconfirmed, n.confirmed, n.deleted = setOf(hb.Unconfirmed), setOf(hb.Confirmed), hb.Deleted
 	l.timers.Hear(l.elapsed(), hb.Timers)
 	l.presence.attend()
-	n.absent, n.refuses, n.madeUp = l.presence.absent, hb.Refuses, hb.MadeUp
+	n.absent, n.madeUp = l.presence.absent, hb.MadeUp
+	if !hb.Refuses {
+		n.refusing = time.Time{}
+	} else if n.refusing.IsZero() {
+		n.refusing = now
+	}
 	for _, a := range hb.Activity {
 		e := lookup(l.exports, a.Export)
 		if a.Prepared > 0 {

@@ -19,8 +19,6 @@ const (
 	idleSlack = 1500 * time.Millisecond
 	// idleStep is the most by which the logged time is rounded down.
 	idleStep = 10 * time.Second
-	// retryTime is the least that is left of an idle limit when a node can serve again.
-	retryTime = 5 * time.Second
 )
 
 func (r *exportReport) idleTime(now time.Time) time.Duration {
@@ -35,21 +33,38 @@ func (r *exportReport) idleToLog(e *meta.Export, now time.Time) time.Duration {
 	return min(r.idleTime(now), now.Sub(r.asked)).Truncate(min(e.Idle/8, idleStep))
 }
 
-// excuse allows for an export's client asking some nodes that can neither serve it nor say so. The caller holds l.mu.
-//
-// A partner with one URL stays with its node, however long that is away, so the idle time then starts again. Any other node only stops it.
-func (l *Leader) excuse(r *exportReport, e *meta.Export, unable []meta.Node, now time.Time) {
-	isOwn := func(n meta.Node) bool { return slices.Contains(r.via, n.ID) || r.via == nil && n.ID == e.Via }
-	mayBeNext := func(n meta.Node) bool {
-		silence := l.silence(n.ID)
-		return silence <= l.deadAfter(n) && silence <= l.lastTime.Sub(e.Created)+downAfter // or it was down already when the export's URL was given out
+// isOwn reports whether an export has been used at a node, or else was made there.
+func (r *exportReport) isOwn(e *meta.Export, node base.NodeID) bool {
+	return slices.Contains(r.via, node) || r.via == nil && node == e.Via
+}
+
+// mayBeAsking reports whether an export's client may be asking a node that can neither serve it nor say so.
+// A partner with one URL stays with its node, however long that is away. The caller holds l.mu.
+func (l *Leader) mayBeAsking(r *exportReport, e *meta.Export, n meta.Node) bool {
+	switch silence := l.silence(n.ID); {
+	case r.isOwn(e, n.ID):
+		return true
+	case silence > l.lastTime.Sub(e.Created)+downAfter:
+		return false // it was down already when the export's URL was given out
+	default:
+		return silence <= l.deadAfter(n)
 	}
-	switch {
-	case e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls), slices.ContainsFunc(unable, isOwn):
-		r.excused = now
-	case !r.active.IsZero() && slices.ContainsFunc(unable, mayBeNext):
-		r.excused = now.Add(-max(min(r.idleTime(now)-now.Sub(r.lived), e.Idle-retryTime), 0))
-	}
+}
+
+// excuseAt starts the idle time of a node's own exports again, and returns those. The node has said that it
+// could not serve, as it does after every start. It may have been away too briefly for any leader to see that.
+func (l *Leader) excuseAt(node base.NodeID) (own []meta.ExportID) {
+	l.inspect(func(m *meta.Machine) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for i := range m.Catalog.Exports {
+			e := &m.Catalog.Exports[i]
+			if r := l.exports[e.ID]; r != nil && e.Ended == "" && r.isOwn(e, node) {
+				r.excused, own = l.presence.now(), append(own, e.ID)
+			}
+		}
+	})
+	return own
 }
 
 // logCounts proposes the exports' counts if they have changed, and the time in any case.
@@ -96,6 +111,9 @@ func (l *Leader) logHeartbeat(ctx context.Context, hb *Heartbeat) error {
 	used := make([]meta.ExportID, len(hb.Activity))
 	for i, a := range hb.Activity {
 		used[i] = a.Export
+	}
+	if hb.Refuses {
+		used = append(used, l.excuseAt(hb.Node)...)
 	}
 	if err := l.logUse(ctx, used...); err != nil {
 		return err

@@ -57,8 +57,9 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.logVerdicts(ctx, req)
 	case req.Revocations:
 	case req.Heartbeat != nil:
-		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
-		err = l.logHeartbeat(ctx, req.Heartbeat)
+		if resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat); resp.Result.Err == nil && !resp.Briefing.Stranger {
+			err = l.logHeartbeat(ctx, req.Heartbeat)
+		}
 	case l.now() == 0:
 		err = errors.New("the clock is not set yet")
 	case req.Command != nil && req.Command.Join != nil:

@@ -86,12 +86,15 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 	defer l.mu.Unlock()
 	now, held := l.presence.now(), l.heldBytes()
 	unable := slices.DeleteFunc(slices.Clone(members), func(n meta.Node) bool {
-		return !n.Staying() || l.up(n) && (l.nodes[n.ID] == nil || !l.nodes[n.ID].refuses)
+		return !n.Staying() || l.up(n) && (l.nodes[n.ID] == nil || !l.nodes[n.ID].keepsRefusing())
 	})
 	for _, e := range active {
 		r := lookup(l.exports, e.ID)
-		l.excuse(r, &e, unable, now)
 		r.lived, r.held = now, held[e.ID]
+		refused := e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls)
+		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, &e, n) }) {
+			r.excused = now
+		}
 		if reason := r.judge(e, held[e.ID], now); reason != "" {
 			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
 		}

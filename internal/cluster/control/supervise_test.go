@@ -174,14 +174,13 @@ func TestANewLeaderCountsOnFromTheLoggedIdleTime(t *testing.T) {
 	})
 }
 
-func TestANodeThatAnExportNeverUsedOnlyStopsItsIdleTime(t *testing.T) {
+func TestAPartnerThatMovesToASilentNodeHasItsWholeIdleLimitAfterThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newIdleRig()
 		r.export.Idle = time.Minute
 		r.endsWithin(time.Second, one, two, threeInUse)
 		r.endsWithin(40*time.Second, one, two, three)
-		must.Equal(t, "it ends while the node is away", r.endsWithin(50*time.Second, one, three), false)
-		must.Equal(t, "it ends before its minute is up", r.endsWithin(15*time.Second, one, two, three), false)
-		must.Equal(t, "it ends then", r.endsWithin(10*time.Second, one, two, three), true)
+		must.Equal(t, "it ends within both", r.endsWithin(r.DeadAfter+r.export.Idle, one, three), false)
+		must.Equal(t, "it ends then", r.endsWithin(5*time.Second, one, three), true)
 	})
 }

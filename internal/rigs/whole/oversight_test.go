@@ -40,11 +40,12 @@ func TestStatusCountsEveryRangeWhileTheMetaGroupIsDown(t *testing.T) {
 	})
 }
 
+// The export's own node serves throughout, so no request of its partner's can have been lost.
 func TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging(t *testing.T) {
-	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+	Run(t, Options{Seed: 1, Storage: 3, Export: 1}, func(c *Cluster) {
 		c.addCounter("counter")
 		var e client.Export
-		c.check(c.Storage[0].Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":20}`, &e))
+		c.check(c.Export[0].Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":20}`, &e))
 		for range 4 {
 			c.Oracle().Restart()
 			time.Sleep(12 * time.Second)
@@ -55,6 +56,25 @@ func TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging(t *testing.T) {
 		}
 		c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+e.ID, "", nil) })
 	})
+}
+
+// The partner may have come while its node was down.
+func TestARestartOfAnExportsOwnNodeStartsItsIdleTimeAgain(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		Run(t, Options{Seed: 1, Storage: nodes}, func(c *Cluster) {
+			c.addCounter("counter")
+			own := c.Oracle()
+			var e client.Export
+			c.check(own.Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":20}`, &e))
+			_, file, _ := strings.Cut(e.URL, "/download/")
+			c.check(own.Call(http.MethodGet, "/download/"+file, "", nil))
+			time.Sleep(16 * time.Second)
+			cutPower(0, own)
+			time.Sleep(16 * time.Second)
+			c.wantLease("/download/"+file, served)
+			c.release("/download/" + file)
+		})
+	}
 }
 
 // The node that serves the request is the meta leader, and dies before it has reported anything.
