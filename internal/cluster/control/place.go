@@ -18,6 +18,8 @@ import (
 
 const (
 	placeEvery = 50 * time.Millisecond
+	// smallRangeBytes is for [placement.Range.Small].
+	smallRangeBytes = 1 << 20
 	// Once calmPlans in a row have found nothing to do, only one round in calmPlans makes a plan.
 	calmPlans   = 10
 	balanceTime = 20 * time.Second
@@ -104,6 +106,7 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 		}
 		if report.leader != 0 && now.Sub(report.heard) < downAfter {
 			planned.Leader, planned.Behind, planned.Ready = report.leader, report.behind, report.ready
+			planned.Small = r.Descriptor.ID != base.MetaRange && report.bytes < smallRangeBytes
 		}
 		ranges = append(ranges, planned)
 	}

@@ -37,6 +37,7 @@ type Range struct {
 	Want       int           // replicas
 	Load       int64         // requests a second
 	Moving     *Move         // under way
+	Small      bool          // it is known to have so few rows that copying them takes next to no time
 	NewLeader  bool          // it has lately been handed over
 	Behind     []base.NodeID // whose replicas are catching up
 	Ready      []base.NodeID // whose demoted replicas have caught up
@@ -89,6 +90,8 @@ func (m Move) Steps() []Step {
 const (
 	// arrivalsPerNode bounds the replicas that are being copied to one node, or are about to be.
 	arrivalsPerNode = 3
+	// The repair of a small range only waits for syncs, which several can share. So smallPerArrival of those count as one.
+	smallPerArrival = 4
 	// leaderMoves bounds the handovers of one plan, since each pauses its range's writes.
 	// A large cluster may make one for every two nodes.
 	leaderMoves = 16

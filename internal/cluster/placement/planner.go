@@ -121,7 +121,7 @@ func (p *planner) follow(r Range, m Move) []base.NodeID {
 		if member, present := r.Descriptor.On(s.Add); s.Demote != 0 || member.Demoted {
 			p.voteChanges[r.Leader]++
 		} else if s.Add != 0 && (!present || member.Learner) {
-			p.arrivals[s.Add]++
+			p.arrivals[s.Add] += p.weightOf(r)
 			// It also takes the place of a demoted replica whose node is leaving.
 			on = slices.DeleteFunc(append(without(on, s.Add), s.Add), func(node base.NodeID) bool { return !p.staying(node) && !p.nodes[node].Up })
 		}
@@ -146,7 +146,7 @@ func (p *planner) start(n int, m Move) {
 	}
 	// A move that is taken up again counts as an arrival only once it has lasted until the next plan. Those that keep failing would otherwise take every turn.
 	if member, _ := r.Descriptor.On(m.Add); member.Learner && !member.Demoted {
-		p.arrivals[m.Add]--
+		p.arrivals[m.Add] -= p.weightOf(r)
 	}
 }
 

@@ -180,3 +180,18 @@ func TestWhilePartnersDownloadOneRangeMovesForBalanceAndRepairsGoOn(t *testing.T
 		t.Errorf("only %d repairs began", len(copying()))
 	}
 }
+
+func TestMoreRangesAreRepairedAtOnceIfTheyAreSmall(t *testing.T) {
+	for _, small := range []bool{false, true} {
+		c, want := newCluster(t, 4, 40), arrivalsPerNode
+		if c.nodes[2] = (Node{ID: 3, Leaving: true}); small {
+			want *= smallPerArrival
+		}
+		for i := range c.ranges {
+			c.ranges[i].Small = small
+		}
+		if moves := c.plan(); len(moves) != want {
+			t.Errorf("%d repairs begin, and not %d", len(moves), want)
+		}
+	}
+}

@@ -165,7 +165,7 @@ func (p *planner) complete(t *tally, o option) (option, bool) {
 }
 
 func (p *planner) anyBusy(nodes []base.NodeID) bool {
-	return slices.ContainsFunc(nodes, func(node base.NodeID) bool { return p.arrivals[node] >= arrivalsPerNode })
+	return slices.ContainsFunc(nodes, func(node base.NodeID) bool { return p.hasManyArrivals(node) })
 }
 
 // balanceAll evens out each table, and then the tables that are too small for that.

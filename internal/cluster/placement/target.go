@@ -53,7 +53,7 @@ func (p *planner) targetFor(r Range, replaced base.NodeID) base.NodeID {
 			return 0
 		}
 	}
-	if node := p.candidate(r, replaced); node != 0 && p.arrivals[node] < arrivalsPerNode {
+	if node := p.candidate(r, replaced); node != 0 && !p.hasManyArrivals(node) {
 		return node
 	}
 	p.waiting[key] = true
@@ -73,7 +73,7 @@ func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
 		if _, present := r.Descriptor.On(node); present || !p.zones.admit(node, others, r.Want) {
 			continue
 		}
-		t := target{node: node, busy: p.arrivals[node] >= arrivalsPerNode, replicas: p.replicas(node)}
+		t := target{node: node, busy: p.hasManyArrivals(node), replicas: p.replicas(node)}
 		if table := p.tallyOf(r); !r.isMeta() {
 			t.roomy, t.poor, t.surplus = table.room(node) > 0, table.spare(node) < 0, table.surplus(node)
 			t.roomyInAll, t.poorInAll = p.all.room(node) > 0, p.all.spare(node) < 0
@@ -92,6 +92,18 @@ func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
 		return slices.MinFunc(targets, bySpeed).node
 	}
 	return slices.MinFunc(targets, byEconomy).node
+}
+
+// weightOf returns what a new replica of a range adds to its node's arrivals.
+func (p *planner) weightOf(r Range) int {
+	if r.Small && p.liveVoters(r) < r.Want {
+		return 1
+	}
+	return smallPerArrival
+}
+
+func (p *planner) hasManyArrivals(node base.NodeID) bool {
+	return p.arrivals[node] >= arrivalsPerNode*smallPerArrival
 }
 
 // liveVoters returns how many of a range's voters are on nodes that are up.

@@ -124,9 +124,13 @@ func (r *Replica) publish() {
 // start joins a registered replica to its group. If the range is new, firstLeader is the node
 // that may be elected at once, since it led the range that this one came from.
 func (r *Replica) start(firstLeader base.NodeID) {
-	h := r.host
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.startLocked(firstLeader)
+}
+
+func (r *Replica) startLocked(firstLeader base.NodeID) {
+	h := r.host
 	if r.stopped || r.Observes() || h.writer.Exclusively(func() { firstLeader = r.alignLog(firstLeader) }) != nil {
 		return
 	}

@@ -82,11 +82,5 @@ func (h *Host) dropLog(id base.RangeID, replica base.ReplicaID) {
 // recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
 // forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
 func (r *Replica) recordCommit(index uint64) {
-	w := r.host.writer
-	_ = w.Exclusively(func() { // fails only when the host stops
-		if hard := r.host.Log.Group(r.rangeID).HardState(); hard.Commit < index { // the replica may not have started
-			hard.Commit = index
-			w.Append([]raftlog.Write{{Range: r.rangeID, Replica: r.id, HardState: hard}})
-		}
-	})
+	_ = r.host.writer.RecordCommit(r.rangeID, r.id, index) // fails only when the host stops
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -130,12 +131,17 @@ func (r *Replica) reaches(p raftlog.Position) bool {
 // is missing, but its log and its vote are not, and the leader sends another snapshot.
 func (h *Host) install(d base.Descriptor, rec record.Record, files *store.Import) error {
 	h.lifecycle.Lock()
-	defer h.lifecycle.Unlock()
+	unlock := sync.OnceFunc(h.lifecycle.Unlock)
+	defer unlock()
 	if err := h.makeWay(d, rec); err != nil {
 		return err
 	}
 	files.Commit()
-	h.add(d.ID, rec).start(0)
+	r := h.add(d.ID, rec)
+	r.mu.Lock() // which keeps it from being replaced or removed, so that other ranges need not wait for its log
+	defer r.mu.Unlock()
+	unlock()
+	r.startLocked(0)
 	h.Logger.Info("installed a replica", "range", d.ID)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +55,16 @@ type Job[G Group] struct {
 	Entries   []raftpb.Entry
 	Responses []raftpb.Message
 
-	alone func() // if it is set, the job is only this, which needs the log to itself
+	alone  func()  // if it is set, the job is only this, which needs the log to itself
+	commit *commit // likewise, but this shares a write
+}
+
+// commit is a call of [Writer.RecordCommit].
+type commit struct {
+	rangeID base.RangeID
+	replica base.ReplicaID
+	index   uint64
+	done    chan struct{}
 }
 
 // Config is what a writer is made of.
@@ -139,6 +149,41 @@ func (w *Writer[G]) Cut(f func() error) bool {
 func (w *Writer[G]) Exclusively(f func()) error {
 	done := make(chan struct{})
 	w.jobs.Push(Job[G]{alone: func() { f(); close(done) }})
+	return w.await(done)
+}
+
+// RecordCommit durably raises a group's commit index, after the appends that are queued. It shares their sync.
+func (w *Writer[G]) RecordCommit(id base.RangeID, replica base.ReplicaID, index uint64) error {
+	c := &commit{id, replica, index, make(chan struct{})}
+	w.jobs.Push(Job[G]{commit: c})
+	return w.await(c.done)
+}
+
+// addCommit adds to the writes. An earlier one of those may have changed the group's term or vote.
+func (w *Writer[G]) addCommit(c *commit) {
+	hard := w.cfg.Log.Group(c.rangeID).HardState()
+	for _, write := range w.writes {
+		if write.Range == c.rangeID && write.HardState != (raftpb.HardState{}) {
+			hard = write.HardState
+		}
+	}
+	if hard.Commit < c.index {
+		hard.Commit = c.index
+		w.writes = append(w.writes, raftlog.Write{Range: c.rangeID, Replica: c.replica, HardState: hard})
+	}
+}
+
+// respond answers some jobs that have become durable.
+func (w *Writer[G]) respond(jobs []Job[G]) {
+	w.cfg.Respond(slices.DeleteFunc(jobs, func(job Job[G]) bool {
+		if job.commit != nil {
+			close(job.commit.done)
+		}
+		return job.commit != nil
+	}))
+}
+
+func (w *Writer[G]) await(done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
@@ -184,7 +229,9 @@ func (w *Writer[G]) runSome(jobs []Job[G]) int {
 	}
 	n, bytes, unwitnessed := 0, int64(0), false
 	for ; n < len(jobs) && jobs[n].alone == nil && (bytes == 0 || bytes+wire.DataBytes(jobs[n].Entries) <= maxWriteBytes); n++ {
-		if job := &jobs[n]; job.Write {
+		if job := &jobs[n]; job.commit != nil {
+			w.addCommit(job.commit)
+		} else if job.Write {
 			d := job.Group.Descriptor()
 			w.writes = append(w.writes, raftlog.Write{
 				Range: d.ID, Replica: job.Group.ID(), HardState: job.HardState, Entries: job.Entries,
@@ -198,7 +245,7 @@ func (w *Writer[G]) runSome(jobs []Job[G]) int {
 	durable := w.ctx.Err() == nil && (len(w.writes) == 0 || w.Append(w.writes) && (!unwitnessed || w.persist(w.cfg.Log.Attest)))
 	took := w.cfg.Now() - began
 	if w.unlogged.Add(-bytes); durable {
-		w.cfg.Respond(jobs[:n])
+		w.respond(jobs[:n])
 	}
 	if len(w.writes) > 0 && w.cfg.Synced != nil {
 		w.cfg.Synced(took)

@@ -71,3 +71,19 @@ func TestALogIsFullForJustAsLongAsItWaitsForRoom(t *testing.T) {
 		must.Equal(t, "full at each try, and afterwards", append(full, w.Full()), []bool{false, true, true, false})
 	})
 }
+
+func TestACommitSharesAWriteAndKeepsTheVoteThatCameBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, responses := notingWriter(t.Context(), t)
+		id, recorded := replicatest.Pair().ID, make(chan error)
+		w.Submit(appending(2), Job[follower]{Write: true, HardState: raftpb.HardState{Term: 2, Vote: 7, Commit: 1}})
+		go func() { recorded <- w.RecordCommit(id, follower{}.ID(), 2) }()
+		synctest.Wait()
+		w.Submit(Job[follower]{Write: true, Entries: []raftpb.Entry{{Index: 3, Term: 2}}})
+		go w.Run()
+		must.Do(<-recorded)
+		synctest.Wait()
+		must.Equal(t, "the responses", *responses, [][2]int{{3, 3}})
+		must.Equal(t, "the hard state", w.cfg.Log.Group(id).HardState(), raftpb.HardState{Term: 2, Vote: 7, Commit: 2})
+	})
+}
