@@ -97,7 +97,7 @@ type KeptKey struct {
 // TableFate is a table whose replicas show the catalog to be out of date.
 type TableFate struct {
 	Table string `json:"table"`
-	// Change is "deleted", "found", "altered", or "set_aside" for rows that are kept under a new name.
+	// Change is "deleted", "found", "altered", "unaltered" for a change of columns that may not have committed and is left out, or "set_aside" for rows that are kept under a new name.
 	Change string `json:"change"`
 }
 

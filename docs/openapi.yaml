@@ -1424,7 +1424,7 @@ components:
         table_changes:
           type: array
           description: The tables whose replicas show the catalog to be out of date. One that is `set_aside` has a new name, since it may be an unfinished load.
-          items: {type: object, additionalProperties: false, required: [table, change], properties: {table: {type: string}, change: {type: string, enum: [deleted, found, altered, set_aside]}}}
+          items: {type: object, additionalProperties: false, required: [table, change], properties: {table: {type: string}, change: {type: string, enum: [deleted, found, altered, unaltered, set_aside]}}}
         in_doubt:
           type: array
           description: Each range's part of the transactions that were under way, and may be torn.

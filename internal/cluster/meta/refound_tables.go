@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -8,7 +9,9 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // TableFate says how a table's replicas have shown the catalog to be out of date.
@@ -22,10 +25,11 @@ type Fate string
 
 // The fates.
 const (
-	TableDeleted  Fate = "deleted"   // it had been deleted or replaced
-	TableFound    Fate = "found"     // it had been created or loaded
-	TableAltered  Fate = "altered"   // its columns had changed
-	TableSetAside Fate = "set_aside" // it may be an unfinished load, or have been deleted, so it is kept under a new name
+	TableDeleted   Fate = "deleted"   // it had been deleted or replaced
+	TableFound     Fate = "found"     // it had been created or loaded
+	TableAltered   Fate = "altered"   // its columns had changed
+	TableUnaltered Fate = "unaltered" // a change of its columns may never have committed, so it is left out
+	TableSetAside  Fate = "set_aside" // it may be an unfinished load, or have been deleted, so it is kept under a new name
 )
 
 // takeTables makes the catalog and the range map agree with the replicas. It drops no rows that are not known to have been deleted.
@@ -52,6 +56,9 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 		}
 	}
 	for i := range m.Catalog.Tables {
+		if t := &m.Catalog.Tables[i]; t.undoUnconfirmed(e.Catalogs, seen[t.ID].Changes) {
+			fates = append(fates, TableFate{t.Definition.Name, TableUnaltered})
+		}
 		if t := m.Catalog.Tables[i]; m.takeColumns(t, seen[t.ID]) && slices.ContainsFunc(before.Tables, hasID(t.ID)) {
 			fates = append(fates, TableFate{t.Definition.Name, TableAltered})
 		}
@@ -93,13 +100,47 @@ func (m *Machine) setAside(t Table) TableFate {
 	for m.table(name) != nil {
 		name += "_"
 	}
+	t.rename(name)
+	m.nameTable(t)
+	m.noteChange(&Origin{}, subject("table", name), false)
+	return TableFate{name, TableSetAside}
+}
+
+// undoUnconfirmed takes back the changes of columns that only the end of the group's log had. They may never have committed, and a drop would erase values.
+func (t *Table) undoUnconfirmed(committed []Catalog, replicated []schema.Change) (undone bool) {
+	var known *Table
+	for _, c := range committed {
+		if other := find(c.Tables, hasID(t.ID)); other != nil && (known == nil || other.Revision() > known.Revision()) {
+			known = other
+		}
+	}
+	own := t.changes()
+	confirms := func(changes []schema.Change) bool {
+		return len(own) <= len(changes) && slices.EqualFunc(own, changes[:len(own)], func(a, b schema.Change) bool {
+			return bytes.Equal(statemachine.Encode(nil, &a), statemachine.Encode(nil, &b))
+		})
+	}
+	if known == nil || confirms(known.changes()) || confirms(replicated) {
+		return false
+	}
+	name := t.Definition.Name // which is new if it has been set aside
+	t.Definition, t.Evolution = known.Definition, known.Evolution
+	t.rename(name)
+	return true
+}
+
+func (t *Table) changes() []schema.Change {
+	if t.Evolution == nil {
+		return nil
+	}
+	return t.Evolution.Changes
+}
+
+func (t *Table) rename(name string) {
 	if t.Definition.Name = name; t.Evolution != nil {
 		t.Evolution = new(*t.Evolution)
 		t.Evolution.First.Name = name
 	}
-	m.nameTable(t)
-	m.noteChange(&Origin{}, subject("table", name), false)
-	return TableFate{name, TableSetAside}
 }
 
 // takeColumns makes the changes that a table's replicas have had. Grants on some of its columns or rows end, since they may have been changed for that.

@@ -141,11 +141,31 @@ func groupBreach(replica, tables, cached, last moment) string {
 	return ""
 }
 
-func TestNoLagLetsARecoveredMetaGroupContradictANode(t *testing.T) {
+func firstMoment() moment {
 	first := moment{records: memory{values: map[string][]byte{}}, replicas: map[base.TableID]meta.Sighting{}}
 	first.Machine = must.Get(meta.Open(statemachine.Encode(nil, new(meta.Genesis("c", meta.Node{Token: "x"}, meta.Key{Role: meta.Admin}, 1, 1<<20))), first.records))
 	first.Now = 100
 	first.apply(meta.Command{RaiseCeiling: true})
+	return first
+}
+
+func TestARecoveredMetaGroupDropsAColumnOnlyIfThatIsKnownToHaveCommitted(t *testing.T) {
+	before, _ := firstMoment().after(groupChanges["create"])
+	after, _ := before.after(groupChanges["alter"])
+	for name, c := range map[string]struct {
+		tables, cached moment
+		revision       base.Revision
+	}{"only the log has it": {before, before, 0}, "a replica has it": {after, before, 1}, "a cache has it": {before, after, 1}} {
+		m := after.clone()
+		report := Refound(m.Machine, 1, []Testimony{{
+			Self: m.Catalog.Nodes[0], Catalogs: []meta.Catalog{before.clone().Catalog, c.cached.clone().Catalog}, Replicas: slices.Collect(maps.Values(c.tables.replicas)),
+		}})
+		must.Equal(t, "the revision if "+name, m.Catalog.Tables[0].Revision(), c.revision)
+		must.Equal(t, "the plan says so if "+name, strings.Contains(fmt.Sprint(report), string(meta.TableUnaltered)), c.revision == 0)
+	}
+}
+
+func TestNoLagLetsARecoveredMetaGroupContradictANode(t *testing.T) {
 	recoveries := 0
 	var visit func(moments []moment, story []string)
 	visit = func(moments []moment, story []string) {
@@ -169,6 +189,6 @@ func TestNoLagLetsARecoveredMetaGroupContradictANode(t *testing.T) {
 			}
 		}
 	}
-	visit([]moment{first}, nil)
+	visit([]moment{firstMoment()}, nil)
 	t.Log(recoveries, "recoveries")
 }
