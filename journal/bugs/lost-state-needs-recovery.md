@@ -2,7 +2,7 @@
 
 Narrowed to the case in which [every copy of the state is gone](#what-is-left).
 
-**Found by** the test of whole nodes, in which two nodes lost the same states in half of the runs.
+**Found by** the test of whole nodes, in which two nodes often lost the same states.
 
 **How it showed.** The range stayed down until `ranges recover` was run, although its rows were intact. A lone voter needed only one bad block, if its log no longer went back to a state that a peer had.
 
