@@ -39,6 +39,7 @@ Let a set of nodes serve reads while all others are silent, as some set must if 
 To every running node that is a power cut, after which the cluster must go on. Now wake the originals, apart from the rest. They have the same bits and get the same messages as if they had never been frozen, so they serve.
 
 That takes copies of a majority of the meta group and of the range, whose originals are kept with their memory. No word of an operator is enough any longer.
+The proof had an independent, model-run check, and holds. That also showed that nothing bounds this to 4 s, as we had written: such a majority has its own meta leader, so it goes on, and commits, until it reaches another node.
 
 ## Tests
 

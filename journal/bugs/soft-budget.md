@@ -23,13 +23,17 @@ The danger is a logged figure that is too high: a partner returns just before th
 **A wrong first version.** A model-run tester found that it ended exports early in two ways. Starting again at each failover had hidden that no leader sees a node which restarts along with it, or within 2 s.
 A node's first heartbeat now starts its own exports' idle time again (`whole.TestARestartOfAnExportsOwnNodeStartsItsIdleTimeAgain`). We had also let a node that an export never used only stop the time. That took from a partner that moves what the fault model promises it, so we undid it.
 The first test had made its export at a node that was at times among those that restart, which must start the idle time again. It now uses an export node.
+The tester also found that each waiting request logged an entry of its own, so that slow disks gave 503s. They now share one (`control.TestRequestsForIdleExportsShareOneEntry`).
 
 ## What no rule can tell
 
 **An export while nodes keep failing.** A node that is down sees no request. So a partner that has gone looks the same as one that asked during each failure, and an export that is kept for the second is kept for the first, up to its lease.
 
-**A storage budget is passed for a moment.** Let an export hold just under its budget, in two ranges on different nodes, so that there is room for one more old version. A write to either range alone must keep its old version, since the export is within its budget.
-It must not wait to hear from the other range, since exports must not slow live writes. So when both ranges are written at once, each does what it would do alone, and the sum is over the budget until a message has passed.
-That the export then runs for 1.5 s more is our choice. A partner's progress frees history, and takes about that long to show, so without it we would end exports that are within their budgets.
+## What is left
 
-A node's own limit could be firm, and [is not yet](disk-limit-gives-way.md).
+An export can hold more than its storage budget for the seconds that it takes to end it. We first took that to be forced, since two ranges that are written at once cannot know each other's share. A model-run check rejected the proof:
+a write in two rounds passes the meta leader anyway, which could count its history, and writes in one round are our choice.
+
+So is the wait of 1.5 s before an export ends. A partner's progress frees history, and takes about that long to show, so without it we would end exports that are within their budgets. No fix has been built.
+
+A node's own limit could be firm too, and [is not yet](disk-limit-gives-way.md).

@@ -68,11 +68,18 @@ func (l *Leader) excuseAt(node base.NodeID) (own []meta.ExportID) {
 }
 
 // logCounts proposes the exports' counts if they have changed, and the time in any case.
-func (l *Leader) logCounts(ctx context.Context) error {
+// It does nothing if that is no longer needed when its turn comes, so callers that wait together share one entry.
+func (l *Leader) logCounts(ctx context.Context, needed func() bool) error {
+	if !needed() {
+		return nil
+	}
 	if err := l.counting.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer l.counting.Release(1)
+	if !needed() {
+		return nil
+	}
 	var active []meta.Export
 	var logged []meta.Sent // the machine replaces it whole
 	l.inspect(func(m *meta.Machine) { active, logged = activeExports(m), m.Sent })
@@ -92,18 +99,16 @@ func (l *Leader) logCounts(ctx context.Context) error {
 
 // logUse returns once the log no longer says that some exports are idle.
 func (l *Leader) logUse(ctx context.Context, ids ...meta.ExportID) error {
-	outdated := false
-	l.mu.Lock()
-	for _, id := range ids {
-		if r := l.exports[id]; r != nil {
-			r.asked, outdated = l.presence.now(), outdated || r.loggedIdle > 0
+	return l.logCounts(ctx, func() (outdated bool) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, id := range ids {
+			if r := l.exports[id]; r != nil {
+				r.asked, outdated = l.presence.now(), outdated || r.loggedIdle > 0
+			}
 		}
-	}
-	l.mu.Unlock()
-	if !outdated {
-		return nil
-	}
-	return l.logCounts(ctx)
+		return outdated
+	})
 }
 
 // logHeartbeat returns once the log has what a heartbeat has shown of leases and of their use.

@@ -73,7 +73,7 @@ func (l *Leader) supervise() {
 			l.requestHeartbeats() // history grows until the ranges hear of it
 		}
 	}
-	_ = l.logCounts(l.ctx) // if this fails, the next round or the next leader does it
+	_ = l.logCounts(l.ctx, func() bool { return true }) // if this fails, the next round or the next leader does it
 }
 
 func activeExports(m *meta.Machine) []meta.Export {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -19,6 +20,15 @@ func TestABudgetActsOnlyOnceItHasStayedExceeded(t *testing.T) {
 	must.Equal(t, "the verdicts", []base.EndReason{
 		judge(0, 101), judge(time.Second, 100), judge(2*time.Second, 101), judge(3*time.Second, 101), judge(2*time.Second+overBudgetFor, 101),
 	}, []base.EndReason{"", "", "", "", base.EndBudget})
+}
+
+func TestAnExportEndsAsSoonAsItIsOverItsBudget(t *testing.T) {
+	known.Bug(t, "soft-budget", func() error {
+		if new(exportReport).judge(meta.Export{Budget: 100, Idle: time.Hour}, holding{1000, 1000}, time.Now()) != base.EndBudget {
+			return known.Broken("an export that is known to hold ten times its budget goes on")
+		}
+		return nil
+	})
 }
 
 func TestARangeThatTwoNodesReportDoesNotEndAnExport(t *testing.T) {
