@@ -115,6 +115,8 @@ func TestTheMetaGroupIsRecoveredFromItsLastDisk(t *testing.T) {
 		last.Start()
 		time.Sleep(2 * c.DeadAfter)
 		c.recoverMeta(ids...)
+		c.recoverTables(func() {})
+		c.check(serves(last, counterRow))
 		c.replaceAndHeal(lost)
 		c.check(last.Call(http.MethodGet, counterRow, "", nil))
 		c.Clients.Rest(false)
