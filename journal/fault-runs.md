@@ -172,7 +172,12 @@ The first fixes are those to repeats, gathering, shared pins and admission. The 
 | First fixes | Seed 5 | 6 | 701,000 | 47 | **3,** of 2.0 to 2.2 s, as both export nodes died. Tests ran on the same cores, at the lowest priority. |
 | Later fixes | Seed 303477398, ended once it had failed | 6 | 187,000 | 15 | **428,** all while the disk's syncs took over 100 ms |
 | | Seed 5, six kinds of fault of export nodes | 6 | 83,000 | 6 | **1,** of 2.2 s, while the last run's nodes and checker were still on the same cores |
+| | Seed 20270109, named beforehand, and ended once it had failed | 6 | 473,000 | 39 | **1,** of 2.06 s in four tries, two of them refused because its table was being made again. The host stole 5 to 11% of the cores. |
+| | Seed 4711, named beforehand, in three zones | 6 | 163,000 | 6 | None, but no fault of that run strikes only export nodes |
+| | Seed 5, the six kinds | 6 | 83,000 | 6 | **3,561,** in the two faults during which the slowest sync of each second took 50 to 200 ms |
+| | The same, ended early | 6 | 47,000 | 4 | **1,844,** with the disk as slow throughout |
 
+So no run with faults of export nodes has passed, and CI does not make this check yet.
 Eight controls of 40 or 45 s compared settings of the scheduler, a lower rate and six cores. They were killed, and not checked. Two runs with wide rows are [on their own page](bugs/starved-suite.md#a-second-attempt).
 
 ## Recovery times

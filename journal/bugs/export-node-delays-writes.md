@@ -1,5 +1,5 @@
 # Writes and pins took over 2 s while only export nodes had faults
-Fixed in part. On three cores the suite still breaks this check, and does so with no fault at all.
+Fixed in part. On three cores the suite still breaks this check, and does so with no fault at all. On six it still breaks it a few times in a run, and far more often while the disk is slow.
 
 **Found by** the fault suite, in [the last check of release 0.4](../fault-runs.md#the-last-check-of-release-04). [The later runs](../fault-runs.md#the-wait-for-export-nodes) are listed there too.
 
@@ -28,13 +28,18 @@ We did not measure these apart. We found the 429 by reading the code for the ref
 
 ## Every refusal
 
-We listed each 429 and 5xx in the control and in two runs of seed 5, but for those of a struck node and those during a fault of storage nodes. **There was no 503.**
+We listed each 429 and 5xx in the control and in two runs of seed 5, but for those of a struck node and those during a fault of storage nodes. There was no 503 in those.
 
 | Answer | Control, three cores | Three cores | Six cores | Cause |
 |---|--:|--:|--:|---|
 | 429, more transactions are waiting for its rows | 0 | 5 | 0 | The limit on the wait for locks. |
 | Unknown outcome, the table was created again | 17 | 15 | 0 | The node said 409. In those that we read, the Go client had used up its second of retries, and another call for the transaction was in doubt. |
 | Unknown outcome, there is no table | 3 | 3 | 5 | The node said 404, and the doubt is again the client's. The check allows for that. |
+
+Later runs showed two more things, which are open.
+
+- **Admission refused a pin for 1.3 s while an export node was suspended,** because the cluster was saturated and some export would have missed its lease. The suite has leases of a few seconds. The check missed it only because that pin also tried the suspended node.
+- **With the disk slow for minutes, there were 503s.** One run had 27 for transactions, of which 24 ran out of the node's 10 s, and three lacked a range's leader. So did one read of several rows. Admission refused 106 tries at a pin.
 
 The errors of release 0.4's runs whose messages were not recorded cannot be traced any more.
 
