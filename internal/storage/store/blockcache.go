@@ -18,6 +18,12 @@ const (
 	leastBytesPerProcessor = 8 << 20
 )
 
+// blockCacheBytes returns Pebble's part of the store's memory. Memtables count against it. There are two of them, or three while they
+// fill fast, as with history. If those left no room for blocks, each read would load a filter and an index from every sublevel.
+func blockCacheBytes(memory, memTable int64) int64 {
+	return max(2*memTable+memory/8, 3*memTable+memory/16)
+}
+
 // fitBlockCache keeps Pebble's cache to what indexes and filters need, however much memory there is.
 // Without cgo each cached block is three objects for the collector to mark, and requests wait while it does.
 // Rows that are wanted again come from the row cache anyway.

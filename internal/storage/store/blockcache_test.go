@@ -6,10 +6,12 @@ import (
 	"runtime"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func TestTheBlockCacheLeavesSpareMemoryAlone(t *testing.T) {
@@ -34,6 +36,25 @@ func TestTheBlockCacheLeavesSpareMemoryAlone(t *testing.T) {
 		must.Equal(t, "rows", len(scan(view, "c", "d", rows)), rows)
 		if size := s.Metrics().BlockCache.Size; size < leastBytesPerProcessor/2 || size > leastBytesPerProcessor+1<<20 {
 			t.Errorf("the cache has %d bytes of blocks", size)
+		}
+	})
+}
+
+func TestThreeMemTablesLeaveRoomForBlocks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusyTable(t)
+		for range 2 {
+			view := b.View() // it keeps its memtable
+			t.Cleanup(view.Close)
+			b.serve(4*time.Second, statemachine.RowSpace)
+		}
+		must.Equal(t, "memtables", b.Metrics().MemTable.Count+b.Metrics().MemTable.ZombieCount, 3)
+		view := b.View()
+		defer view.Close()
+		must.Equal(t, "rows", len(scan(view, "a", "z", busyRows)), busyRows)
+		if size, least := b.Metrics().BlockCache.Size, b.cfg.CacheBytes/32; size < least {
+			t.Errorf("the cache has %d bytes of blocks, want at least %d", size, least)
 		}
 	})
 }

@@ -45,8 +45,8 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 		ErrorIfNotExists:            cfg.MustExist,
 		DisableWAL:                  true,
 		DisableAutomaticCompactions: cfg.Damaged,
-		DisableTableStats:           cfg.Damaged,                   // only those compactions use them, and Pebble would try to read a bad file for ever
-		CacheSize:                   cfg.CacheBytes/8 + 2*memTable, // memtables count against it
+		DisableTableStats:           cfg.Damaged, // only those compactions use them, and Pebble would try to read a bad file for ever
+		CacheSize:                   blockCacheBytes(cfg.CacheBytes, memTable),
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: mostMemTables,
 		L0CompactionThreshold:       2 * dueSublevels, // Pebble halves it
@@ -83,6 +83,7 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 	}
 	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	setReadahead(o.Local.ReadaheadConfig, false)
+	o.Experimental.CompactionScheduler = &pacer.scheduler
 	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {
