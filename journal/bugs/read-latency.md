@@ -1,5 +1,6 @@
 # Point reads slowed by more than half during exports
 Still open where partners run on the nodes' cores. With cores of their own, [three nights of three passed](../export-tier.md#the-night-on-one-machine) on a quiet machine.
+[A table larger than memory](larger-than-memory.md) has causes of its own, some still open, and a marked test that always runs.
 
 **Found by** the project's own nights, and a model-run test of a night.
 
