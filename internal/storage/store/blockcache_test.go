@@ -44,6 +44,7 @@ func TestThreeMemTablesLeaveRoomForBlocks(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		b := newBusyTable(t)
+		b.serve(10*time.Second, statemachine.RowSpace) // the first memtables are small
 		for range 2 {
 			view := b.View() // it keeps its memtable
 			t.Cleanup(view.Close)
