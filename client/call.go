@@ -182,7 +182,10 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		call.table.refreshSoon()
 	}
 	if resp.StatusCode/100 != 2 {
-		return nil, refusal(n, resp)
+		if f = refusal(n, resp); f.code == NotFound && call.path == metaRecoveryPath {
+			f.err = fmt.Errorf("%s cannot recover the meta group, so upgrade that node first: %w", n.url, f.err)
+		}
+		return nil, f
 	}
 	call.header = resp.Header
 	body, err := readAnswer(resp)

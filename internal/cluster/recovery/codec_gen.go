@@ -726,15 +726,92 @@ func (z *InDoubt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Interval) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Start"
+	o = append(o, 0x82, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendString(o, z.Start)
+	// string "End"
+	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+	o = msgp.AppendString(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Interval) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Start":
+			z.Start, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		case "End":
+			z.End, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Interval) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Start) + 4 + msgp.StringPrefixSize + len(z.End)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Shadowed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Checked == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Hidden == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Deleted == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Unsure == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -762,6 +839,45 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shadowed)))
 			for za0003 := range z.Shadowed {
 				o = msgp.AppendString(o, z.Shadowed[za0003])
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Checked"
+			o = append(o, 0xa7, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Checked)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Hidden"
+			o = append(o, 0xa6, 0x48, 0x69, 0x64, 0x64, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Hidden)))
+			for za0004 := range z.Hidden {
+				// map header, size 2
+				// string "Start"
+				o = append(o, 0x82, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+				o = msgp.AppendString(o, z.Hidden[za0004].Start)
+				// string "End"
+				o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+				o = msgp.AppendString(o, z.Hidden[za0004].End)
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Deleted"
+			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
+			for za0005 := range z.Deleted {
+				o = msgp.AppendString(o, z.Deleted[za0005])
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Unsure"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x73, 0x75, 0x72, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsure)))
+			for za0006 := range z.Unsure {
+				o, err = z.Unsure[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsure", za0006)
+					return
+				}
 			}
 		}
 	}
@@ -849,6 +965,98 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Checked":
+			z.Checked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked")
+				return
+			}
+		case "Hidden":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hidden")
+				return
+			}
+			if cap(z.Hidden) >= int(zb0005) {
+				z.Hidden = (z.Hidden)[:zb0005]
+			} else {
+				z.Hidden = make([]Interval, zb0005)
+			}
+			for za0004 := range z.Hidden {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hidden", za0004)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Hidden", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Start":
+						z.Hidden[za0004].Start, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Hidden", za0004, "Start")
+							return
+						}
+					case "End":
+						z.Hidden[za0004].End, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Hidden", za0004, "End")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Hidden", za0004)
+							return
+						}
+					}
+				}
+			}
+		case "Deleted":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted")
+				return
+			}
+			if cap(z.Deleted) >= int(zb0007) {
+				z.Deleted = (z.Deleted)[:zb0007]
+			} else {
+				z.Deleted = make([]string, zb0007)
+			}
+			for za0005 := range z.Deleted {
+				z.Deleted[za0005], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0005)
+					return
+				}
+			}
+		case "Unsure":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsure")
+				return
+			}
+			if cap(z.Unsure) >= int(zb0008) {
+				z.Unsure = (z.Unsure)[:zb0008]
+			} else {
+				z.Unsure = make([]Unsure, zb0008)
+			}
+			for za0006 := range z.Unsure {
+				bts, err = z.Unsure[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsure", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -874,6 +1082,18 @@ func (z *Page) Msgsize() (s int) {
 	s += 5 + msgp.StringPrefixSize + len(z.Next) + 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Shadowed {
 		s += msgp.StringPrefixSize + len(z.Shadowed[za0003])
+	}
+	s += 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0004 := range z.Hidden {
+		s += 1 + 6 + msgp.StringPrefixSize + len(z.Hidden[za0004].Start) + 4 + msgp.StringPrefixSize + len(z.Hidden[za0004].End)
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Deleted {
+		s += msgp.StringPrefixSize + len(z.Deleted[za0005])
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0006 := range z.Unsure {
+		s += z.Unsure[za0006].Msgsize()
 	}
 	return
 }
@@ -1920,5 +2140,104 @@ func (z *Testimony) Msgsize() (s int) {
 	for za0004 := range z.Replicas {
 		s += z.Replicas[za0004].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Key"
+	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
+	o = msgp.AppendString(o, z.Key)
+	// string "Versions"
+	o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		o = msgp.AppendBytes(o, z.Versions[za0001])
+	}
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Index"
+	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Unsure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			z.Key, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Versions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions")
+				return
+			}
+			if cap(z.Versions) >= int(zb0002) {
+				z.Versions = (z.Versions)[:zb0002]
+			} else {
+				z.Versions = make([][]byte, zb0002)
+			}
+			for za0001 := range z.Versions {
+				z.Versions[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Versions[za0001])
+				if err != nil {
+					err = msgp.WrapError(err, "Versions", za0001)
+					return
+				}
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Unsure) Msgsize() (s int) {
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Key) + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Versions {
+		s += msgp.BytesPrefixSize + len(z.Versions[za0001])
+	}
+	s += 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }

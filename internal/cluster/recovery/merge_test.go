@@ -37,3 +37,43 @@ func TestAMergeHasTheLatestVersionOfEachRecordWhereverThePagesEnd(t *testing.T) 
 		must.Equal(t, "the keys", keys, slices.Sorted(maps.Keys(want)))
 	}
 }
+
+func TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt(t *testing.T) {
+	key, all := []string{"k"}, []Interval{{"a", "z"}}
+	has := func(version string) Page { return Page{Checked: true, Keys: key, Values: [][]byte{[]byte(version)}} }
+	ofOldNode, shadowed := has("1"), has("1")
+	ofOldNode.Checked, shadowed.Shadowed = false, key
+	absent, hidden, deleted := Page{Checked: true}, Page{Checked: true, Hidden: all}, Page{Checked: true, Hidden: all, Deleted: key}
+	guessed := Page{Checked: true, Unsure: []Unsure{{Key: "k", Versions: [][]byte{[]byte("2")}, Index: 5}}}
+	for name, c := range map[string]struct {
+		best, second  Page
+		index         uint64 // of the second; the best is at 9
+		served, aside string
+	}{
+		"absent outside a bad block":    {absent, has("1"), 1, "", ""},
+		"deleted within its bounds":     {deleted, has("1"), 1, "", ""},
+		"hidden by it":                  {hidden, has("1"), 1, "1", ""},
+		"absent at an old node":         {Page{}, has("1"), 1, "1", ""},
+		"shadowed, and sound elsewhere": {shadowed, has("1"), 9, "1", ""},
+		"shadowed, and gone elsewhere":  {shadowed, deleted, 9, "", ""},
+		"shadowed, and the other lags":  {shadowed, has("1"), 1, "", "1"},
+		"shadowed before an old node":   {shadowed, ofOldNode, 9, "", "1"},
+		"shadowed after an old node":    {ofOldNode, shadowed, 9, "", "1"},
+		"guessed, and known elsewhere":  {guessed, has("1"), 5, "1", ""},
+		"guessed, and never written":    {guessed, absent, 5, "", ""},
+		"guessed, and the other lags":   {guessed, has("1"), 4, "", "12"},
+		"guessed by both":               {guessed, guessed, 9, "", "2"},
+	} {
+		read := func(r *Replica, _, end string) (Page, error) {
+			page := []Page{c.best, c.second}[r.Node]
+			page.Next = end
+			return page, nil
+		}
+		got := map[bool]string{}
+		must.Do(Merge(read, []*Replica{{Index: 9}, {Node: 1, Index: c.index}}, "a", "z", func(a, than []byte) bool { return a[0] > than[0] },
+			func(_ string, value []byte, aside bool) error { got[aside] += string(value); return nil }))
+		if got[false] != c.served || got[true] != c.aside {
+			t.Errorf("%s: it serves %q, and sets aside %q", name, got[false], got[true])
+		}
+	}
+}

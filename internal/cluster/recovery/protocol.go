@@ -63,6 +63,24 @@ type Page struct {
 	Next   string // the key at which to go on
 	// Shadowed has, in order, those of the keys whose records a bad block may have replaced.
 	Shadowed []string `msg:",omitempty" since:"5"`
+	// Checked says that the page has rows, and names all that are in doubt. A node of an older release names none.
+	Checked bool `msg:",omitempty" since:"5"`
+	// Hidden has the intervals in which a bad block may have had other rows. Deleted has, in order, the keys there that are known to have none.
+	Hidden  []Interval `msg:",omitempty" since:"5"`
+	Deleted []string   `msg:",omitempty" since:"5"`
+	// Unsure is in key order, and overrides the other fields.
+	Unsure []Unsure `msg:",omitempty" since:"5"`
+}
+
+// Interval is the records from Start, and before End.
+type Interval struct{ Start, End string }
+
+// Unsure is a row of which a replica cannot tell what its log has made.
+type Unsure struct {
+	Key      string
+	Versions [][]byte // that it may have
+	// Term and Index are of the last entry that may have changed it.
+	Term, Index uint64
 }
 
 // Report says what has been recovered of a table, and what a recovery would do now.

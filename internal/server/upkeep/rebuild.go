@@ -50,7 +50,7 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 	err = k.Host.Found(plan.Range, retired, func(set func(string, []byte) error) ([]byte, error) {
 		older, err := rescue.WriteOlder(k.FS, k.FS.PathJoin(k.Dir, "rescued"), empty, func(keep func([]byte) error) error { return f.copyRecords(ctx, set, keep) })
 		if err == nil && older.Rows > 0 {
-			k.Logger.Error("a bad block may have had later versions of some rows, so the recovered range lacks those: they are kept in a file until you delete it",
+			k.Logger.Error("a bad block leaves some rows in doubt, so the recovered range lacks those: they are kept in a file until you delete it",
 				"table", older.Table, "file", older.Path, "rows", older.Rows)
 		}
 		return f.state.State(), err
@@ -118,7 +118,7 @@ func (f *founder) gather(ctx context.Context, view *meta.View) error {
 	return nil
 }
 
-// copyRecords passes on the rows, and then the outcomes by which repeats are known. It sets aside the rows that a bad block may have replaced.
+// copyRecords passes on the rows, and then the outcomes by which repeats are known. It sets aside the rows that a bad block leaves in doubt.
 func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) error, setAside func([]byte) error) error {
 	read := func(c *recovery.Replica, start, end string) (recovery.Page, error) {
 		ctx, cancel := context.WithTimeout(ctx, pageTime)
@@ -128,8 +128,8 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 	}
 	for _, s := range f.stretches {
 		in := filedUnder(statemachine.RowSpace, s.Span)
-		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte, shadowed bool) error {
-			if shadowed {
+		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte, aside bool) error {
+			if aside {
 				return setAside(value)
 			}
 			f.state.AddRow([]byte(key), value)

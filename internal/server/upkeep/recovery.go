@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -240,8 +241,8 @@ func (k *Keeper) doubtsOf(ctx context.Context, m *replay.Result) (spans []base.S
 	var doubtful []statemachine.Interval
 	open := false // the last of those reaches beyond the last row so far
 	for in, lastRow := all, all.Start; in.Start < in.End; {
-		page, err := k.page(ctx, m, in)
-		if err != nil {
+		page := m.Page(in)
+		if err := k.pace(ctx, page); err != nil {
 			return nil, err
 		}
 		if open {
@@ -273,25 +274,40 @@ func (k *Keeper) read(ctx context.Context, plan *meta.Recovery, retired []*repli
 	in := statemachine.Interval{Start: q.Start, End: q.End}
 	if q.Range == 0 {
 		page, err := k.Host.ArchivePage(in)
-		return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next, Shadowed: page.Shadowed}, err
+		return pageToSend(in, page, nil), err
 	}
 	for _, r := range retired {
 		if m := k.replayOf(plan, r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
-			page, err := k.page(ctx, m, in)
+			page, unsure := m.Sift(in)
 			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
 				break
 			}
-			return recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next, Shadowed: m.Shadowed(page)}, err
+			return pageToSend(in, page, unsure), k.pace(ctx, page)
 		}
 	}
 	return recovery.Page{}, errAltered
 }
 
-// page reads at the pace of a repair.
-func (k *Keeper) page(ctx context.Context, m *replay.Result, in statemachine.Interval) (store.Page, error) {
-	page, bytes := m.Page(in), 0
+func pageToSend(in statemachine.Interval, page store.Page, unsure []replay.Unsure) recovery.Page {
+	sent := recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}
+	if !strings.HasPrefix(in.Start, statemachine.RowSpace) { // an outcome is right wherever it is found
+		return sent
+	}
+	sent.Checked, sent.Shadowed, sent.Deleted = true, page.Shadowed, page.Deleted
+	for _, hidden := range page.Doubtful {
+		sent.Hidden = append(sent.Hidden, recovery.Interval(hidden))
+	}
+	for _, u := range unsure {
+		sent.Unsure = append(sent.Unsure, recovery.Unsure{Key: u.Key, Versions: u.Versions, Term: u.Last.Term, Index: u.Last.Index})
+	}
+	return sent
+}
+
+// pace holds the reading of pages to the pace of a repair.
+func (k *Keeper) pace(ctx context.Context, page store.Page) error {
+	bytes := 0
 	for _, value := range page.Values {
 		bytes += len(value)
 	}
-	return page, k.Host.Network.Pace(ctx, bytes)
+	return k.Host.Network.Pace(ctx, bytes)
 }

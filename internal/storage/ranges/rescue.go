@@ -45,21 +45,35 @@ func (r *Range) AppendPendingLines(dst []byte) []byte {
 	return dst
 }
 
-// Touches returns the records of the rows that an encoded command writes, and whether what it does depends on what they were.
-func Touches(command []byte) (keys []string, depends bool) {
+// Touches returns what an encoded command asks of its rows, and what a reply, which may be nil, says has become of that.
+func Touches(command []byte, reply statemachine.Reply) (f statemachine.Footprint) {
 	var c Command
 	var writes []Write
+	var ts base.Timestamp // a prepare has none yet
 	switch {
 	case len(command) == 0 || c.decode(command) != nil:
 	case c.OnePhase != nil:
-		writes = c.OnePhase.Writes
+		writes, ts = c.OnePhase.Writes, c.OnePhase.TS
 	case c.Prepare != nil:
 		writes = c.Prepare.Writes
 	}
 	for _, w := range writes {
-		keys, depends = append(keys, statemachine.RowSpace+string(w.Key)), depends || w.IfVersion != nil || len(w.Adds) > 0
+		touch := statemachine.Touch{Key: statemachine.RowSpace + string(w.Key), Tests: w.IfVersion != nil || len(w.Adds) > 0, Derives: !w.Replace}
+		if w.Replace && len(w.Row) > 0 {
+			touch.Record = Version{ts, w.Row}.encode()
+		}
+		f.Writes = append(f.Writes, touch)
 	}
-	return keys, depends
+	switch result, _ := reply.(*Result); {
+	case result == nil:
+	case result.Status == Wait || result.Status == Die:
+		f.Fate = statemachine.Blocked
+	case result.Status == OK:
+		f.Fate = statemachine.Accepted
+	case result.Status == Failed || result.Status == Repeated:
+		f.Fate = statemachine.Rejected
+	}
+	return f
 }
 
 // Summary is what a replica can tell a meta group that has lost its last entries.

@@ -52,9 +52,8 @@ func (r *Replica) ReplayTail(touches replay.Touches) (m *replay.Result, written 
 			committed := r.host.Log.Group(id).HardState().Commit
 			for e := range r.host.logOf(id).EntriesAfter(rec) {
 				if e.Index > committed {
-					keys, _ := touches(wire.Command(&e))
-					for _, key := range keys {
-						written[key] = true
+					for _, w := range touches(wire.Command(&e), nil).Writes {
+						written[w.Key] = true
 					}
 				}
 				if !yield(e) {

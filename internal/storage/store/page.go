@@ -26,7 +26,9 @@ type Page struct {
 	// Doubtful has the intervals in which a bad block may have had other records, later versions, or deletions. They may overlap.
 	Doubtful []statemachine.Interval
 	Next     string // the key at which to go on
-	// Shadowed is set only by [Store.ArchivePage]; see [Buffer.Shadowed].
+	// Deleted has, in order, the keys in those intervals whose latest readable version is a deletion.
+	Deleted []string
+	// Shadowed is not set by [Buffer.Page]; see [Buffer.Shadowed].
 	Shadowed []string
 }
 
@@ -48,6 +50,8 @@ func (page Page) with(records map[string][]byte) Page {
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		if records[key] != nil {
 			page.Keys, page.Values = append(page.Keys, key), append(page.Values, records[key])
+		} else if covers(page.Doubtful, key) {
+			page.Deleted = append(page.Deleted, key)
 		}
 	}
 	return page

@@ -49,6 +49,7 @@ type Result struct {
 
 	unsaved *store.Buffer
 	doubts  []statemachine.Interval // see [Replayer.Around]
+	unsure  []Unsure                // likewise, in order
 }
 
 // Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
@@ -61,9 +62,6 @@ func (m *Result) Page(in statemachine.Interval) store.Page {
 	}
 	return page
 }
-
-// Shadowed returns those of a page's records that a bad block may have replaced.
-func (m *Result) Shadowed(page store.Page) []string { return m.unsaved.Shadowed(page) }
 
 // Store returns the records, for opening the states. It tells onBadBlock of each that cannot be read.
 func (m *Result) Store(onBadBlock func(error)) statemachine.Store {
@@ -128,10 +126,10 @@ func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked ui
 	return m, 0
 }
 
-func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry, tail uint64) {
+func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry, tail uint64) statemachine.Reply {
 	command, inTail := wire.Command(e), tail != 0 && e.Index >= tail
 	if command == nil {
-		return
+		return nil
 	}
 	if inTail && m.Committed == nil {
 		m.Committed = machine.AppendState(nil)
@@ -143,4 +141,5 @@ func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry, tail uint6
 	if inTail {
 		m.Tail = append(m.Tail, statemachine.Applied{Command: command, Reply: out.Reply})
 	}
+	return out.Reply
 }
