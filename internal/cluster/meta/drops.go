@@ -177,8 +177,11 @@ func (m *Machine) dropsToTake(backup *Drops, loads []HiddenTable) (taken []Drop)
 	}
 	for _, l := range loads {
 		name := l.ID.Table()
-		if l.Unlisted != m.lastDrop(name, unlisted) && (m.table(name) == nil || m.lastDrop(name, unlisted) == 0) {
-			taken = append(taken, Drop{name, unlisted, l.Unlisted})
+		if id := l.Unlisted; id != m.lastDrop(name, unlisted) {
+			if id == 0 && m.table(name) != nil { // the doubt stays
+				id = unrelated
+			}
+			taken = append(taken, Drop{name, unlisted, id})
 		}
 		for _, column := range l.Revived { // each becomes the backup's, unless that is known to be the earlier one, or this cluster added it
 			if id := ids[columnName{name, column}]; id != 0 && !m.droppedItself(name, column) {

@@ -118,13 +118,10 @@ func (m *Machine) hasLostTables() bool { return int(m.Catalog.LastTable) > len(m
 // Until format 5, a reader's or writer's list was meant to pass on, so it keeps the tables that it has now.
 func (m *Machine) endOutlivedGrants() {
 	m.endGrants(5, func(k *Key, table string) bool {
-		deleted, key := m.history(subject("table", table)).Deleted, m.history(subject("key", k.Name))
-		if m.table(table) != nil {
-			return k.Role == Partner && deleted > key.Created
+		if m.table(table) == nil { // formats 1 and 2 kept no history, and a rotation hides a key's age
+			return m.hasLostTables()
 		}
-		// A name with no table stays only if it is known to be of one to come. Formats 1 and 2 kept no history, and any change of a key hides its age.
-		ageKnown := key.Exists && k.Revision == 0
-		return deleted > key.Created || !ageKnown && m.hasLostTables()
+		return k.Role == Partner && m.history(subject("table", table)).Deleted > m.history(subject("key", k.Name)).Created
 	})
 }
 

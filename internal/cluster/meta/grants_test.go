@@ -86,7 +86,7 @@ func TestTheUpgradeEndsGrantsThatPassedToLaterTables(t *testing.T) {
 	r.wantTables("early", "kept")
 	r.wantTables("late", "t")
 	r.wantTables("changed", "gone (deleted),t")
-	r.wantTables("app", "coming,gone (deleted),t")
+	r.wantTables("app", "coming (deleted),gone (deleted),t")
 }
 
 func TestAHeldUpRequestGrantsNoLaterTableOrColumn(t *testing.T) {

@@ -67,6 +67,9 @@ func TestAClusterThatIsRebuiltFromAnEarlierCommandsBackupKnowsWhichColumnsWereDr
 		tidemark(t, rebuilt, "backup", latest)
 		tidemark(t, rebuilt, "restore", latest, "--replace")
 		tidemark(t, rebuilt, "restore", monday, "--replace", "--revive-columns")
+		if command(t, rebuilt, "restore", latest, "--replace").Run() == nil {
+			t.Fatal("the later column's values went into the earlier one unasked")
+		}
 	}
 }
 
