@@ -128,8 +128,10 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 			shard tuesday 2/3; holds tuesday --shard=1/3; holds tuesday --shard=2/3`,
 		"a table outgrows the first of three that share": `for i in 0 1 2; do shard monday $i/3 '--where=id<-5'; done; test -z "$(find lake -name '.*')"
 			shard monday 1/3 '--where=id<-5'; shard tuesday 1/3; shard tuesday 2/3; holds monday; shard tuesday 3/3; holds tuesday`,
-		"the first shard had it all": `shard monday 1/2 '--where=id<-5'; if shard tuesday 2/2 2> said; then exit 1; fi; grep 'only other shards' said
-			holds monday; shard tuesday 1/2; holds tuesday`,
+		"the first shard had it all": `shard monday 1/2 '--where=id<-5'; shard tuesday 2/2; holds monday
+			if shard wednesday 2/2 2> said; then exit 1; fi; grep 'only other shards' said; holds monday; shard wednesday 1/2; holds wednesday`,
+		"a later manifest of another table": `shard monday 1/2; tidemark pull ledger -o later/ --format parquet
+			sed 's/"ledger"/"other"/' later/manifest.json > lake/manifest.json; shard tuesday 1/2; holds tuesday --shard=1/2`,
 		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
 		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
 	} {

@@ -114,11 +114,11 @@ func (r *run) checkReplaceable(ctx context.Context, byChanges bool) error {
 // Any other empty file may be a copy with no rows, and can be removed if it is not.
 func isPlaceholder(path string) bool {
 	dir, _ := filepath.Split(path)
-	var file, folder unix.Stat_t
-	if label, _ := xattr(path, labelXattr); len(label) > 0 || unix.Stat(path, &file) != nil || unix.Stat(dir+".", &folder) != nil {
+	info, err := os.Stat(path)
+	if label, _ := xattr(path, labelXattr); len(label) > 0 || err != nil {
 		return false
 	}
-	return file.Size == 0 && (file.Dev != folder.Dev || unix.Access(dir+".", unix.W_OK) != nil)
+	return info.Size() == 0 && (isMountPoint(path) || unix.Access(dir+".", unix.W_OK) != nil)
 }
 
 // describes reports whether a file is the one that is listed. A pull with --no-sha256 lists only the length and checksum of its text.

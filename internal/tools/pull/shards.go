@@ -93,7 +93,7 @@ func (r roll) hasAll(n int) bool { return len(r) >= n && r.includes(roll{}.withO
 // turnout is what a shard finds in a folder, once it has staged its parts of an instant.
 type turnout struct {
 	dir     string
-	old     folderListing // the folder's manifest, if it has one
+	old     folderListing // the folder's manifest, if that is of any of these tables
 	own     client.Shard
 	instant client.Timestamp
 	swaps   []partsSwap
@@ -111,7 +111,7 @@ func (t turnout) isOfAll() bool {
 	}))
 }
 
-// mustWait reports whether the shard's parts have to stay hidden until others come. It fails if nothing says that any will.
+// mustWait reports whether the shard's parts have to stay hidden until others come. It fails if they did not come last time either, and it is new to the folder.
 func (t turnout) mustWait() (wait bool, _ error) {
 	lacksParts := func(s partsSwap) bool {
 		return slices.ContainsFunc(listingOf(t.old, s.Table).Parts, func(part client.ManifestPart) bool { return !partsIn(t.dir, s.Table).has(part) })
@@ -119,8 +119,8 @@ func (t turnout) mustWait() (wait bool, _ error) {
 	switch {
 	case t.isWhole():
 		return false, nil
-	case t.old.SnapshotTS > t.instant && t.old.Shard != t.own: // it is late
-		return slices.ContainsFunc(t.swaps, func(s partsSwap) bool { return len(s.Stale) > 0 }), nil
+	case slices.ContainsFunc(t.swaps, t.isLateFor):
+		return true, nil
 	case t.old.Shard.N > 1 && slices.ContainsFunc(t.swaps, lacksParts):
 		return false, nil // there is no whole copy, although a small table may be
 	}
@@ -129,7 +129,7 @@ func (t turnout) mustWait() (wait bool, _ error) {
 			continue
 		}
 		writers := t.writersOf(s)
-		if writers != nil && !writers[onRoll(t.own)] {
+		if writers != nil && !writers[onRoll(t.own)] && t.hasWaitedInVain(s) {
 			return false, fmt.Errorf("shard %s stays hidden, since %s has a whole copy that only other shards wrote: pull the rest into it too, or empty it if it is now this shard's", t.own, t.dir)
 		}
 		wait = wait || writers == nil || !s.rolls[t.instant].includes(writers)
@@ -137,12 +137,32 @@ func (t turnout) mustWait() (wait bool, _ error) {
 	return wait, nil
 }
 
+// isLateFor reports whether a swap would remove other shards' parts of a later instant.
+func (t turnout) isLateFor(s partsSwap) bool {
+	if len(s.Stale) == 0 || instantOfPart(s.Stale[0]) <= t.instant {
+		return false
+	} else if t.old.SnapshotTS != 0 {
+		return t.old.Shard != t.own
+	}
+	writers := s.rolls[instantOfPart(s.Stale[0])]
+	return len(writers) != 1 || !writers[onRoll(t.own)]
+}
+
+func (t turnout) hasWaitedInVain(s partsSwap) bool {
+	for instant, came := range s.rolls {
+		if instant > instantOfPart(s.Stale[0]) && instant < t.instant && came[onRoll(t.own)] {
+			return true
+		}
+	}
+	return false
+}
+
 // writersOf returns the shards that brought the whole table that a swap removes, or nil if all did.
 func (t turnout) writersOf(s partsSwap) roll {
 	writers, n := s.rolls[instantOfPart(s.Stale[0])], t.old.Shard.N
 	if t.old.SnapshotTS == 0 {
 		n = t.own.N
-	} else if n > 1 && writers == nil && len(s.Stale) == 1 {
+	} else if n > 1 && writers == nil && len(s.Stale) == 1 && t.old.Shard.Has(0) {
 		writers = roll{onRoll(t.old.Shard): true}
 	}
 	if n <= 1 || writers == nil {
