@@ -103,7 +103,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	m.heartbeats = heartbeat.New(n.life, heartbeat.Config{
 		Machine: n.Clock, Clock: n.clock, Leases: n.leases, Folder: n.folder, Book: n.book, Meta: n.meta, Catalog: n.catalog, Directory: n.directory,
 		Peers: n.peers, Inquiry: n.inquiry, Damage: n.damage, Host: m.host, Router: m.router, Writes: m.writes, Keeper: m.keeper,
-		Governor: n.governor, Footprint: m.footprint, Exports: n.exports, Logger: n.Logger, Load: n.load, Self: n.self,
+		Governor: n.governor, Footprint: m.footprint, Exports: n.exports, Logger: n.Logger, Reachable: n.transport.Probe, Load: n.load, Self: n.self,
 	})
 	m.ingest = n.startIngest(m)
 	if err := n.joiner.BootstrapMeta(m.host); err != nil {

@@ -24,6 +24,9 @@ func (h *Host) newLogWriter() *logwriter.Writer[*group] {
 // DiskHangs reports whether a write to the log, or a call for one of the store's files, has had no answer for a long time. A full disk does answer.
 func (h *Host) DiskHangs() bool { return h.writer.Hangs() || h.Store.Hangs(h.now()) }
 
+// LogHangs reports whether the node acknowledges nothing for that reason.
+func (h *Host) LogHangs() bool { return h.writer.Hangs() }
+
 // DiskIsFull reports whether the log or the store is waiting for room.
 func (h *Host) DiskIsFull() bool { return h.writer.Full() || h.Store.Full() }
 

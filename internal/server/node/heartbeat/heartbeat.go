@@ -59,6 +59,8 @@ type Config struct {
 	Footprint *footprint.Watcher
 	Exports   *export.Service
 	Logger    *slog.Logger
+	// Reachable reports whether a peer has been answering.
+	Reachable func(addr string) bool
 	// Load describes the node.
 	Load func() meta.Load
 	// Self returns the node as the catalog should list it.
@@ -208,17 +210,39 @@ func (s *Sender) deletedReplicas(expelled []base.Expulsion) []base.Expulsion {
 	return slices.DeleteFunc(slices.Clone(expelled), func(e base.Expulsion) bool { return e.Replica.Node() != s.cfg.Host.Node || s.cfg.Host.Holds(e) })
 }
 
+func (s *Sender) isOutForItsDisk() bool {
+	if !s.cfg.Host.DiskHangs() {
+		return false
+	}
+	view := s.cfg.Directory.Last()
+	return s.cfg.Host.LogHangs() || view == nil || canBeSpared(s.cfg.Host.Node, view.Nodes, s.cfg.Reachable)
+}
+
+// canBeSpared reports whether every range has its majority without a node. One whose log still works must otherwise go on counting towards those.
+func canBeSpared(self base.NodeID, members []meta.Node, reachable func(addr string) bool) bool {
+	others := 0
+	for _, n := range members {
+		if n.ID == self || n.Role != meta.StorageNode || n.Lost {
+			continue
+		}
+		if others++; !reachable(n.Addr) {
+			return false
+		}
+	}
+	return others >= meta.MaxReplicas-1
+}
+
 // awaitDisk holds back the heartbeats while the disk hangs. So the cluster treats the node as it would one that
 // has stopped: it counts as down, refuses users, is given no work, and has its replicas rebuilt if that lasts.
 func (s *Sender) awaitDisk() {
-	if !s.cfg.Host.DiskHangs() {
+	if !s.isOutForItsDisk() {
 		return
 	}
-	if time.Sleep(heartbeatEvery); !s.cfg.Host.DiskHangs() { // it was the process that stood still
+	if time.Sleep(heartbeatEvery); !s.isOutForItsDisk() { // it was the process that stood still
 		return
 	}
 	s.cfg.Logger.Error("the disk does not answer: this node counts as down until it does")
-	for s.cfg.Host.DiskHangs() && s.life.Err() == nil {
+	for s.isOutForItsDisk() && s.life.Err() == nil {
 		time.Sleep(heartbeatEvery)
 	}
 	s.cfg.Logger.Info("the disk answers again")
