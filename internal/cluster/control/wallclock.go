@@ -14,7 +14,17 @@ func (l *Leader) wallClock() (time.Time, bool) {
 	members := l.members()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return agreedTime(l.wallClocks(members), len(meta.StorageNode.Among(members)))
+	return agreedTime(l.wallClocks(members), timekeepers(members))
+}
+
+// timekeepers counts the storage nodes that could still tell the time.
+func timekeepers(members []meta.Node) (count int) {
+	for _, n := range members {
+		if n.Role == meta.StorageNode && !n.Lost {
+			count++
+		}
+	}
+	return count
 }
 
 // dateClaim sets the time of day from which a lease counts, since the asking node's own clock may be wrong. That is what most voters' clocks show,
@@ -32,7 +42,7 @@ func (l *Leader) dateClaim(c *meta.Claim) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	readings := l.clocksOf(ids).Readings
-	if now, agreed := agreedTime(readings, len(meta.StorageNode.Among(members))); agreed {
+	if now, agreed := agreedTime(readings, timekeepers(members)); agreed {
 		if c.WallTime, c.Leeway = now, readings[len(readings)/2].Sub(now); c.Leeway <= meta.Agreement {
 			c.Leeway = 0
 		}

@@ -57,6 +57,7 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 	}
 	for i := range m.Catalog.Tables {
 		if t := &m.Catalog.Tables[i]; t.undoUnconfirmed(e.Catalogs, seen[t.ID].Changes) {
+			m.endSlicedGrants(t.Definition.Name)
 			fates = append(fates, TableFate{t.Definition.Name, TableUnaltered})
 		}
 		if t := m.Catalog.Tables[i]; m.takeColumns(t, seen[t.ID]) && slices.ContainsFunc(before.Tables, hasID(t.ID)) {
@@ -143,11 +144,16 @@ func (t *Table) rename(name string) {
 	}
 }
 
-// takeColumns makes the changes that a table's replicas have had. Grants on some of its columns or rows end, since they may have been changed for that.
+// endSlicedGrants ends the grants on some of a table's columns or rows, since they may have been made for other columns.
+func (m *Machine) endSlicedGrants(name string) {
+	m.endGrants(m.Format, func(k *Key, table string) bool { return table == name && k.grantOn(table) != nil })
+}
+
+// takeColumns makes the changes that a table's replicas have had.
 func (m *Machine) takeColumns(t Table, s ranges.Summary) (changed bool) {
 	name := t.Definition.Name
 	for _, change := range s.Changes[min(int(t.Revision()), len(s.Changes)):] {
-		m.endGrants(m.Format, func(k *Key, table string) bool { return table == name && k.grantOn(table) != nil })
+		m.endSlicedGrants(name)
 		m.alterTable(&AlterTable{name, change}, &Origin{IfMatch: []ETag{}})
 		changed = true
 	}

@@ -151,6 +151,7 @@ func firstMoment() moment {
 
 func TestARecoveredMetaGroupDropsAColumnOnlyIfThatIsKnownToHaveCommitted(t *testing.T) {
 	before, _ := firstMoment().after(groupChanges["create"])
+	before.apply(meta.Command{CreateKey: &meta.Key{Name: "acme", Role: meta.Partner, Grants: []meta.Grant{{Table: "t", Slice: schema.Slice{Columns: []string{"id", "n"}}}}}})
 	after, _ := before.after(groupChanges["alter"])
 	for name, c := range map[string]struct {
 		tables, cached moment
@@ -162,6 +163,7 @@ func TestARecoveredMetaGroupDropsAColumnOnlyIfThatIsKnownToHaveCommitted(t *test
 		}})
 		must.Equal(t, "the revision if "+name, m.Catalog.Tables[0].Revision(), c.revision)
 		must.Equal(t, "the plan says so if "+name, strings.Contains(fmt.Sprint(report), string(meta.TableUnaltered)), c.revision == 0)
+		must.Equal(t, "the grant stands if "+name, m.Catalog.Keys[1].MayUse("t"), c.revision == 1)
 	}
 }
 

@@ -115,6 +115,9 @@ func TestTheMetaGroupIsRecoveredFromItsLastDisk(t *testing.T) {
 		last.Start()
 		time.Sleep(2 * c.DeadAfter)
 		c.recoverMeta(ids...)
+		c.Must(func(m *Machine) error {
+			return m.Change(http.MethodPost, "/v1/schedules", `{"name":"yearly","tables":["counter"],"cron":"0 0 1 7 *"}`, nil)
+		})
 		c.recoverTables(func() {})
 		c.check(serves(last, counterRow))
 		c.replaceAndHeal(lost)

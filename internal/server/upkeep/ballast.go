@@ -45,6 +45,7 @@ func (k *Keeper) keepBallast() {
 		default:
 			k.ballast.spent.Store(host.DiskIsFull(k.ballast.resize(k.FS, k.FS.PathJoin(dir, "ballast"), want)))
 		}
+		k.Host.WantRoom(k.ballast.spent.Load())
 	}
 }
 

@@ -72,5 +72,8 @@ func (h *Host) OwedBytes() int64 {
 	return h.Store.MemTableBytes() + max(h.yieldedFrom.Load()-h.Log.Size(), 0)
 }
 
+// WantRoom says whether the log should give up what it can, as it does on a full disk.
+func (h *Host) WantRoom(wanted bool) { h.roomWanted.Store(wanted) }
+
 // NoteRoom tells the host that its disk is not short.
 func (h *Host) NoteRoom() { h.yieldedFrom.Store(0) }

@@ -121,3 +121,18 @@ func TestADiskHangsOnlyIfItDoesNotAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestALogGivesUpItsOldEntriesWhenRoomIsWanted(t *testing.T) {
+	withLogOf(t, 1<<20, 1, 1, func(t *testing.T, r *rig) {
+		h, leader := r.host(1), r.leader("k", 1)
+		for range 50 {
+			must.Do(propose(leader, "k "+strings.Repeat("x", 4<<10)))
+		}
+		h.Checkpoint()
+		before := h.Log.Size()
+		h.WantRoom(true)
+		if time.Sleep(time.Minute); h.Log.Size() > before/2 {
+			t.Fatalf("the log went from %d to %d bytes", before, h.Log.Size())
+		}
+	})
+}

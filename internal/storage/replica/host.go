@@ -157,6 +157,7 @@ type Host struct {
 
 	yieldedAt   time.Duration // when the log last tried to give room to a full disk; owned by the log's writer
 	yieldedFrom atomic.Int64  // its size before it did; zero once the disk has room again
+	roomWanted  atomic.Bool   // though no write has failed
 
 	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
 	arriving  sync.Map   // see [Host.isArriving]

@@ -16,8 +16,9 @@ type logJob = logwriter.Job[*group]
 func (h *Host) newLogWriter() *logwriter.Writer[*group] {
 	out := wire.NewOutbox(h.sender, h.Network)
 	return logwriter.New(h.ctx, logwriter.Config[*group]{
-		Log: h.Log, Now: h.now, Logger: h.Logger, Fail: h.Fail, Synced: h.Synced, StoreFull: h.Store.Full, YieldRoom: h.yieldRoom, Grown: h.retention.NoteGrowth,
-		Respond: func(jobs []logJob) { h.respond(&out, jobs) },
+		Log: h.Log, Now: h.now, Logger: h.Logger, Fail: h.Fail, Synced: h.Synced, YieldRoom: h.yieldRoom, Grown: h.retention.NoteGrowth,
+		StoreFull: func() bool { return h.Store.Full() || h.roomWanted.Load() },
+		Respond:   func(jobs []logJob) { h.respond(&out, jobs) },
 	})
 }
 

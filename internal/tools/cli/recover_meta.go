@@ -15,7 +15,7 @@ var tableFates = map[string]string{
 	"deleted":   "had been deleted or replaced, and is dropped with its grants and schedules",
 	"found":     "is entered, since its replicas show that it had been created or loaded",
 	"altered":   "takes the columns that its replicas have, and loses its grants on slices",
-	"unaltered": "keeps its columns, since their last change may never have committed: make that again if you want it",
+	"unaltered": "keeps its columns, since their last change may never have committed, and loses its grants on slices",
 	"set_aside": "has the rows of an unfinished load, or of a table that may have been deleted",
 }
 
