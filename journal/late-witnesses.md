@@ -63,3 +63,5 @@ We require that a cluster serve after a power cut beside a dead export node. Tha
 - Waivers need cluster version 5. Before that, only a witness that answers in time stops a range, and a late export node just keeps its data.
 - A vouch goes to whatever runs with a member's token. So one that is meant for the real cluster also answers for an old founder that runs at that moment.
 - A waiver keeps a storage node out only once the meta leader has called that node down. If it returns in the few seconds before that, the tables wait, but a meta group of five may have gone on.
+
+Seven tests that roll a cluster back on purpose now vouch, where it used to heal unattended. That is the cost of this rule. Two other models found them as strict as before.

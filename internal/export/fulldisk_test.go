@@ -12,11 +12,16 @@ import (
 )
 
 func TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull(t *testing.T) {
+	testAClientThatComesBack(t, true, 2)
+	testAClientThatComesBack(t, false, 1) // a storage node has taken the piece over
+}
+
+func testAClientThatComesBack(t *testing.T, ownCores bool, scans int) {
 	memnet.Simulate(t, func(t *testing.T) {
 		o := exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 1, Rows: 2000, RowsPerPiece: 200}
 		c := exporttest.Start(t, o)
 		e, want, home := c.Export(base.NDJSON, 1), c.File(base.NDJSON), c.Nodes[1]
-		home.Governor.OwnCores.Store(true)
+		home.Governor.OwnCores.Store(ownCores)
 		take := func(from int64) {
 			t.Helper()
 			got := must.Get(read(t, open(t, home, e), from, from+100, false))
@@ -28,7 +33,7 @@ func TestAClientThatComesBackFindsItsPieceThoughTheDiskIsFull(t *testing.T) {
 		must.Equal(t, "the rows scanned for five requests within one piece", scanned(c), o.RowsPerPiece)
 		home.DropCache()
 		take(0)
-		must.Equal(t, "and for one more, after the cache was dropped", scanned(c), 2*o.RowsPerPiece)
+		must.Equal(t, "and for one more, after the cache was dropped", scanned(c), scans*o.RowsPerPiece)
 	})
 }
 

@@ -24,3 +24,7 @@ It has the same bits and gets the same messages in both. So either it serves in 
 So the peers refuse the new process just as they would have refused the old, and it starts again with nothing. Waiting for a majority's answers lost, since a clone can start just after them. A clone whose clock is behind the old run's start wins only by its random skip of up to a million.
 
 **Tests.** Those of `e2e/restored_test.go`, and `membership.TestARunThatContinuesAnotherOutranksNoClone`, which checks only the numbers.
+
+## What is left
+
+Another model checked the proof above. Only the case with no members is forced, and serving while known members are silent is our choice. An image whose export node answers, but cannot call it back, has evidence and still serves. `e2e.TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack` shows that, and no fix was tried.

@@ -30,3 +30,5 @@ No rule can do without the operator in general. A transaction is acknowledged on
 All that can be read is then the same in both, so a range that went on by itself would be wrong in one.
 
 That does not cover a range that had no such write. A rule could find that out from the meta group's verdicts and the logs, and recover it unasked. None was built, since it would also end the table's exports and snapshots.
+
+Another model found that the proof forces only the refusal of the row whose value was destroyed. It does not force the whole range to stop, so this stays open.

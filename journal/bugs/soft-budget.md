@@ -37,3 +37,5 @@ a write in two rounds passes the meta leader anyway, which could count its histo
 So is the wait of 1.5 s before an export ends. A partner's progress frees history, and takes about that long to show, so without it we would end exports that are within their budgets. No fix has been built.
 
 A node's own limit could be firm too, and [is not yet](disk-limit-gives-way.md).
+
+Another model found that the argument about failing nodes covers only those that are really down. One that answers 503, or is cut off, sees the requests and could report them later. `whole.TestAnAbandonedExportEndsThoughItsOwnNodeKeepsRestarting` is marked for an export that such failures keep.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -63,6 +64,24 @@ func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
 	r.refusesFor(9*time.Second, twin)
 	startNodes(t, r.Nodes()[0], exporter)
 	r.insist(exporter, http.MethodPost, "/v1/txn", addToAll()).is(200)
+}
+
+func TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	must.Get(r.AddExportNode(t.Context()))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	twin := r.twinOf(r.Nodes()[0])
+	startNodes(t, twin)
+	known.Bug(t, "clone-gaps", func() error {
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(200 * time.Millisecond) {
+			if a, err := r.try(5*time.Second, twin, http.MethodPost, "/v1/txn", addToAll()); err == nil && a.status == http.StatusOK {
+				return known.Broken("an image that no member can reach has taken a write")
+			}
+		}
+		return nil
+	})
 }
 
 func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {

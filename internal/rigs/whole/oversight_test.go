@@ -58,6 +58,27 @@ func TestAnAbandonedExportEndsThoughTheMetaLeaderKeepsChanging(t *testing.T) {
 	})
 }
 
+func TestAnAbandonedExportEndsThoughItsOwnNodeKeepsRestarting(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		own := c.Oracle()
+		var e client.Export
+		c.check(own.Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":20}`, &e))
+		for range 4 {
+			own.Restart()
+			time.Sleep(12 * time.Second)
+		}
+		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/exports/"+e.ID, "", &e) })
+		known.Bug(t, "soft-budget", func() error {
+			if e.State == "active" {
+				return known.Broken("an export with an idle limit of 20 s is active after 48 s without use")
+			}
+			return nil
+		})
+		c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+e.ID, "", nil) })
+	})
+}
+
 // The partner may have come while its node was down.
 func TestARestartOfAnExportsOwnNodeStartsItsIdleTimeAgain(t *testing.T) {
 	for _, nodes := range []int{1, 3} {

@@ -280,7 +280,7 @@ func TestARowThatNoVoterCanReadHoldsUpOnlyTheCommandsThatNeedIt(t *testing.T) {
 		time.Sleep(2 * mend.LongestPause)
 		for _, rep := range stalled {
 			_, err := rep.Get(statemachine.RowSpace + "b250")
-			must.Equal(r.t, "whether it stays stalled, and cannot read the row", []bool{rep.host.Holding("b") == rep, rep.Stalled(), err != nil}, []bool{true, true, true})
+			must.Equal(r.t, "whether it stays stalled, and cannot read the row", []bool{rep.host.Holding("b") == rep, rep.Stalled(), rep.Replay().Stuck, err != nil}, []bool{true, true, true, true})
 		}
 	})
 }

@@ -23,7 +23,7 @@ func TestAReplicaTakesOnlyWhatDiffersFromAPeerThatHasComeAsFar(t *testing.T) {
 	defer own.Records.Close()
 	changes := db.NewBuffer()
 	_, err := From(replicatest.HostWithPeer(t, d, 4, theirs), own, changes)
-	must.Equal(t, "whether a peer that is behind is refused", err != nil && changes.Bytes() == 0, true)
+	must.Equal(t, "whether a peer that is behind is refused", err != nil && err.Error() == "no member that has come as far can supply what it lacks" && changes.Bytes() == 0, true)
 
 	parts := must.Get(From(replicatest.HostWithPeer(t, d, 6, theirs), own, changes))
 	must.Equal(t, "the replica afterwards", []any{len(parts), parts[0].Record.ID, parts[0].Record.Applied.Index}, []any{1, own.ID, uint64(6)})
