@@ -20,3 +20,19 @@ Every copy was right. The host took up to 4.5% of the CPU in the first night of 
 The median wait is 2% longer, which is well within the spread of the old build. Without the void night it is 7% longer, so a cost of a few percent is possible. We did not time the fixes one by one.
 
 Costs in availability are in the entries of their bugs, above all [meta-three-in-two-zones](bugs/meta-three-in-two-zones.md) and [retry-across-replace](bugs/retry-across-replace.md).
+
+## The fixes to reads, recovery and mending
+
+More hot paths changed later. A point read also asks a majority of the meta group's voters. The meta group keeps a trail of commits, each saved state is written twice, the store counts its calls to the disk, and compactions wait longer under a pin.
+We ran the same night with release 0.4 and `9f58826f` in turn. The longest waits were not kept.
+
+| | Release 0.4 | With the fixes |
+|---|---|---|
+| Read p50 before the night, ms | 0.70, 0.65, 0.61 | 0.77, 0.74, 0.72 |
+| Read p99 before the night, ms | 2.19, 1.76, 1.61 | 2.00, 1.90, 1.83 |
+| Read p99 in the night, against that | 1.62, 1.04, 1.06 | 1.21, 1.05, 1.13 |
+| Write p99 before the night, ms | 12.0, 10.0, 9.5 | 10.1, 9.5, 9.5 |
+| CPU time of the whole run, s | 637, 563, 547 | 621, 587, 573 |
+
+Every copy was right. The first night of each build failed a gate on read p99 in its worst 5 s (1.64 and 1.61 times), and the other four passed.
+A median read takes about 0.1 ms longer, or 14%. That is probably the price of [frozen-after-give-up](bugs/frozen-after-give-up.md), which we did not time alone. Writes show no cost.
