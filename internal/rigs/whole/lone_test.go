@@ -40,7 +40,8 @@ func TestAnImageFromTheMiddleOfGrowthServesNoOldRow(t *testing.T) {
 			m.SetDelay(50 * time.Millisecond)
 			m.Start()
 		}
-		time.Sleep(8 * time.Second)
+		Await(time.Minute, func() bool { return c.Status().UnderReplicated > ranges*3/4 })
+		Await(time.Minute, func() bool { return c.Status().UnderReplicated <= ranges*2/3 })
 		image := founder.Image()
 		if short := c.Status().UnderReplicated; short < ranges/4 || short > ranges {
 			c.Fatalf("%d ranges lack replicas, so the image is not from the middle of the growth", short)
