@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // clockSet has a bit for each voter.
@@ -84,4 +85,12 @@ func TestAnExportGoesByItsSnapshotsExpiriesToo(t *testing.T) {
 	e.endWith(&named)
 	must.Equal(t, "lapsed within the snapshot's hour, and after it",
 		[]bool{e.LapsesBy(0, readClocks(3, 0b111, time.Minute)), e.LapsesBy(0, readClocks(3, 0b111, 2*time.Hour))}, []bool{false, true})
+}
+
+func TestALeaderThatHasYetToSetItsClockSettlesNoLease(t *testing.T) {
+	m, after := grantedUnder(readClocks(3, 0b011, 0, 90*time.Minute)), readClocks(3, 0b111, 2*time.Hour)
+	m.Apply(2, statemachine.Encode(nil, &Command{Walls: &after, Passed: after.Passed()}))
+	m.Apply(2, statemachine.Encode(nil, &Command{Walls: &after, Passed: after.Passed(), Now: 1, Gap: Uncounted}))
+	must.Equal(t, "the export and the old secret are refused",
+		[]bool{m.Catalog.Exports[0].LapsesBy(m.Now, after), m.Catalog.Keys[0].SecretMayEndBy(m.Now, after, 0)}, []bool{true, true})
 }

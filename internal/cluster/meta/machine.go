@@ -174,7 +174,9 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	m.expireByWall(c.Passed)
 	m.expireSecrets()
 	m.hearTimers(c.Timers)
-	m.settleExpiries()
+	if c.Now != 0 { // a leader that has yet to set its clock cannot say whether there has been a gap
+		m.settleExpiries()
+	}
 	m.doubtLeases(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
 	c.DeleteSnapshot = m.ownName(c.DeleteSnapshot)
