@@ -59,6 +59,8 @@ type reclaimer struct {
 	taken  []deletion // by the loop, which is gathering or freeing them
 	left   []deletion // not worth freeing when the loop last looked
 
+	sensitive atomic.Pointer[[]statemachine.Interval] // see [Store.ShredDeletionsIn]
+
 	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
 	owed    []shred                 // the shreds among those
 	// mostGain has the bytes that each waiting deletion can have covered. Records that are written into its interval later are no gain.
@@ -323,7 +325,7 @@ func (r *reclaimer) gain(s stretch, sizeOf func(statemachine.Interval) int64) (g
 }
 
 func (r *reclaimer) worthwhile(s stretch) bool {
-	if len(s.deleted) > maxDeletions || slices.ContainsFunc(r.owed, s.covers) {
+	if len(s.deleted) > maxDeletions || slices.ContainsFunc(r.owed, s.covers) || slices.ContainsFunc(s.deleted, r.isSensitive) {
 		return true
 	}
 	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))

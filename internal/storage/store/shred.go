@@ -47,6 +47,20 @@ func (s *Store) markedShreds() (shreds []shred) {
 // TakeShredded reports whether any records have been shredded since it was last called.
 func (s *Store) TakeShredded() bool { return s.reclaimer.shredded.Swap(false) }
 
+// ShredDeletionsIn has each range deletion that overlaps one of some intervals compacted, however little that frees, whether it
+// came earlier or comes later. The intervals replace those of the last call, and are forgotten at a restart.
+func (s *Store) ShredDeletionsIn(intervals []statemachine.Interval) {
+	if !s.cfg.Damaged {
+		s.reclaimer.sensitive.Store(&intervals)
+		s.reclaimer.nudge()
+	}
+}
+
+func (r *reclaimer) isSensitive(deleted statemachine.Interval) bool {
+	all := r.sensitive.Load()
+	return all != nil && slices.ContainsFunc(*all, func(in statemachine.Interval) bool { return overlap(in, deleted) })
+}
+
 func (r *reclaimer) shred(shreds []shred) {
 	if len(shreds) == 0 {
 		return

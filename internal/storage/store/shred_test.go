@@ -55,3 +55,35 @@ func TestShreddedValuesLeaveTheDiskAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallDeletionLeavesTheDiskWhereDeletionsAreShredded(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before the deletion", "after a restart"} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			cfg := quietConfig(vfs.NewMem())
+			s := must.Get(Open(cfg))
+			defer func() { must.Do(s.Close()) }()
+			storeRecords(t, s)
+			const few = records / 200
+			all, want := []statemachine.Interval{spaceOf('h')}, s.DiskBytes('h')-few*recordBytes/2
+			if when == "before the deletion" {
+				s.ShredDeletionsIn(all)
+			}
+			b := s.NewBuffer()
+			b.DeleteRange(recordKey(1), recordKey(1+few))
+			b.Commit()
+			if when == "after a restart" {
+				s.Flush()
+				must.Do(s.Close())
+				s = must.Get(Open(cfg))
+				s.ShredDeletionsIn(all)
+			}
+			for deadline := time.Now().Add(40 * time.Second); s.DiskBytes('h') > want; time.Sleep(20 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("the store has %d bytes, want at most %d", s.DiskBytes('h'), want)
+				}
+			}
+		})
+	}
+}
