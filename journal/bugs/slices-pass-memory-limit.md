@@ -21,3 +21,8 @@ The first guess was that spare buffers were to blame, since a `sync.Pool` hides 
 **Cost.** Under 4 GiB, large slices have less parallelism. With more memory the bounds are as before.
 
 **Test.** `e2e.TestAnExportNodeKeepsToTheLeastMemoryLimitAmongLargeSlices`.
+
+## What is left
+
+All of those runs had three real cores. On 32, the test failed one of two runs of CI, at 531 MiB. A profile showed that bins of 14 MB were too long to be kept as spares, so the node allocated 1.9 GB of them in seconds. Keeping them cut that to 0.3 GB.
+Twelve runs on a busy machine then peaked at 430 to 645 MiB, and two were over the limit. The profile still has more bins than three cores can be using, and we have not found why. So the bug is open, and its test is marked.

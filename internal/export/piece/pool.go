@@ -86,7 +86,10 @@ func (b *Buffer) Mark() (rewind func()) {
 }
 
 // Spares keeps memory for reuse, because each garbage collection adds to the latency of live requests.
-type Spares struct{ shelf memory.Shelf[[]byte] }
+type Spares struct {
+	shelf memory.Shelf[[]byte]
+	most  int // bytes of one spare, if that is more than maxSpareBytes
+}
 
 // SpareFrames is memory for frames.
 var SpareFrames Spares
@@ -95,7 +98,7 @@ var SpareFrames Spares
 var SpareIndexes Spares
 
 // SpareBins is memory for parts of sorted batches. Those are longer than pieces, whose buffers are bounded only by their number.
-var SpareBins Spares
+var SpareBins = Spares{most: 4 * maxSpareBytes}
 
 // Grow returns b with room for the given number of further bytes.
 func (s *Spares) Grow(b []byte, bytes int64) []byte {
@@ -110,7 +113,7 @@ func (s *Spares) Grow(b []byte, bytes int64) []byte {
 
 // Put gives up b's memory.
 func (s *Spares) Put(b []byte) {
-	if cap(b) > 0 && cap(b) <= maxSpareBytes {
+	if cap(b) > 0 && cap(b) <= max(s.most, maxSpareBytes) {
 		s.shelf.Put(&b)
 	}
 }
