@@ -31,6 +31,8 @@ type fakeCluster struct {
 	hold  func(context.Context) // if set, Commit, Read and Refresh call it
 	tried chan func()           // if set, TryRead leaves its ending there
 	down  base.TableID          // its ranges are stranded
+
+	refuses func() // if set, Commit finds no earlier outcome for a refused transaction, and calls it
 }
 
 func (f *fakeCluster) set(change func()) {
@@ -134,6 +136,10 @@ func (f *fakeCluster) find(key base.Key) (schema.Row, base.Timestamp, base.NodeI
 func (f *fakeCluster) Commit(ctx context.Context, req txn.Request) (base.Timestamp, error) {
 	f.record(req)
 	f.pause(ctx)
+	if f.refuses != nil && req.Refusal != nil {
+		f.refuses()
+		return 0, req.Refusal.Err
+	}
 	return 42, f.failed()
 }
 

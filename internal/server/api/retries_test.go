@@ -67,6 +67,23 @@ func TestARequestOutlastsItsTablesCreationHoweverOftenOthersChanged(t *testing.T
 	}
 }
 
+func TestATransactionThatMeetsItsTablesCreationLooksForAnEarlierOutcomeOnce(t *testing.T) {
+	t.Parallel()
+	n, looks := startNode(t, smallTable), 0
+	n.cluster.refuses = func() {
+		if looks++; looks == 1 {
+			n.data.Change(func(c *meta.Catalog) {
+				again := c.Tables[0]
+				again.ID, again.Definition.Name, again.Succeeded = again.ID+firstRemoteTable, "passing", fakeNow
+				c.Tables = append(c.Tables, again)
+			})
+		}
+	}
+	body := opsOf(deleteOp, `{"op":"delete","table":"passing","key":{"id":1}}`)
+	n.do("POST", "/v1/txn", body, idempotencyHeader, "k", base.SentHeader, fakeNow.Add(-time.Second).Header()).wantError(409, base.Conflict, "created again")
+	must.Equal(t, "looks", looks, 1)
+}
+
 func TestAnExportThatWasMadeBeforeVersion5IsFoundByItsRepeat(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable).withNewKey(`{"name":"acme","role":"partner","tables":["ledger"],"max_lease_s":3600}`)

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -92,10 +93,18 @@ func (s *server) commitBody(c *call, room *txnRoom, body []byte) error {
 		return err
 	}
 	keys, outdated := input.ParseOpKeys(body, c.view, open)
-	if len(keys) == 0 {
+	if len(keys) == 0 || !outdated && slices.EqualFunc(keys, c.searched, sameKeyAndColumns) {
 		return err
 	}
-	return s.commitOps(c, room, body, keys, &txn.Refusal{Err: base.AsError(err), Final: outdated})
+	refusal := &txn.Refusal{Err: base.AsError(err), Final: outdated}
+	if err = s.commitOps(c, room, body, keys, refusal); err != nil && base.AsError(err) == refusal.Err {
+		c.searched = keys
+	}
+	return err
+}
+
+func sameKeyAndColumns(a, b txn.Op) bool {
+	return a.Key == b.Key && a.Table.Revision() == b.Table.Revision()
 }
 
 // commitOps runs a transaction, and answers if it commits. refusal is as in [txn.Request].

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/server/admission"
@@ -93,6 +94,8 @@ type call struct {
 	// retries says that [server.onCurrentTables] refreshes the view. Nothing else may, or [server.stillHas] would miss what had changed in the tables found so far.
 	retries bool
 	named   map[string]bool // the tables that its latest try has asked for; nil in the first, which is nearly always the only one
+	// searched is where a refused transaction has found no earlier outcome.
+	searched []txn.Op
 }
 
 func (c *call) ctx() context.Context { return c.r.Context() }
