@@ -69,8 +69,9 @@ func (l *Leader) admit(a application) *base.Error {
 		refusal = base.Errorf(base.Busy, "the cluster is sending all that it can, and with another export some would not finish within their leases: "+
 			"there should be room in %v", wait.Round(time.Second))
 		refusal.RetryAfter = wait
+		l.noteFull(wait)
 	} else if a.newcomer.lease >= leastLeaseToWait && len(o.unmeasured.Downloads) > 0 && !o.unmeasured.IsSafeWith(o.newcomer) {
-		refusal = base.Errorf(base.Busy, "many exports have just begun, and the cluster has yet to measure whether another would finish within its lease")
+		refusal = base.Errorf(base.Busy, "many exports have just begun or moved, and the cluster has yet to measure whether another would finish within its lease")
 		refusal.RetryAfter = measuringTime
 	}
 	return refusal
@@ -94,6 +95,15 @@ func (o *outlook) addUnmeasured(d forecast.Download) {
 	o.unmeasured.Downloads = append(o.unmeasured.Downloads, d)
 }
 
+// forgetRates counts every download, and the newcomer, as if it had only just begun.
+func (o *outlook) forgetRates() {
+	o.saturated, o.unmeasured = false, forecast.Forecast{Capacity: o.all.Capacity}
+	for _, d := range o.all.Downloads {
+		o.addUnmeasured(d)
+	}
+	o.all, o.newcomer.Lease = o.unmeasured, max(o.newcomer.Lease, leastLeaseToWait.Seconds())
+}
+
 // fitsAt reports whether the newcomer would finish with slack, and endanger no other, if the cluster sent no more than some rate.
 func (o *outlook) fitsAt(rate float64) bool {
 	return forecast.Forecast{Capacity: rate, Downloads: o.all.Downloads}.IsSafeWith(o.newcomer)
@@ -111,13 +121,18 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 		}
 		return refusal, o
 	}
-	if l.most(storage, func(load meta.Load) bool { return load.Crowded }) && (a.slice || !o.fitsAt(crowdedRate)) {
-		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
-	}
+	l.noteExporters(a.members)
 	// If the instant is being exported already, export nodes may have it cached, and then it costs the storage nodes nothing more.
 	full := func(load meta.Load) bool { return load.Saturated }
 	exporters := meta.Exporters(slices.DeleteFunc(a.members, func(n meta.Node) bool { return !l.up(n) }))
 	o.saturated = waiting && (l.most(exporters, full) || a.fresh && l.most(storage, full))
+	crowded := l.most(storage, func(load meta.Load) bool { return load.Crowded })
+	if (o.saturated || crowded) && l.takeover.underWay() {
+		o.forgetRates()
+	}
+	if crowded && (a.slice || !o.fitsAt(crowdedRate)) {
+		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
+	}
 	assumed := assumedExportRate*float64(len(meta.ExportNode.Among(exporters))) + assumedStorageRate*float64(len(meta.StorageNode.Among(exporters)))
 	o.unmeasured.Capacity = max(o.unmeasured.Capacity, assumed)
 	return nil, o

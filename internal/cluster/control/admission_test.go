@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -145,6 +146,43 @@ func TestCrowdedStorageNodesRefuseOnlyWhatTheirLowestPaceMightNotFinish(t *testi
 			l.ranges[2].bytes = c.tableBytes
 			c.change(&a)
 			must.Equal(t, name+" is admitted", l.admit(a) == nil, c.admitted)
+		})
+	}
+}
+
+func TestNoExportIsRefusedForTheRateWhileAnExportNodesWorkIsTakenOver(t *testing.T) {
+	full := meta.Load{Saturated: true}
+	for name, c := range map[string]struct {
+		load   meta.Load // of the storage node
+		strike func(*Leader, *application)
+	}{
+		"it is silent":               {full, func(*Leader, *application) {}},
+		"it crowds the storage node": {meta.Load{Crowded: true}, func(*Leader, *application) {}},
+		"it has been removed":        {full, func(_ *Leader, a *application) { a.members = a.members[:1] }},
+		"its disk is full":           {full, func(l *Leader, _ *application) { l.record(&Heartbeat{Node: 2, Load: meta.Load{DiskBytes: 1 << 40}}) }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, a := afterDownloading(meta.Load{}, 0)
+			l.ranges[2].bytes, a.newcomer.lease = 2e8, time.Minute
+			a.members = append(a.members, meta.Node{ID: 2, Role: meta.ExportNode})
+			isAdmittedAfter := func(d time.Duration, exportNode func(*Leader, *application)) bool {
+				for range d / time.Second {
+					time.Sleep(time.Second)
+					l.record(&Heartbeat{Node: 1, Load: c.load, Activity: []meta.Activity{{Export: "e", SentBytes: 70, Stalled: time.Second}}})
+					exportNode(l, &a)
+					l.overdue(a.active, a.members)
+				}
+				asked := a
+				asked.members, asked.active[0].Size.Bytes = slices.Clone(a.members), l.exports["e"].speed.sent+7300
+				return l.admit(asked) == nil
+			}
+			serves := func(l *Leader, _ *application) { l.record(&Heartbeat{Node: 2}) }
+			isAdmittedAfter(time.Second, serves)
+			must.Equal(t, name+", and an export is admitted", isAdmittedAfter(15*time.Second, c.strike), true)
+			must.Equal(t, name+", and one is admitted once that rate has lasted", isAdmittedAfter(takeoverTime, c.strike), false)
+			if c.load.Saturated {
+				must.Equal(t, name+", and a full cluster admits one as it returns", isAdmittedAfter(time.Second, serves), false)
+			}
 		})
 	}
 }

@@ -81,6 +81,7 @@ type Leader struct {
 	clock     clock
 	timers    meta.Timers // those that nodes have reported, until the log agrees with them
 	presence  presence
+	takeover  takeover
 	firstTime base.Time       // at which the clock was settled, or the leader woke from a long stop
 	lastTime  base.Time       // of the last briefing
 	lastWalls meta.WallClocks // likewise

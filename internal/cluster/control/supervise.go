@@ -84,6 +84,7 @@ func activeExports(m *meta.Machine) []meta.Export {
 func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []meta.Command) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.noteExporters(members)
 	now, held := l.presence.now(), l.heldBytes()
 	unable := slices.DeleteFunc(slices.Clone(members), func(n meta.Node) bool {
 		return !n.Staying() || l.up(n) && (l.nodes[n.ID] == nil || !l.nodes[n.ID].keepsRefusing())
