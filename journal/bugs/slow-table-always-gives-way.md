@@ -23,3 +23,20 @@ If 32 other pins are cut first, the lead doubles. A pin that does not stall clea
 **Test.** `control.TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted` also bounds the busy table's wait at 2 s. `meta.TestPinsSideBySideAreCutOnlyAheadOfTheOracle` tries every sequence of five commands, so safety does not rest on the leader's turns.
 
 **Cost.** A slow table can wait up to 8 s for a stuck one that went aside before it. A pin that goes aside uses 32 of the 33 million windows of timestamps that a float64 can hold, which for a stuck table is fewer in a second than a client that pins in a loop uses.
+
+## A stuck range still delayed others
+
+That wait was the known issue *stuck-range-delays-others*, together with a gap in the admission of writes.
+
+**Pins.** A pin that is aside now waits only for the lower ones whose slow tables answered the last time. It passes any other, whose request begins again with a lead of 256, and then 512.
+For that lead to help, later pins must be able to lie below it, which `OpenPin.Between` allows from cluster version 5. Until then a pin waits as before. A pin that is abandoned first lets the lower ones finish.
+
+Our first attempt had no pin wait for another. Of three tables that needed 2, 4 and 6 s, and were always wanted, the slowest then took up to 20 s.
+
+**Writes.** A transaction for a stuck range kept its place at its other leaders until it timed out. In the model, a leader that could commit 100 a second then committed 11.
+A transaction now gives up its place at a leader that has answered a round which began half a second after one of its ranges fell silent. We compare with rounds, and not with the clock, since after a stall of all nodes every range would look stuck, and every window would open at once.
+
+**Tests.** `control.TestASlowTablesExportDoesNotWaitForAStuckOnes`, `control.TestSlowTablesArePinnedBesideEachOtherAndBesideStuckOnes` and `admission.TestARangeThatIsStuckTakesNoPlacesAtAnOverloadedLeader`. The model of pins has the new command too.
+
+**Cost.** Until a slow table has been pinned once, it looks like a stuck one, so other slow tables can make its first pin begin again. A table that was slow and then gets stuck is still waited for once, for up to 8 s.
+A stuck table's request that is passed is refused after up to 24 s, and not 8. Each transaction makes a few more changes to maps under the lock of admission.

@@ -31,8 +31,6 @@ type attempt struct {
 	hasTurn bool
 
 	slow    []base.TableID // those that it waits for aside; changed under the pinner's lock
-	earlier []*attempt     // that were aside when it went there, and whose instants it must not pass
-	behind  chan struct{}  // closed once the oracle has passed its instant
 	stalled bool           // at some time, for longer than leastStall
 }
 
@@ -40,7 +38,7 @@ func (l *Leader) pinLoop() {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	for turn := make(chan struct{}, 1); l.ctx.Err() == nil; {
-		a := &attempt{Leader: l, turn: turn, behind: make(chan struct{})}
+		a := &attempt{Leader: l, turn: turn}
 		a.takeTurn()
 		var left time.Duration
 		if a.tables, left = l.pinner.due(); left <= 0 {
@@ -57,14 +55,10 @@ func (l *Leader) pinLoop() {
 }
 
 func (a *attempt) takeTurn() {
-	if a.hasTurn {
-		return
+	if !a.hasTurn {
+		a.turn <- struct{}{}
+		a.hasTurn = true
 	}
-	for _, other := range a.earlier {
-		<-other.behind
-	}
-	a.turn <- struct{}{}
-	a.hasTurn, a.earlier = true, nil
 }
 
 func (a *attempt) leaveTurn() {
@@ -76,10 +70,8 @@ func (a *attempt) leaveTurn() {
 
 // run pins the tables, and answers the requests that were waiting for them.
 func (a *attempt) run() {
-	passed := sync.OnceFunc(func() { close(a.behind) })
 	var quick []base.TableID
 	defer func() {
-		passed()
 		a.pinner.finish(a, quick)
 		a.leaveTurn()
 	}()
@@ -91,13 +83,16 @@ func (a *attempt) run() {
 	}
 	var results []meta.Result
 	if err == nil {
-		passed()
 		results, err = a.complete()
 	}
 	if err != nil {
+		if errors.Is(err, errStalled) {
+			a.pinner.noteAnswered(a.tables, false)
+		}
 		a.fail(err)
 		return
 	}
+	a.pinner.noteAnswered(a.tables, a.stalled)
 	if !a.stalled {
 		quick = a.tables
 	}
@@ -109,7 +104,9 @@ func (a *attempt) run() {
 
 // arm tells the slow tables first, out of turn. A range takes instants only in rising order, so the others stay free for earlier pins until then.
 func (a *attempt) arm() error {
-	begun, err := a.mustApply(a.ctx, &meta.Command{OpenPin: &meta.OpenPin{Tables: a.tables, Lead: a.pinner.plan(a)}})
+	open := &meta.OpenPin{Tables: a.tables, Lead: a.pinner.plan(a)}
+	open.Between = open.Lead > 0 && a.Book.Transport.Version() >= 5
+	begun, err := a.mustApply(a.ctx, &meta.Command{OpenPin: open})
 	if a.ts, a.refused = begun.TS, begun.Err != nil; err != nil {
 		return err
 	}
@@ -123,6 +120,8 @@ func (a *attempt) arm() error {
 		if err := tell(a.slow); err != nil {
 			return err
 		}
+		// Without Between, a longer lead would not save a lower pin from being passed again.
+		a.awaitLowerPins(func(p meta.Pin) bool { return !open.Between || a.pinner.isOnlySlow(p) })
 		if a.takeTurn(); !a.isOpen() {
 			return errPassed
 		}
@@ -247,8 +246,24 @@ func (a *attempt) fail(err error) {
 	a.pinner.putBack(again)
 	a.pinner.refuse(refused, a.tables, refusal)
 	if !a.hasTurn && a.isOpen() { // the requests do not wait for this
+		a.awaitLowerPins(func(meta.Pin) bool { return true })
 		a.takeTurn()
 		a.abandon()
+	}
+}
+
+// awaitLowerPins waits for some of the pins that are now being armed below its own, since cutting or abandoning that passes them.
+func (a *attempt) awaitLowerPins(chosen func(meta.Pin) bool) {
+	var last, ceiling base.Timestamp
+	a.inspect(func(m *meta.Machine) {
+		for _, p := range m.Catalog.Pins {
+			if m.Catalog.Ceiling <= p.TS && p.TS < a.ts && chosen(p) {
+				last = p.TS
+			}
+		}
+	})
+	for began := time.Now(); last != 0 && ceiling <= last && time.Since(began) < pinTime && wait.For(a.ctx, searchPause) == nil; {
+		a.inspect(func(m *meta.Machine) { ceiling = m.Catalog.Ceiling })
 	}
 }
 

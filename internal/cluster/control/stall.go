@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -14,12 +15,14 @@ import (
 
 // A range can be slow or stuck although its nodes send heartbeats, and the two look alike.
 // So pins take turns, but one that waits for such a table does that aside, while others go on.
+// Those that are aside wait for each other only where a table has shown that it answers in the end.
 
 const (
 	// leastStall is how long a pin may go without an answer from any range before its tables count as slow. It outlasts an election.
 	leastStall = 1500 * time.Millisecond
-	// asideLead is how many pins may be cut while one is armed aside. It doubles for a request whose instant they have passed.
-	asideLead, mostDoublings = 32, 4
+	// asideLead is how many pins may be cut while one is armed aside. Another that is aside passes that many instants at once.
+	// So a request whose instant has been passed gets longLead, which outlasts the slow pins that fit in pinTime too.
+	asideLead, longLead = 32, 256
 )
 
 // progress is the [txn.Cluster] of one broadcast. It notes when a range last did its part, and which tables have yet to.
@@ -81,10 +84,10 @@ func (p *pinner) plan(a *attempt) (lead int) {
 	if a.slow = among(p.slow, a.tables); len(a.slow) == 0 {
 		return 0
 	}
-	a.earlier, p.aside, lead = slices.Clone(p.aside), append(p.aside, a), asideLead
+	p.aside, lead = append(p.aside, a), asideLead
 	for _, w := range p.waiting {
 		if covers(a.tables, w.tables) {
-			lead = max(lead, asideLead<<min(w.passed, mostDoublings))
+			lead = max(lead, longLead*min(w.passed, 2))
 		}
 	}
 	return lead
@@ -107,6 +110,23 @@ func (p *pinner) stepAside(a *attempt, stalled []base.TableID) {
 		p.aside = append(p.aside, a)
 	}
 	wait.Signal(p.wake)
+}
+
+// noteAnswered records whether some tables' last pin was made in spite of a stall.
+func (p *pinner) noteAnswered(tables []base.TableID, answered bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.answered = without(p.answered, tables); answered {
+		p.answered = append(p.answered, tables...)
+	}
+}
+
+// isOnlySlow reports whether all the slow tables of a pin answered the last time.
+func (p *pinner) isOnlySlow(pin meta.Pin) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	doubtful := without(p.slow, p.answered)
+	return !slices.ContainsFunc(pin.Tables, func(t meta.PinnedTable) bool { return slices.Contains(doubtful, t.Table) })
 }
 
 // finish ends an attempt. quick are the tables that it has shown not to be slow.

@@ -14,7 +14,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -233,16 +232,59 @@ func TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted(t *testing.T) {
 func TestASlowTablesExportDoesNotWaitForAStuckOnes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		known.Bug(t, "stuck-range-delays-others", func() error {
-			r, tried := rigWithStuckTables(t, 1, func(r *leaderRig) { r.pinner.slow = []base.TableID{1, 2} })
-			stuck := <-tried
-			if refusal := r.ask(exportOf("b", "live", "")).Err; refusal != nil {
-				return refusal
-			}
-			if stuck.Err() != nil {
-				return known.Broken("the export was made only once the attempt on the stuck table had ended")
-			}
-			return nil
+		r, tried := rigWithStuckTables(t, 1, func(r *leaderRig) {
+			must.Do(r.Book.Transport.Raise(base.LatestVersion))
+			r.pinner.slow = []base.TableID{1, 2}
 		})
+		<-tried
+		began := time.Now()
+		must.Equal(t, "the answer", codeOf(r.ask(exportOf("b", "live", ""))), "")
+		if waited := time.Since(began); waited > 2*gatherQuiet {
+			t.Errorf("it waited for %v", waited)
+		}
 	})
+}
+
+// Every table is always wanted. Until a slow one has been pinned once, it looks like a stuck one, and others pass its instants.
+func TestSlowTablesArePinnedBesideEachOtherAndBesideStuckOnes(t *testing.T) {
+	t.Parallel()
+	const stuck, s = time.Hour, time.Second
+	for _, armTimes := range [][]time.Duration{
+		{stuck, 2 * s}, {stuck, 5 * s}, {stuck, stuck, 3 * s}, {2 * s, 7 * s}, {7 * s, 2 * s}, {2 * s, 4 * s, 6 * s}, {stuck, 0, 2 * s, 5 * s},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newLeaderRig(t)
+			r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+				if c.Arm == 0 {
+					return nil
+				}
+				return wait.For(ctx, armTimes[c.Key.Table()-1]+time.Duration(c.Key.Table())*time.Microsecond)
+			}}
+			must.Do(r.Book.Transport.Raise(base.LatestVersion))
+			for i := range armTimes {
+				r.addTable(fmt.Sprint("t", i), 1)
+				r.pinner.slow = append(r.pinner.slow, base.TableID(i+1))
+			}
+			r.startPinning()
+			var asking sync.WaitGroup
+			defer asking.Wait()
+			end := time.Now().Add(time.Minute)
+			slowest := slices.Max(slices.DeleteFunc(slices.Clone(armTimes), func(d time.Duration) bool { return d == stuck }))
+			for i, needs := range armTimes {
+				asking.Go(func() {
+					time.Sleep(time.Duration(i) * 1300 * time.Microsecond) // the order of what happens at one moment is left to chance
+					count := exportOf(meta.ExportID(fmt.Sprint(i)), fmt.Sprint("t", i), "")
+					count.Export.CountOnly = true
+					for began, limit := time.Now(), 3*pinTime+s; began.Before(end); began = time.Now() {
+						if code := codeOf(r.ask(count)); (code != "") != (needs == stuck) || time.Since(began) > limit {
+							t.Errorf("of tables that need %v, number %d got %q after %v", armTimes, i, code, time.Since(began))
+						}
+						if needs != stuck {
+							limit = 2*needs + slowest + s
+						}
+					}
+				})
+			}
+		})
+	}
 }

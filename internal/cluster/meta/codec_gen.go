@@ -2669,34 +2669,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.OpenPin == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// check for omitted fields
-				zb0003Len := uint32(2)
-				var zb0003Mask uint8 /* 2 bits */
-				_ = zb0003Mask
-				if z.OpenPin.Lead == 0 {
-					zb0003Len--
-					zb0003Mask |= 0x2
-				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
-
-				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
-					// string "Tables"
-					o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-					o = msgp.AppendArrayHeader(o, uint32(len(z.OpenPin.Tables)))
-					for za0003 := range z.OpenPin.Tables {
-						o, err = z.OpenPin.Tables[za0003].MarshalMsg(o)
-						if err != nil {
-							err = msgp.WrapError(err, "OpenPin", "Tables", za0003)
-							return
-						}
-					}
-					if (zb0003Mask & 0x2) == 0 { // if not omitted
-						// string "Lead"
-						o = append(o, 0xa4, 0x4c, 0x65, 0x61, 0x64)
-						o = msgp.AppendInt(o, z.OpenPin.Lead)
-					}
+				o, err = z.OpenPin.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OpenPin")
+					return
 				}
 			}
 		}
@@ -2837,10 +2813,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Sent"
 			o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
-			for za0004 := range z.Sent {
-				o, err = z.Sent[za0004].MarshalMsg(o)
+			for za0003 := range z.Sent {
+				o, err = z.Sent[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0004)
+					err = msgp.WrapError(err, "Sent", za0003)
 					return
 				}
 			}
@@ -3084,8 +3060,8 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0005 := range z.Complete {
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0005]))
+			for za0004 := range z.Complete {
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0004]))
 			}
 		}
 		// string "RaiseVersion"
@@ -3142,10 +3118,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Recover"
 			o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Recover)))
-			for za0006 := range z.Recover {
-				o, err = z.Recover[za0006].MarshalMsg(o)
+			for za0005 := range z.Recover {
+				o, err = z.Recover[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0006)
+					err = msgp.WrapError(err, "Recover", za0005)
 					return
 				}
 			}
@@ -3232,10 +3208,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Ranges"
 			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-			for za0007 := range z.Ranges {
-				o, err = z.Ranges[za0007].MarshalMsg(o)
+			for za0006 := range z.Ranges {
+				o, err = z.Ranges[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0007)
+					err = msgp.WrapError(err, "Ranges", za0006)
 					return
 				}
 			}
@@ -3244,20 +3220,20 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Expel"
 			o = append(o, 0xa5, 0x45, 0x78, 0x70, 0x65, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expel)))
-			for za0008 := range z.Expel {
+			for za0007 := range z.Expel {
 				// map header, size 2
 				// string "Out"
 				o = append(o, 0x82, 0xa3, 0x4f, 0x75, 0x74)
-				o, err = z.Expel[za0008].Out.MarshalMsg(o)
+				o, err = z.Expel[za0007].Out.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0008, "Out")
+					err = msgp.WrapError(err, "Expel", za0007, "Out")
 					return
 				}
 				// string "Survivor"
 				o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
-				o, err = z.Expel[za0008].Survivor.MarshalMsg(o)
+				o, err = z.Expel[za0007].Survivor.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0008, "Survivor")
+					err = msgp.WrapError(err, "Expel", za0007, "Survivor")
 					return
 				}
 			}
@@ -3266,10 +3242,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ForgetExpulsions"
 			o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x45, 0x78, 0x70, 0x75, 0x6c, 0x73, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetExpulsions)))
-			for za0009 := range z.ForgetExpulsions {
-				o, err = z.ForgetExpulsions[za0009].MarshalMsg(o)
+			for za0008 := range z.ForgetExpulsions {
+				o, err = z.ForgetExpulsions[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0009)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0008)
 					return
 				}
 			}
@@ -3323,10 +3299,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Keep"
 				o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.SiftTrail.Keep)))
-				for za0010 := range z.SiftTrail.Keep {
-					o, err = z.SiftTrail.Keep[za0010].MarshalMsg(o)
+				for za0009 := range z.SiftTrail.Keep {
+					o, err = z.SiftTrail.Keep[za0009].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "SiftTrail", "Keep", za0010)
+						err = msgp.WrapError(err, "SiftTrail", "Keep", za0009)
 						return
 					}
 				}
@@ -3531,52 +3507,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OpenPin == nil {
 					z.OpenPin = new(OpenPin)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.OpenPin.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OpenPin")
 					return
-				}
-				for zb0006 > 0 {
-					zb0006--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OpenPin")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Tables":
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OpenPin", "Tables")
-							return
-						}
-						if cap(z.OpenPin.Tables) >= int(zb0007) {
-							z.OpenPin.Tables = (z.OpenPin.Tables)[:zb0007]
-						} else {
-							z.OpenPin.Tables = make([]base.TableID, zb0007)
-						}
-						for za0003 := range z.OpenPin.Tables {
-							bts, err = z.OpenPin.Tables[za0003].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "OpenPin", "Tables", za0003)
-								return
-							}
-						}
-					case "Lead":
-						z.OpenPin.Lead, bts, err = msgp.ReadIntBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OpenPin", "Lead")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OpenPin")
-							return
-						}
-					}
 				}
 			}
 		case "AbandonPin":
@@ -3642,14 +3576,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -3756,14 +3690,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Confirm == nil {
 					z.Confirm = new(Confirm)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Confirm")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Confirm")
@@ -3772,13 +3706,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0010 string
-							zb0010, bts, err = msgp.ReadStringBytes(bts)
+							var zb0008 string
+							zb0008, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Confirm", "ID")
 								return
 							}
-							z.Confirm.ID = ExportID(zb0010)
+							z.Confirm.ID = ExportID(zb0008)
 						}
 					case "Offset":
 						z.Confirm.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -3796,21 +3730,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Sent":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Sent")
 				return
 			}
-			if cap(z.Sent) >= int(zb0011) {
-				z.Sent = (z.Sent)[:zb0011]
+			if cap(z.Sent) >= int(zb0009) {
+				z.Sent = (z.Sent)[:zb0009]
 			} else {
-				z.Sent = make([]Sent, zb0011)
+				z.Sent = make([]Sent, zb0009)
 			}
-			for za0004 := range z.Sent {
-				bts, err = z.Sent[za0004].UnmarshalMsg(bts)
+			for za0003 := range z.Sent {
+				bts, err = z.Sent[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0004)
+					err = msgp.WrapError(err, "Sent", za0003)
 					return
 				}
 			}
@@ -3871,14 +3805,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AlterTable == nil {
 					z.AlterTable = new(AlterTable)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AlterTable")
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AlterTable")
@@ -4026,14 +3960,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddPart == nil {
 					z.AddPart = new(AddPart)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddPart")
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddPart")
@@ -4042,13 +3976,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "Load":
 						{
-							var zb0014 string
-							zb0014, bts, err = msgp.ReadStringBytes(bts)
+							var zb0012 string
+							zb0012, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "AddPart", "Load")
 								return
 							}
-							z.AddPart.Load = LoadID(zb0014)
+							z.AddPart.Load = LoadID(zb0012)
 						}
 					case "Range":
 						bts, err = z.AddPart.Range.UnmarshalMsg(bts)
@@ -4067,33 +4001,33 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RenewLoad":
 			{
-				var zb0015 string
-				zb0015, bts, err = msgp.ReadStringBytes(bts)
+				var zb0013 string
+				zb0013, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RenewLoad")
 					return
 				}
-				z.RenewLoad = LoadID(zb0015)
+				z.RenewLoad = LoadID(zb0013)
 			}
 		case "FinishLoad":
 			{
-				var zb0016 string
-				zb0016, bts, err = msgp.ReadStringBytes(bts)
+				var zb0014 string
+				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishLoad")
 					return
 				}
-				z.FinishLoad = LoadID(zb0016)
+				z.FinishLoad = LoadID(zb0014)
 			}
 		case "AbandonLoad":
 			{
-				var zb0017 string
-				zb0017, bts, err = msgp.ReadStringBytes(bts)
+				var zb0015 string
+				zb0015, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbandonLoad")
 					return
 				}
-				z.AbandonLoad = LoadID(zb0017)
+				z.AbandonLoad = LoadID(zb0015)
 			}
 		case "BeginRestore":
 			if msgp.IsNil(bts) {
@@ -4170,26 +4104,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Complete":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if cap(z.Complete) >= int(zb0018) {
-				z.Complete = (z.Complete)[:zb0018]
+			if cap(z.Complete) >= int(zb0016) {
+				z.Complete = (z.Complete)[:zb0016]
 			} else {
-				z.Complete = make([]CatalogVersion, zb0018)
+				z.Complete = make([]CatalogVersion, zb0016)
 			}
-			for za0005 := range z.Complete {
+			for za0004 := range z.Complete {
 				{
-					var zb0019 uint64
-					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0017 uint64
+					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0005)
+						err = msgp.WrapError(err, "Complete", za0004)
 						return
 					}
-					z.Complete[za0005] = CatalogVersion(zb0019)
+					z.Complete[za0004] = CatalogVersion(zb0017)
 				}
 			}
 		case "RaiseVersion":
@@ -4209,14 +4143,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Slowness == nil {
 					z.Slowness = new(Slowness)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Slowness")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Slowness")
@@ -4255,14 +4189,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cordon == nil {
 					z.Cordon = new(Cordon)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cordon")
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cordon")
@@ -4297,21 +4231,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Recover":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
-			if cap(z.Recover) >= int(zb0022) {
-				z.Recover = (z.Recover)[:zb0022]
+			if cap(z.Recover) >= int(zb0020) {
+				z.Recover = (z.Recover)[:zb0020]
 			} else {
-				z.Recover = make([]Recovery, zb0022)
+				z.Recover = make([]Recovery, zb0020)
 			}
-			for za0006 := range z.Recover {
-				bts, err = z.Recover[za0006].UnmarshalMsg(bts)
+			for za0005 := range z.Recover {
+				bts, err = z.Recover[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Recover", za0006)
+					err = msgp.WrapError(err, "Recover", za0005)
 					return
 				}
 			}
@@ -4326,14 +4260,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishRecovery == nil {
 					z.FinishRecovery = new(FinishRecovery)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishRecovery")
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishRecovery")
@@ -4426,88 +4360,88 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Ranges":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if cap(z.Ranges) >= int(zb0024) {
-				z.Ranges = (z.Ranges)[:zb0024]
+			if cap(z.Ranges) >= int(zb0022) {
+				z.Ranges = (z.Ranges)[:zb0022]
 			} else {
-				z.Ranges = make([]Range, zb0024)
+				z.Ranges = make([]Range, zb0022)
 			}
-			for za0007 := range z.Ranges {
-				bts, err = z.Ranges[za0007].UnmarshalMsg(bts)
+			for za0006 := range z.Ranges {
+				bts, err = z.Ranges[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ranges", za0007)
+					err = msgp.WrapError(err, "Ranges", za0006)
 					return
 				}
 			}
 		case "Expel":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expel")
 				return
 			}
-			if cap(z.Expel) >= int(zb0025) {
-				z.Expel = (z.Expel)[:zb0025]
+			if cap(z.Expel) >= int(zb0023) {
+				z.Expel = (z.Expel)[:zb0023]
 			} else {
-				z.Expel = make([]Expel, zb0025)
+				z.Expel = make([]Expel, zb0023)
 			}
-			for za0008 := range z.Expel {
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Expel {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expel", za0008)
+					err = msgp.WrapError(err, "Expel", za0007)
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Expel", za0008)
+						err = msgp.WrapError(err, "Expel", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Out":
-						bts, err = z.Expel[za0008].Out.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0007].Out.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0008, "Out")
+							err = msgp.WrapError(err, "Expel", za0007, "Out")
 							return
 						}
 					case "Survivor":
-						bts, err = z.Expel[za0008].Survivor.UnmarshalMsg(bts)
+						bts, err = z.Expel[za0007].Survivor.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0008, "Survivor")
+							err = msgp.WrapError(err, "Expel", za0007, "Survivor")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Expel", za0008)
+							err = msgp.WrapError(err, "Expel", za0007)
 							return
 						}
 					}
 				}
 			}
 		case "ForgetExpulsions":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetExpulsions")
 				return
 			}
-			if cap(z.ForgetExpulsions) >= int(zb0027) {
-				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0027]
+			if cap(z.ForgetExpulsions) >= int(zb0025) {
+				z.ForgetExpulsions = (z.ForgetExpulsions)[:zb0025]
 			} else {
-				z.ForgetExpulsions = make([]base.Expulsion, zb0027)
+				z.ForgetExpulsions = make([]base.Expulsion, zb0025)
 			}
-			for za0009 := range z.ForgetExpulsions {
-				bts, err = z.ForgetExpulsions[za0009].UnmarshalMsg(bts)
+			for za0008 := range z.ForgetExpulsions {
+				bts, err = z.ForgetExpulsions[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ForgetExpulsions", za0009)
+					err = msgp.WrapError(err, "ForgetExpulsions", za0008)
 					return
 				}
 			}
@@ -4539,14 +4473,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FileAccount == nil {
 					z.FileAccount = new(FileAccount)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FileAccount")
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FileAccount")
@@ -4585,14 +4519,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.SiftTrail == nil {
 					z.SiftTrail = new(SiftTrail)
 				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SiftTrail")
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SiftTrail")
@@ -4606,21 +4540,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Keep":
-						var zb0030 uint32
-						zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0028 uint32
+						zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "SiftTrail", "Keep")
 							return
 						}
-						if cap(z.SiftTrail.Keep) >= int(zb0030) {
-							z.SiftTrail.Keep = (z.SiftTrail.Keep)[:zb0030]
+						if cap(z.SiftTrail.Keep) >= int(zb0028) {
+							z.SiftTrail.Keep = (z.SiftTrail.Keep)[:zb0028]
 						} else {
-							z.SiftTrail.Keep = make([]base.RangeID, zb0030)
+							z.SiftTrail.Keep = make([]base.RangeID, zb0028)
 						}
-						for za0010 := range z.SiftTrail.Keep {
-							bts, err = z.SiftTrail.Keep[za0010].UnmarshalMsg(bts)
+						for za0009 := range z.SiftTrail.Keep {
+							bts, err = z.SiftTrail.Keep[za0009].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "SiftTrail", "Keep", za0010)
+								err = msgp.WrapError(err, "SiftTrail", "Keep", za0009)
 								return
 							}
 						}
@@ -4688,11 +4622,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.OpenPin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0003 := range z.OpenPin.Tables {
-			s += z.OpenPin.Tables[za0003].Msgsize()
-		}
-		s += 5 + msgp.IntSize
+		s += z.OpenPin.Msgsize()
 	}
 	s += 11 + z.AbandonPin.Msgsize() + 4 + z.Cut.Msgsize() + 9
 	if z.Sections == nil {
@@ -4743,8 +4673,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Confirm.ID)) + 7 + msgp.Int64Size
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.Sent {
-		s += z.Sent[za0004].Msgsize()
+	for za0003 := range z.Sent {
+		s += z.Sent[za0003].Msgsize()
 	}
 	s += 15 + msgp.StringPrefixSize + len(z.DeleteSnapshot) + 15
 	if z.CreateSchedule == nil {
@@ -4837,8 +4767,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 5 + z.Cordon.Node.Msgsize() + 4 + msgp.DurationSize
 	}
 	s += 11 + msgp.BytesPrefixSize + len(z.SigningKey) + 8 + msgp.ArrayHeaderSize
-	for za0006 := range z.Recover {
-		s += z.Recover[za0006].Msgsize()
+	for za0005 := range z.Recover {
+		s += z.Recover[za0005].Msgsize()
 	}
 	s += 15
 	if z.FinishRecovery == nil {
@@ -4858,16 +4788,16 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Join.Msgsize()
 	}
 	s += 6 + z.Drain.Msgsize() + 7 + msgp.BoolSize + 7 + z.Forget.Msgsize() + 8 + msgp.BoolSize + 5 + z.Lose.Msgsize() + 7 + z.GiveUp.Msgsize() + 7 + msgp.ArrayHeaderSize
-	for za0007 := range z.Ranges {
-		s += z.Ranges[za0007].Msgsize()
+	for za0006 := range z.Ranges {
+		s += z.Ranges[za0006].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Expel {
-		s += 1 + 4 + z.Expel[za0008].Out.Msgsize() + 9 + z.Expel[za0008].Survivor.Msgsize()
+	for za0007 := range z.Expel {
+		s += 1 + 4 + z.Expel[za0007].Out.Msgsize() + 9 + z.Expel[za0007].Survivor.Msgsize()
 	}
 	s += 17 + msgp.ArrayHeaderSize
-	for za0009 := range z.ForgetExpulsions {
-		s += z.ForgetExpulsions[za0009].Msgsize()
+	for za0008 := range z.ForgetExpulsions {
+		s += z.ForgetExpulsions[za0008].Msgsize()
 	}
 	s += 8
 	if z.Outcome == nil {
@@ -4886,8 +4816,8 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
-		for za0010 := range z.SiftTrail.Keep {
-			s += z.SiftTrail.Keep[za0010].Msgsize()
+		for za0009 := range z.SiftTrail.Keep {
+			s += z.SiftTrail.Keep[za0009].Msgsize()
 		}
 	}
 	s += 6
@@ -11869,12 +11799,16 @@ func (z *OldSecret) Msgsize() (s int) {
 func (z *OpenPin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.Lead == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Between == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -11895,6 +11829,11 @@ func (z *OpenPin) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Lead"
 			o = append(o, 0xa4, 0x4c, 0x65, 0x61, 0x64)
 			o = msgp.AppendInt(o, z.Lead)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Between"
+			o = append(o, 0xa7, 0x42, 0x65, 0x74, 0x77, 0x65, 0x65, 0x6e)
+			o = msgp.AppendBool(o, z.Between)
 		}
 	}
 	return
@@ -11943,6 +11882,12 @@ func (z *OpenPin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lead")
 				return
 			}
+		case "Between":
+			z.Between, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Between")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11961,7 +11906,7 @@ func (z *OpenPin) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 5 + msgp.IntSize
+	s += 5 + msgp.IntSize + 8 + msgp.BoolSize
 	return
 }
 

@@ -131,6 +131,8 @@ type OpenPin struct {
 	Tables []base.TableID
 	// Lead is how many pins that begin later may be cut before this one.
 	Lead int `msg:",omitempty"`
+	// Between lets a pin with a lead lie before those that have longer ones.
+	Between bool `msg:",omitempty" since:"5"`
 }
 
 // beginPin is how disk formats 1 to 3 began a pin, which was the only one under way.
@@ -151,7 +153,7 @@ func (m *Machine) cannotPin(tables []base.TableID) *base.Error {
 	return nil
 }
 
-// openPin picks the present ceiling as the instant, or with a lead, a later ceiling than any pin has. A ceiling is above
+// openPin picks the present ceiling as the instant, or with a lead, a later one that no pin has. A ceiling is above
 // every timestamp so far, and below every one after its cut. So ranges can be told of the instant before it happens.
 func (m *Machine) openPin(o OpenPin) Result {
 	if refusal := m.cannotPin(o.Tables); refusal != nil {
@@ -159,7 +161,7 @@ func (m *Machine) openPin(o OpenPin) Result {
 	}
 	pin, place := Pin{TS: m.Catalog.Ceiling + base.Timestamp(o.Lead)*windowSize}, 0
 	for _, other := range m.Catalog.Pins {
-		if other.TS <= pin.TS || o.Lead > 0 {
+		if other.TS <= pin.TS || o.Lead > 0 && !o.Between {
 			if place++; other.TS >= pin.TS {
 				pin.TS = other.TS + windowSize
 			}

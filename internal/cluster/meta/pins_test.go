@@ -41,7 +41,7 @@ func TestPinsSideBySideAreCutOnlyAheadOfTheOracle(t *testing.T) {
 	r := newRig(t)
 	var search func(opened []base.Timestamp, path []Command)
 	search = func(opened []base.Timestamp, path []Command) {
-		steps := []Command{{RaiseCeiling: true}}
+		steps := []Command{{RaiseCeiling: true}, {OpenPin: &OpenPin{Tables: []base.TableID{1}, Lead: 1, Between: true}}}
 		for lead := range 3 {
 			steps = append(steps, Command{OpenPin: &OpenPin{Tables: []base.TableID{1}, Lead: lead}})
 		}

@@ -29,16 +29,19 @@ const (
 // Writes admits the transactions that a node coordinates, as fast as their leaders can commit them.
 // The rest wait, the oldest first, and if too many wait the youngest are refused. A transaction keeps its age when it is sent again,
 // and is at least as old as its date says, so a client that goes on asking is served. One that needs a crowded range counts only against that and any swamped leader,
-// so a range that is hot or stuck takes no places from the others. journal/overload.md has the measurements.
+// so a range that is hot or stuck takes no places from the others. Nor does one keep its place at a leader that has overtaken its range.
+// journal/overload.md has the measurements.
 type Writes struct {
 	origin time.Time
 
 	mu        sync.Mutex
 	size      sizes
 	lanes     map[base.NodeID][]*lane
-	needing   map[base.RangeID]int // the transactions that run or wait
-	all       int                  // of those
-	ordinary  int                  // how many of those count against leaders
+	needing   map[base.RangeID]int           // the transactions that run or wait
+	asked     map[base.RangeID]time.Duration // when the first of those began that a range has answered nothing since
+	running   map[*Turn]struct{}
+	all       int // that run or wait
+	ordinary  int // how many of those count against leaders
 	seniority seniority
 	returns   returns
 	watching  bool          // a timer will call watch
@@ -61,6 +64,7 @@ type lane struct {
 	overloadedUntil time.Duration
 	backlogUntil    time.Duration // a transaction that came MaxTurnWait late may still be waiting
 	excused         time.Duration // how long its leader has been silent while transactions waited, in all
+	newest          time.Duration // when the latest round began that has been answered
 	silenced        bool          // some of that was since the queue was last empty
 }
 
@@ -73,6 +77,7 @@ type Turn struct {
 	id             uint64
 	targets        []Target
 	lanes          []*lane
+	ordinary       bool          // it counts against leaders
 	since, arrived time.Duration // when it first came, and when this duplicate did
 	began          time.Duration // since, or its date if that is earlier
 	excused        time.Duration // of its lane, when it began to wait
@@ -81,7 +86,10 @@ type Turn struct {
 
 // NewWrites returns a Writes with nothing under way.
 func NewWrites() *Writes {
-	return &Writes{origin: time.Now(), size: sizesAmong(1), lanes: map[base.NodeID][]*lane{}, needing: map[base.RangeID]int{}}
+	return &Writes{
+		origin: time.Now(), size: sizesAmong(1), lanes: map[base.NodeID][]*lane{},
+		needing: map[base.RangeID]int{}, asked: map[base.RangeID]time.Duration{}, running: map[*Turn]struct{}{},
+	}
 }
 
 // ShareLeaders says how many nodes coordinate transactions.
@@ -134,6 +142,7 @@ func (w *Writes) assign(t *Turn, now time.Duration) {
 		}
 		t.targets = []Target{most}
 	} else {
+		t.ordinary = true
 		for _, at := range t.targets {
 			w.join(t, Target{Leader: at.Leader}, now)
 		}
@@ -146,6 +155,7 @@ func (w *Writes) count(t *Turn, change int) {
 	for _, at := range t.targets {
 		if w.needing[at.Range] += change; w.needing[at.Range] == 0 {
 			delete(w.needing, at.Range)
+			delete(w.asked, at.Range)
 		}
 	}
 	for _, l := range t.lanes {
@@ -153,7 +163,7 @@ func (w *Writes) count(t *Turn, change int) {
 			w.lanes[l.Leader] = slices.DeleteFunc(w.lanes[l.Leader], func(o *lane) bool { return o == l })
 		}
 	}
-	if w.all += change; t.lanes[0].Range == 0 {
+	if w.all += change; t.ordinary {
 		w.ordinary += change
 	}
 }
@@ -163,8 +173,9 @@ func (w *Writes) Answered(node base.NodeID, of base.RangeID, round time.Duration
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
+	delete(w.asked, of)
 	if l := cmp.Or(w.lane(Target{node, of}), w.lane(Target{Leader: node})); l != nil {
-		l.demand = max(l.demand, l.running+len(l.queue))
+		l.demand, l.newest = max(l.demand, l.running+len(l.queue)), max(l.newest, now-round)
 		l.answered(now, round, now < l.overloadedUntil, w.size)
 		l.admitWaiting(now)
 	}
@@ -222,6 +233,27 @@ func (t *Turn) start(now time.Duration) {
 	t.Waited = now - t.since
 	for _, l := range t.lanes {
 		l.running++
+	}
+	t.writes.running[t] = struct{}{}
+	for _, at := range t.targets {
+		if _, waits := t.writes.asked[at.Range]; !waits {
+			t.writes.asked[at.Range] = now
+		}
+	}
+}
+
+// stepAside gives up a running transaction's place at each leader that has answered rounds which began
+// long after one of its ranges fell silent. It is waiting for that range, and is no load on such a leader.
+func (t *Turn) stepAside() {
+	for _, at := range t.targets {
+		asked, waits := t.writes.asked[at.Range]
+		t.lanes = slices.DeleteFunc(t.lanes, func(l *lane) bool {
+			overtaken := waits && l.Range == 0 && l.newest-asked > longestRound
+			if overtaken {
+				l.running, l.users = l.running-1, l.users-1
+			}
+			return overtaken
+		})
 	}
 }
 
@@ -286,8 +318,11 @@ func (w *Writes) watch() {
 	now := w.now()
 	passed := now - w.watched
 	w.watching = false
+	for t := range w.running {
+		t.stepAside()
+	}
 	for _, l := range slices.Concat(slices.Collect(maps.Values(w.lanes))...) {
-		if len(l.queue) == 0 {
+		if l.admitWaiting(now); len(l.queue) == 0 {
 			continue
 		}
 		if l.silent(now) {
@@ -311,6 +346,7 @@ func (t *Turn) Leave(hasOutcome bool) {
 	for _, l := range t.lanes {
 		l.running--
 	}
+	delete(w.running, t)
 	w.count(t, -1)
 	now := w.now()
 	w.returns.noteEnd(now)

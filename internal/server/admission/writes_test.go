@@ -27,6 +27,7 @@ type model struct {
 	began  time.Time
 	serial atomic.Uint64
 	delay  time.Duration // of every answer
+	slower atomic.Int64  // how many more transactions' work each one costs
 
 	mu             sync.Mutex
 	busyUntil      map[base.NodeID]time.Time
@@ -49,7 +50,7 @@ func runModel(t *testing.T, loads ...func(*model)) (m *model) {
 		all.Wait()
 		time.Sleep(time.Second)
 	})
-	must.Equal(t, "what is counted at the end", len(m.needing)+m.ordinary, 0)
+	must.Equal(t, "what is counted at the end", len(m.needing)+len(m.asked)+len(m.running)+m.ordinary, 0)
 	for node, lanes := range m.lanes {
 		if l := cmp.Or(append(lanes, &lane{})...); len(lanes) > 1 || l.running != 0 || len(l.queue) != 0 || m.watching {
 			t.Errorf("at the end, leader %d has %d running and %d waiting, and watching is %t", node, l.running, len(l.queue), m.watching)
@@ -84,7 +85,7 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 			continue
 		}
 		for _, node := range nodes {
-			round := m.occupy(node, time.Second/capacity)
+			round := m.occupy(node, time.Duration(1+m.slower.Load())*time.Second/capacity)
 			time.Sleep(round)
 			m.Answered(node, spread(id, node)[0].Range, round)
 		}
@@ -120,8 +121,8 @@ func openLoop(share float64, nodes ...base.NodeID) func(*model) {
 
 func (m *model) wantBusy(t *testing.T, node base.NodeID) {
 	t.Helper()
-	if rate := float64(len(m.waits[node])) / (length / 2).Seconds(); rate < 0.95*capacity {
-		t.Errorf("leader %d committed %.0f a second, of %d", node, rate, capacity)
+	if rate, most := float64(len(m.waits[node]))/(length/2).Seconds(), capacity/float64(1+m.slower.Load()); rate < 0.95*most {
+		t.Errorf("leader %d committed %.0f a second, of %.0f", node, rate, most)
 	}
 }
 
@@ -232,10 +233,11 @@ func TestAnAgeGoesToOneDuplicateAndIsForgottenInTheEnd(t *testing.T) {
 	must.Equal(t, "an early one, and one of the last", []time.Duration{s.take(0, 9), s.take(seniorsKept, 9)}, []time.Duration{9, 1})
 }
 
-func TestARangeThatIsStuckTakesNoPlacesFromOthers(t *testing.T) {
-	stuck := func(m *model) {
+// stuckEvery offers transactions that need node 2, and a range on node 1 that never answers.
+func stuckEvery(gap time.Duration) func(*model) {
+	return func(m *model) {
 		var all sync.WaitGroup
-		for ; time.Since(m.began) < length; time.Sleep(time.Second / capacity) {
+		for ; time.Since(m.began) < length; time.Sleep(gap) {
 			all.Go(func() {
 				id := m.serial.Add(1)
 				if turn, err := m.Enter(context.Background(), id, 0, append(spread(id, 2), Target{1, 7})); err == nil {
@@ -246,7 +248,18 @@ func TestARangeThatIsStuckTakesNoPlacesFromOthers(t *testing.T) {
 		}
 		all.Wait()
 	}
-	m := runModel(t, stuck, openLoop(0.5, 1), openLoop(0.5, 2))
+}
+
+func TestARangeThatIsStuckTakesNoPlacesAtAnOverloadedLeader(t *testing.T) {
+	for _, gap := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
+		for _, overloaded := range []base.NodeID{1, 2} {
+			runModel(t, stuckEvery(gap), func(m *model) { m.slower.Store(9) }, openLoop(0.3, overloaded)).wantBusy(t, overloaded)
+		}
+	}
+}
+
+func TestARangeThatIsStuckTakesNoPlacesFromOthers(t *testing.T) {
+	m := runModel(t, stuckEvery(time.Second/capacity), openLoop(0.5, 1), openLoop(0.5, 2))
 	for _, node := range []base.NodeID{1, 2} {
 		if m.refused[node] > 0 || m.worstWait > 50*time.Millisecond {
 			t.Errorf("at node %d, %d others were refused, and a commit took up to %v", node, m.refused[node], m.worstWait)
