@@ -242,7 +242,6 @@ func (m *Machine) PowerOffInSync(nth int, limit time.Duration) {
 }
 
 // StallLog holds up the syncs of the running process's Raft log for some time, and returns at once.
-// No replica may be made, moved or removed meanwhile, since that waits for the log with a mutex held, and virtual time would stand still.
 func (m *Machine) StallLog(length time.Duration) {
 	m.do("stall the log", func() { m.process.disk.stalledTo.Store(new(time.Now().Add(length))) })
 }

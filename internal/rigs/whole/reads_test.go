@@ -12,16 +12,14 @@ import (
 const counterRow = "/v1/tables/counter/row?id=1"
 
 // besideTheMetaLeader divides five nodes into a majority of the counter's range, the meta leader, and the rest.
-// It rests the rig's clients, which make and delete tables, so that a log can be stalled.
 func (c *Cluster) besideTheMetaLeader() (two []*Machine, leader *Machine, rest []*Machine) {
-	c.Clients.Rest(true)
 	for range 10 {
-		time.Sleep(failoverTime)
 		two, _ = c.countersMajority()
 		if leader = c.Oracle(); !slices.Contains(two, leader) {
 			return two, leader, Without(Without(c.Storage, two...), leader)
 		}
 		leader.Restart()
+		time.Sleep(failoverTime)
 	}
 	c.Fatalf("the counter's range always needs the meta leader")
 	return nil, nil, nil

@@ -43,6 +43,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/transport"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
@@ -159,7 +160,7 @@ type Host struct {
 	yieldedFrom atomic.Int64  // its size before it did; zero once the disk has room again
 	roomWanted  atomic.Bool   // though no write has failed
 
-	lifecycle sync.Mutex // held to add or remove a replica, other than by a split
+	lifecycle wait.Mutex // held to add or remove a replica, other than by a split
 	arriving  sync.Map   // see [Host.isArriving]
 	mu        sync.RWMutex
 	byID      map[base.RangeID]*Replica
