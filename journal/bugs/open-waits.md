@@ -5,4 +5,3 @@ No fix was tried for these. Each costs time and no data, and has a test that is 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | catalog-slow-link | A model's reading of the code | [A node gets 256 KiB of the catalog in each round trip, and stops serving once it is 4 s behind](catalog-slow-link.md). | `whole.TestANodeOnASlowLinkServesWhileTheCatalogGrowsByMegabytes` |
-| small-slice-stalls | A model's reading of the code | A slice waits up to a second for a core at each of its batches, and [must scan again for batches that were lost](../measured-exports.md#what-is-left). The test shows the first. | `export.TestASmallSliceDoesNotWaitForEachBatchBehindStalledScans` |

@@ -22,7 +22,25 @@ The first guess was that spare buffers were to blame, since a `sync.Pool` hides 
 
 **Test.** `e2e.TestAnExportNodeKeepsToTheLeastMemoryLimitAmongLargeSlices`.
 
-## What is left
+## On many cores
 
 All of those runs had three real cores. On 32, the test failed one of two runs of CI, at 531 MiB. A profile showed that bins of 14 MB were too long to be kept as spares, so the node allocated 1.9 GB of them in seconds. Keeping them cut that to 0.3 GB.
-Twelve runs on a busy machine then peaked at 430 to 645 MiB, and two were over the limit. The profile still has more bins than three cores can be using, and we have not found why. So the bug is open, and its test is marked.
+Twelve runs on a busy machine then peaked at 430 to 645 MiB. We traced the node's memory 40 times a second, with a heap profile at each peak, and found three more causes.
+
+1. **Requests kept their bins while they waited.** One that had waited for a core took 14 MB for its bins, and then found that the cache had evicted their batch. It gave up the core, and kept the memory while it queued for the sort. Such bins were 240 MB of a heap of 370.
+   Now a `desk` owns both the slot and the memory, and gives them up together. Bins are also copied and unpacked into memory of their full length, and not into a buffer that grows.
+2. **glibc kept 100 MiB in its arenas.** Each thread has one, and kept up to 2 MiB at its end, and holes besides. They filled again within half a second of a trim, which left Go's heap under 200 MB. The thresholds now follow the limit, and are 128 KiB at 512 MiB. Released binaries have no cgo, and never had this cause.
+3. **Each core kept a decoder.** Every block of columns is decoded to check it, in memory from a `sync.Pool`. That was about a third of all that the node allocated. The check now uses its encoder's memory.
+
+| Peak with 32 threads on 24 cores, at a load average of 50 to 75 | MiB |
+|---|---|
+| Before | 529, 549 |
+| With the first fix | 497 |
+| With the first two | 400, 407 |
+| With all three, in ten runs | 387 to 400, and once 425 |
+
+The collector lets garbage fill the node to 384 MiB, so no run can be much lower. The node's own profiles had misled us, since it samples only once in 8 MiB.
+
+**Cost.** In a build with cgo and a limit under 8 GiB, the store's blocks of very wide rows may each take a mapping. We saw no loss: the node sent 1.1 and 1.3 GB in the test's 15 s, against 0.7 and 0.9 before.
+
+**Tests.** The test above is no longer marked. `export.TestSlicesThatWaitForALostBatchHoldNoMemoryForIt` shows the first cause on a simulated clock.

@@ -99,7 +99,7 @@ func (b *openBlock) end(ctx context.Context) error {
 		return err
 	}
 	defer b.begin()
-	return b.endColumns(ctx, b.textBytes, b.text, &textCheck{b.before, b.hasher.Sum(0)}, b.encoder.AppendBlock)
+	return b.endColumns(ctx, b.textBytes, b.text, &textCheck{b.encoder, b.before, b.hasher.Sum(0)}, b.encoder.AppendBlock)
 }
 
 // endColumns adds the block of the rows that were noted last.

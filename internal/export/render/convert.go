@@ -32,7 +32,7 @@ func (n *Renderer) Convert(ctx context.Context, req piece.Request, frames piece.
 		return piece.Result{}, err
 	}
 	defer keys.close()
-	return n.inSlot(ctx, func() (piece.Result, error) {
+	return n.inSlot(ctx, n.cores, func() (piece.Result, error) {
 		r := n.newJob(table, req, b)
 		err := r.convert(ctx, block, keys)
 		return r.finish(piece.Result{}, req.Span.End), err

@@ -66,7 +66,7 @@ func (r *job) packLines(ctx context.Context, encoder *columns.Encoder, lines [][
 		case len(text) >= columnBlockBytes || i == len(lines)-1:
 			var hasher digest.TextHasher
 			hasher.Add(text)
-			err = r.packBlock(ctx, len(text), text, &textCheck{want: hasher.Sum(0)}, encoder.AppendBlock)
+			err = r.packBlock(ctx, len(text), text, &textCheck{encoder: encoder, want: hasher.Sum(0)}, encoder.AppendBlock)
 			encoder.Reset(r.table)
 			text, paced = text[:0], 0
 		case len(text)-paced >= piece.SliceBytes:
@@ -109,7 +109,7 @@ func (n *Renderer) PackRows(
 // compressRows adds some rows of a block to the frames as text.
 func (r *job) compressRows(ctx context.Context, block []byte, blockText int, rows []int) error {
 	text, number := []byte(nil), 0
-	err := columns.NewDecoder(r.table, r.req.Format).EachBatch(block, blockText, func(lines []byte) {
+	err := new(columns.Encoder).EachBatch(columns.NewDecoder(r.table, r.req.Format), block, blockText, func(lines []byte) {
 		for ; len(lines) > 0 && len(rows) > 0; number++ {
 			length := schema.RowLen(r.req.Format, lines)
 			if rows[0] == number {
@@ -129,12 +129,13 @@ type appendBlock func(dst []byte, worked func(bytes int)) []byte
 
 // textCheck is what a block must give: the text that takes a hasher to a sum.
 type textCheck struct {
-	hasher digest.TextHasher
-	want   digest.Hash
+	encoder *columns.Encoder // that made the block
+	hasher  digest.TextHasher
+	want    digest.Hash
 }
 
 func (c *textCheck) verify(d *columns.Decoder, block []byte, textBytes int, giveWay func()) error {
-	err := d.EachBatch(block, textBytes, func(lines []byte) {
+	err := c.encoder.EachBatch(d, block, textBytes, func(lines []byte) {
 		c.hasher.Add(lines)
 		giveWay()
 	})

@@ -33,18 +33,19 @@ var errSurplus = errors.New("the replica holds more bytes than its totals say")
 
 // Renderer renders pieces from a node's replicas. It is safe for concurrent use.
 type Renderer struct {
-	source  Source
-	codec   *piece.Codec
-	pacer   *pace.Pacer
-	metrics *metrics.Set
-	cores   *wait.Line
-	log     *slog.Logger
-	spoil   func(appendBlock) appendBlock // is set only by tests
+	source       Source
+	codec        *piece.Codec
+	pacer        *pace.Pacer
+	metrics      *metrics.Set
+	cores, brief *wait.Line
+	log          *slog.Logger
+	spoil        func(appendBlock) appendBlock // is set only by tests
 }
 
 // New returns a renderer that scans on all processors but one, which is left for requests and for observers to catch up.
 func New(source Source, codec *piece.Codec, pacer *pace.Pacer, metrics *metrics.Set, scale memory.Scale, log *slog.Logger) *Renderer {
-	return &Renderer{source: source, codec: codec, pacer: pacer, metrics: metrics, cores: wait.NewLine(Slots(scale)), log: log}
+	cores := wait.NewLine(Slots(scale))
+	return &Renderer{source: source, codec: codec, pacer: pacer, metrics: metrics, cores: cores, brief: cores.Widened(1), log: log}
 }
 
 // mostSlots bounds the pieces that a node with many cores works on at once. Each takes up to 35 MB as columns.
@@ -94,7 +95,7 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 			return vacant, err
 		}
 	}
-	return n.inSlot(ctx, func() (res piece.Result, err error) {
+	return n.inSlot(ctx, n.cores, func() (res piece.Result, err error) {
 		r := n.newJob(table, req, b)
 		err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
 			res, err = withColumns(table, req, rows, func(rows Rows) (piece.Result, error) { return r.run(ctx, rows) })
@@ -107,10 +108,21 @@ func (n *Renderer) Render(ctx context.Context, req piece.Request, b *piece.Buffe
 // Cores returns the line for the node's slots, in which all long work on rows must wait.
 func (n *Renderer) Cores() *wait.Line { return n.cores }
 
+// briefBytes is how much of some rows can be filtered or rendered in a few milliseconds, and in little memory.
+const briefBytes = 1 << 20
+
+// LineFor returns the line for work that scans nothing, on so many bytes of rows. Brief work has one more slot, since scans that wait for a slow disk may hold all the others.
+func (n *Renderer) LineFor(bytes int64) *wait.Line {
+	if bytes <= briefBytes {
+		return n.brief
+	}
+	return n.cores
+}
+
 // inSlot calls render once a slot is free.
-func (n *Renderer) inSlot(ctx context.Context, render func() (piece.Result, error)) (piece.Result, error) {
+func (n *Renderer) inSlot(ctx context.Context, line *wait.Line, render func() (piece.Result, error)) (piece.Result, error) {
 	resume := pace.Waiting(ctx)
-	leave, err := n.cores.Enter(ctx)
+	leave, err := line.Enter(ctx)
 	if resume(); err != nil {
 		return piece.Result{}, err
 	}

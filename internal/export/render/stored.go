@@ -80,7 +80,7 @@ func (n *Renderer) RenderStored(ctx context.Context, req piece.Request, end base
 // RenderRows answers a request with some stored rows of a table, which are all that there are from req.From up to end.
 func (n *Renderer) RenderRows(ctx context.Context, table *schema.Table, req piece.Request, end base.Key, rows []byte, b *piece.Buffer) (piece.Result, error) {
 	req.Offer, req.Stored = piece.Offer{}, false
-	return n.inSlot(ctx, func() (piece.Result, error) {
+	return n.inSlot(ctx, n.LineFor(req.Want.Size.Bytes), func() (piece.Result, error) {
 		return n.newJob(table, req, b).run(ctx, storedRows{span: base.Span{Start: req.From, End: end}, data: rows})
 	})
 }

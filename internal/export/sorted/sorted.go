@@ -216,7 +216,9 @@ func (r *Reader) read(frames piece.Frames, from, to int64, keep func(schema.Row)
 	for len(frames) > 0 {
 		bin, length, rest := frames.Cut()
 		if int64(len(bin)) < length {
-			r.unpacked = slices.Grow(r.unpacked, int(length)) // earlier rows stay in the old memory
+			if len(r.unpacked) == 0 { // all at once, since earlier rows would keep any memory that it had outgrown
+				r.unpacked = slices.Grow(r.unpacked, int(frames.PlainLen()))
+			}
 			var err error
 			if bin, err = s2.Decode(r.unpacked[len(r.unpacked):][:length], bin); err != nil {
 				return piece.ErrDamaged

@@ -73,8 +73,8 @@ func (s *Supplier) totalsAt(ctx context.Context, ts base.Timestamp, recipe *Reci
 		sum.Add(columns.Table().Measure(row))
 		return nil
 	}
-	var core place
-	defer core.leave()
+	var at desk
+	defer at.leave()
 	for _, p := range st.pieces[instant] {
 		part := overlap(p.Span, st.span)
 		if counted && part == p.Span {
@@ -82,7 +82,7 @@ func (s *Supplier) totalsAt(ctx context.Context, ts base.Timestamp, recipe *Reci
 			continue
 		}
 		req := piece.Request{TS: ts, Span: part, From: part.Start}
-		if err := s.filterBatch(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &core, func(int) {}, add); err != nil {
+		if err := s.filterBatch(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &at, func(int) {}, add); err != nil {
 			return sum, err
 		}
 	}

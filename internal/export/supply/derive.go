@@ -36,9 +36,9 @@ var errNotSorted = errors.New("the section has yet to be sorted")
 
 // derive answers a request for a recipe's rows in some sections. It appends them to b as stored rows, or else measures them.
 func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
-	var core place // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
-	defer core.leave()
-	res, err := s.deriveIn(ctx, req, &core, true, b)
+	var at desk // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
+	defer at.leave()
+	res, err := s.deriveIn(ctx, req, &at, true, b)
 	for last, measured := res, int64(0); err == nil && last.End == req.Span.End && len(res.Further) < len(req.Further); {
 		if measured += piece.TextBytes(last.Measured); measured+int64(len(b.Rows)) > FurtherBytes {
 			break
@@ -46,7 +46,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		had := len(b.Rows)
 		req.Span = req.Further[len(res.Further)]
 		req.From = req.Span.Start
-		if last, _ = s.deriveIn(ctx, req, &core, false, b); last.End == req.Span.End {
+		if last, _ = s.deriveIn(ctx, req, &at, false, b); last.End == req.Span.End {
 			res.Further = append(res.Further, piece.Further{RowSize: len(b.Rows) - had, Measured: last.Measured})
 		} else {
 			b.Rows = b.Rows[:had] // the asker gets any error when it asks again
@@ -57,7 +57,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 }
 
 // deriveIn is [Supplier.derive] for a part of one section.
-func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place, maySort bool, b *piece.Buffer) (res piece.Result, err error) {
+func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, maySort bool, b *piece.Buffer) (res piece.Result, err error) {
 	id := measurementID{req.TS, req.Recipe, req.From}
 	if known, ok := s.measurements.Get(id); ok && req.Measure {
 		return known, nil
@@ -65,7 +65,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 	listing, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	if !maySort {
-		giveUp() // it holds a core, so it takes only a list of pieces that is known
+		giveUp() // it holds a slot, so it takes only a list of pieces that is known
 	}
 	recipe, batches, err := s.batchesOf(listing, req)
 	if err != nil {
@@ -100,8 +100,8 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, core *place,
 			res.End = batch.Span.Start
 			break
 		}
-		core.giveWay(ctx)
-		if err := s.filterBatch(ctx, req, recipe, batch, core, expect, take); err != nil {
+		at.giveWay(ctx)
+		if err := s.filterBatch(ctx, req, recipe, batch, at, expect, take); err != nil {
 			return piece.Result{}, err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
@@ -13,7 +12,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 // A node remembers so many directories of sorted batches, of up to so many bytes. A small slice's own rows in a sorted batch are often shorter than its directory.
@@ -30,18 +28,12 @@ func (id sortedID) request() piece.Request {
 	return piece.Request{TS: id.ts, Span: id.span, SortedBy: id.order}
 }
 
-var spareReaders memory.Shelf[sorted.Reader]
-
 // filterBatch yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
-// First it says about how long they will be. It may take a core, which the caller leaves.
-func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, expect func(bytes int), yield func(schema.Row) error) error {
-	b := new(piece.Buffer)
-	defer func() { piece.SpareBins.Put(b.Frames) }()
-	if err := s.loadBins(ctx, req, recipe, from, core, b); err != nil {
+// First it says about how long they will be. It works at a desk, which the caller leaves.
+func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *Recipe, from batch, at *desk, expect func(bytes int), yield func(schema.Row) error) error {
+	if err := s.loadBins(ctx, req, recipe, from, at); err != nil {
 		return err
 	}
-	reader := spareReaders.Get()
-	defer spareReaders.Put(reader)
 	filter, filtering, asked := recipe.NewFilter(), s.pacer.NewMeter(pace.Filtering), req.Rest()
 	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
 	length := 0
@@ -67,33 +59,14 @@ func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *R
 		}
 		return yield(filter.Project(row))
 	}
-	if err := reader.Read(b.Frames, keep, project); err != nil {
+	if err := at.reader.Read(at.bins.Frames, keep, project); err != nil {
 		return err
 	}
 	return errors.Join(changes.finishKey(nil), filtering.Finish(ctx))
 }
 
-// Filtering up to briefBytes of bins takes about a millisecond, if they unpack to no more than briefRowBytes.
-// It goes on without a core after briefWait, since scans that wait for a slow disk may hold them all.
-const briefBytes, briefRowBytes, briefWait = 64 << 10, 256 << 10, time.Second
-
-// awaitCore waits for a core on which to filter some bins.
-func (s *Supplier) awaitCore(ctx context.Context, core *place, bins patch.Layout) error {
-	var length int64
-	for _, some := range bins {
-		length += some.End - some.Start
-	}
-	if length > briefBytes || core.lane != nil {
-		return core.enter(ctx, s.renderer.Cores())
-	}
-	brief, cancel := context.WithTimeout(ctx, briefWait)
-	defer cancel()
-	_ = core.enter(brief, s.renderer.Cores()) // it fails only because a context has ended
-	return context.Cause(ctx)
-}
-
-// loadBins puts into b those bins of a sorted batch that may have a request's rows. It sorts the batch if the cache lacks it.
-func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, core *place, b *piece.Buffer) error {
+// loadBins puts on a desk those bins of a sorted batch that may have a request's rows. It sorts the batch if the cache lacks it.
+func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, at *desk) error {
 	spans := recipe.sortKeys
 	if recipe.order == nil {
 		for _, keys := range recipe.within(overlap(req.Rest(), from.Span)) {
@@ -110,27 +83,31 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 			}
 		}
 		bins := known.Find(spans, first, end)
-		return bins, s.awaitCore(ctx, core, bins)
+		return bins, s.seat(ctx, at, bins.Len())
 	}
 	for made := false; !made; {
-		if found, err := s.cache.Select(ctx, id.request(), known.Tag, b, pick); err != nil || found && b.Frames.PlainLen() <= briefRowBytes {
+		found, err := s.cache.Select(ctx, id.request(), known.Tag, &at.bins, pick)
+		switch unpacked := at.bins.Frames.PlainLen(); {
+		case err != nil || found && s.suits(at, unpacked):
 			return err
-		} else if found {
-			break
+		case found:
+			err = s.seat(ctx, at, unpacked)
+		default:
+			at.leave()
+			err = s.sort(ctx, req.TS, recipe, from, func(whole *piece.Buffer) { // which the cache may have no room for
+				if s.seat(ctx, at, whole.Frames.PlainLen()) != nil {
+					return
+				}
+				chosen := sorted.ReadDirectory(whole.Index).Find(spans, first, end)
+				made, at.bins.Frames = true, piece.SpareBins.Grow(nil, chosen.Len())
+				for _, bins := range chosen {
+					at.bins.Frames = append(at.bins.Frames, whole.Frames[bins.Start:bins.End]...)
+				}
+			})
 		}
-		core.leave()
-		err := s.sort(ctx, req.TS, recipe, from, func(whole *piece.Buffer) { // which the cache may have no room for
-			if core.enter(ctx, s.renderer.Cores()) != nil { // only the cores bound these copies
-				return
-			}
-			made, b.Frames = true, piece.SpareBins.Grow(b.Frames[:0], 0)
-			for _, bins := range sorted.ReadDirectory(whole.Index).Find(spans, first, end) {
-				b.Frames = append(b.Frames, whole.Frames[bins.Start:bins.End]...)
-			}
-		})
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
 	}
-	return core.enter(ctx, s.renderer.Cores())
+	return nil
 }

@@ -77,20 +77,16 @@ func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buf
 	if !known {
 		return piece.Result{}, nil
 	}
-	var core place
-	defer core.leave()
-	bins := new(piece.Buffer)
-	defer func() { piece.SpareBins.Put(bins.Frames) }()
-	found, err := s.cache.Select(ctx, at.request(), piece.Tag{}, bins, func(directory []byte) (patch.Layout, error) {
-		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), core.enter(ctx, s.renderer.Cores())
+	var d desk
+	defer d.leave()
+	found, err := s.cache.Select(ctx, at.request(), piece.Tag{}, &d.bins, func(directory []byte) (patch.Layout, error) {
+		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), s.seat(ctx, &d, batchBytes)
 	})
 	if !found || err != nil {
 		return piece.Result{}, err
 	}
-	reader := spareReaders.Get()
-	defer spareReaders.Put(reader)
 	b.Rows = piece.SpareFrames.Grow(b.Rows, 0)
-	err = reader.ReadNumbered(bins.Frames, at.first, at.end, func(row schema.Row) error {
+	err = d.reader.ReadNumbered(d.bins.Frames, at.first, at.end, func(row schema.Row) error {
 		b.Rows = append(binary.AppendUvarint(b.Rows, uint64(len(row))), row...)
 		return nil
 	})

@@ -66,12 +66,8 @@ func (p *place) leave() {
 	}
 }
 
-// giveWay leaves the slot if work of an earlier rank waits for it.
-func (p *place) giveWay(ctx context.Context) {
-	if p.lane != nil && p.lane.Outranked(ctx) {
-		p.leave()
-	}
-}
+// outranked reports whether work of an earlier rank waits for the slot.
+func (p *place) outranked(ctx context.Context) bool { return p.lane != nil && p.lane.Outranked(ctx) }
 
 // sorter is the memory for sorting one batch, which is more than a piece's.
 type sorter struct {
@@ -148,7 +144,9 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 	var core place
 	defer core.leave()
 	scanHere := func(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
-		core.giveWay(ctx)
+		if core.outranked(ctx) {
+			core.leave()
+		}
 		if err := core.enter(ctx, s.renderer.Cores()); err != nil {
 			return piece.Result{}, err
 		}

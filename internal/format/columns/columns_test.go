@@ -47,7 +47,7 @@ func wantSameText(t *testing.T, s sample, e *Encoder) {
 			t.Errorf("%s as %v: got %.300q and the error %v; want %.300q", s.name, f, got, err, want)
 		}
 		var batches []byte
-		must.Do(d.EachBatch(block, len(want), func(lines []byte) { batches = append(batches, lines...) }))
+		must.Do(e.EachBatch(d, block, len(want), func(lines []byte) { batches = append(batches, lines...) }))
 		must.Equal(t, s.name+": its batches make the text", bytes.Equal(batches, want), true)
 		must.Equal(t, s.name+": the printer's text", string(s.printed(e, f, nil)), string(want))
 		sums := digest.Summer{Format: f}

@@ -53,10 +53,8 @@ func (d *Decoder) WithWatcher(w Watcher) *Decoder {
 
 var spareReaders = sync.Pool{New: func() any { return new(reader) }}
 
-// read calls work with a reader of a block, and turns its panic into an error.
-func read(block []byte, textBytes int, work func(*reader)) (err error) {
-	r := spareReaders.Get().(*reader)
-	defer spareReaders.Put(r)
+// read has work read a block, and turns its panic into an error.
+func (r *reader) read(block []byte, textBytes int, work func(*reader)) (err error) {
 	defer func() {
 		if failure := recover(); failure == (malformed{}) {
 			err = ErrMalformed
@@ -72,14 +70,17 @@ func read(block []byte, textBytes int, work func(*reader)) (err error) {
 
 // AppendText appends the lines of a block, which should take textBytes.
 func (d *Decoder) AppendText(dst, block []byte, textBytes int) ([]byte, error) {
-	err := read(block, textBytes, func(r *reader) { dst = d.appendLines(dst, r, textBytes, true) })
+	r := spareReaders.Get().(*reader)
+	defer spareReaders.Put(r)
+	err := r.read(block, textBytes, func(r *reader) { dst = d.appendLines(dst, r, textBytes, true) })
 	return dst, err
 }
 
 // EachBatch shows use the lines of a block, a few at a time. They last until it returns.
-func (d *Decoder) EachBatch(block []byte, textBytes int, use func(lines []byte)) error {
+// It works in the encoder's memory, since a node bounds its encoders, while spare readers grow with its cores.
+func (e *Encoder) EachBatch(d *Decoder, block []byte, textBytes int, use func(lines []byte)) error {
 	d = d.WithWatcher(func(text []byte, _ int, _ []int) { use(text) })
-	return read(block, textBytes, func(r *reader) { r.batchText = d.appendLines(r.batchText[:0], r, textBytes, false) })
+	return e.reader.read(block, textBytes, func(r *reader) { r.batchText = d.appendLines(r.batchText[:0], r, textBytes, false) })
 }
 
 // appendLines drops each batch once the watcher has seen it, unless keep is set.

@@ -20,6 +20,7 @@ type Encoder struct {
 	vectors []schema.Vector
 	rows    int
 	packer  packer
+	reader  reader // of blocks that are checked or picked from
 
 	// These are for a [Printer].
 	decoders [2]*Decoder // by format

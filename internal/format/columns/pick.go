@@ -18,7 +18,7 @@ func (e *Encoder) AppendPicked(dst, block []byte, textBytes int, numbers []int, 
 	for i, number := range numbers {
 		rows[i] = int64(number)
 	}
-	err = read(block, textBytes, func(r *reader) {
+	err = e.reader.read(block, textBytes, func(r *reader) {
 		require(r.skip(Mark))
 		all := r.count(textBytes)
 		dst = appendCount(append(dst, Mark), len(rows))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
@@ -45,10 +44,7 @@ func TestAnExportNodeKeepsToTheLeastMemoryLimitAmongLargeSlices(t *testing.T) {
 	if peak < memory.LeastLimit/4 {
 		t.Error("that is too low for it to have worked")
 	}
-	known.Sometimes(t, "slices-pass-memory-limit", func() error {
-		if peak > memory.LeastLimit {
-			return known.Broken("the export node had %d MiB resident", peak>>20)
-		}
-		return nil
-	})
+	if peak > memory.LeastLimit {
+		t.Error("that is over its limit")
+	}
 }

@@ -40,7 +40,7 @@ func (p Plan) Keep(log *slog.Logger) {
 	for {
 		u := measure()
 		if began := time.Now(); u.resident > p.Limit/2 && began.After(trimDue) {
-			trimMalloc()
+			trimMalloc(p.Limit)
 			trimDue, u = began.Add(min(trimRest*time.Since(began), mostTrimRest)), measure()
 		}
 		// Each of these calls stops the world, so small changes are left out.

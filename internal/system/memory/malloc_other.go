@@ -4,4 +4,4 @@ package memory
 
 // Without cgo, the store's blocks and memtables are on Go's heap.
 
-func trimMalloc() {}
+func trimMalloc(int64) {}

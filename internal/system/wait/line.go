@@ -1,6 +1,7 @@
 package wait
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"math/bits"
@@ -44,15 +45,21 @@ type Line struct {
 	waiting  int
 	owed     time.Duration // to the eldest
 	paying   bool          // a slot has been lent out of rank
+	shared   *Line         // see [Line.Widened]
 }
 
 type waiter struct {
 	arrival uint64
+	rank    Rank
+	place   *list.Element // nil once it has left the line
 	granted chan func()
 }
 
 // NewLine returns a line for so many slots.
 func NewLine(slots int64) *Line { return &Line{free: slots} }
+
+// Widened returns a line that has some slots of its own, and lends those of l when they are taken. So its users never wait for ever behind those of l, which must not be widened itself.
+func (l *Line) Widened(slots int64) *Line { return &Line{free: slots, shared: l} }
 
 // Enter waits for a slot. The caller calls leave once.
 func (l *Line) Enter(ctx context.Context) (leave func(), _ error) {
@@ -62,43 +69,66 @@ func (l *Line) Enter(ctx context.Context) (leave func(), _ error) {
 	if leave := l.TryEnter(); leave != nil {
 		return leave, nil
 	}
-	queue := &l.byRank[RankIn(ctx)]
+	own := l.join(ctx)
+	defer l.withdraw(own)
+	var borrowed chan func()
+	if l.shared != nil {
+		w := l.shared.join(ctx)
+		defer l.shared.withdraw(w)
+		borrowed = w.granted
+	}
+	select {
+	case leave = <-own.granted:
+	case leave = <-borrowed:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	return leave, nil
+}
+
+func (l *Line) join(ctx context.Context) *waiter {
 	l.mu.Lock()
-	w := &waiter{l.arrivals, make(chan func(), 1)}
-	place := queue.PushBack(w)
+	defer l.mu.Unlock()
+	w := &waiter{arrival: l.arrivals, rank: RankIn(ctx), granted: make(chan func(), 1)}
+	w.place = l.byRank[w.rank].PushBack(w)
 	l.arrivals, l.waiting = l.arrivals+1, l.waiting+1
 	l.lend()
-	l.mu.Unlock()
-	select {
-	case leave = <-w.granted:
-		return leave, nil
-	case <-ctx.Done():
-	}
+	return w
+}
+
+// withdraw takes a waiter out of the line, and gives back any slot that it has been granted and has not taken.
+func (l *Line) withdraw(w *waiter) {
 	l.mu.Lock()
-	late := len(w.granted) > 0
-	if !late {
-		queue.Remove(place)
-		l.waiting--
-	}
+	l.remove(w)
 	l.mu.Unlock()
-	if late {
+	if len(w.granted) > 0 {
 		(<-w.granted)()
 	}
-	return nil, context.Cause(ctx)
+}
+
+func (l *Line) remove(w *waiter) {
+	if w.place != nil {
+		l.byRank[w.rank].Remove(w.place)
+		w.place, l.waiting = nil, l.waiting-1
+	}
 }
 
 // TryEnter is [Line.Enter], but returns nil if no slot is free.
 func (l *Line) TryEnter() (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.free == 0 {
-		return nil
+	switch {
+	case l.free > 0:
+		return l.take(func(time.Duration) {})
+	case l.shared != nil:
+		return l.shared.TryEnter()
 	}
-	return l.take(func(time.Duration) {})
+	return nil
 }
 
 // Waiting returns how many wait for a slot.
 func (l *Line) Waiting() int {
+	l = cmp.Or(l.shared, l) // where all of them are
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.waiting
@@ -106,6 +136,7 @@ func (l *Line) Waiting() int {
 
 // Outranked reports whether someone waits whose rank is lower than that of the work under a context.
 func (l *Line) Outranked(ctx context.Context) bool {
+	l = cmp.Or(l.shared, l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for rank := range RankIn(ctx) {
@@ -154,6 +185,5 @@ func (l *Line) lend() {
 		account = func(held time.Duration) { l.owed, l.paying = l.owed-held, false }
 	}
 	head(next).granted <- l.take(account)
-	next.Remove(next.Front())
-	l.waiting--
+	l.remove(head(next))
 }

@@ -74,3 +74,34 @@ func TestALongJobKeepsItsPartOfTheTimeHoweverLongItsTurnsAre(t *testing.T) {
 		})
 	}
 }
+
+func TestAWidenedLineLendsWhicheverSlotIsFreeFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := NewLine(1)
+		wide := shared.Widened(1)
+		for _, freed := range [][]int{{0}, {1}, {0, 1}, {}} {
+			held := []func(){wide.TryEnter(), shared.TryEnter()}
+			must.Equal(t, "both slots are free, and no other", []bool{held[0] != nil, held[1] != nil, wide.TryEnter() != nil}, []bool{true, true, false})
+			ctx, cancel := context.WithCancel(t.Context())
+			served := false
+			go func() {
+				if leave, err := wide.Enter(ctx); err == nil {
+					served = true
+					leave()
+				}
+			}()
+			synctest.Wait()
+			for _, i := range freed {
+				held[i]()
+				held[i] = func() {}
+			}
+			synctest.Wait()
+			cancel()
+			synctest.Wait()
+			must.Equal(t, "it was served", served, len(freed) > 0)
+			must.Equal(t, "waiters", wide.Waiting(), 0)
+			held[0]()
+			held[1]()
+		}
+	})
+}

@@ -1,0 +1,60 @@
+package export_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/export/exporttest"
+	"github.com/quarrytide/tidemark/internal/rigs/memnet"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// The time in these tests is virtual, so only waits count.
+
+func TestASmallSliceDoesNotWaitBehindStalledScans(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 2000, RowsPerPiece: 20, CacheBytes: 1 << 30})
+		prepare(t, c, share(0, 20))
+		defer c.Nodes[0].HoldCores(t.Context())()
+		id := c.Slice(base.NDJSON, share(1, 20))
+		if time.Sleep(time.Second / 2); !c.Prepared(id) {
+			t.Fatalf("a slice of %d cached batches is not measured", len(c.Sections))
+		}
+		wantSlice(t, c, open(t, c.Nodes[0], meta.Export{ID: id}), share(1, 20))
+	})
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestSlicesThatWaitForALostBatchHoldNoMemoryForIt(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		const waiting = 16
+		c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 60_000, RowsPerPiece: 25_000, CacheBytes: 1 << 30})
+		n := c.Nodes[0]
+		prepare(t, c, share(0, 1))
+		batchBytes, release := n.CacheBytes(), n.HoldCores(t.Context())
+		for i := range int64(waiting) {
+			c.Slice(base.NDJSON, between("balance", 1+i, 1<<63-1))
+		}
+		time.Sleep(time.Second) // each has found the batch in the cache, and waits for a core
+		before := liveHeap()
+		n.DropCache()
+		n.ScanDelay.Store(int64(time.Minute))
+		release()
+		time.Sleep(time.Second)
+		must.Equal(t, "the slices that wait for the batch", n.Fillers(), waiting)
+		if grown := liveHeap() - before; grown > waiting/2*batchBytes {
+			t.Errorf("they hold %d bytes for a batch of %d", grown, batchBytes)
+		}
+		n.ScanDelay.Store(0)
+		time.Sleep(time.Minute)
+	})
+}
