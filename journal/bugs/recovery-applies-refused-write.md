@@ -6,7 +6,7 @@
 
 **The cause.** The replay [takes an unreadable record to be absent](recover-drops-logged-writes.md), and its results counted as certain. The same guess failed acknowledged transactions, left their other rows at an old version, and recorded wrong outcomes.
 
-**The fix.** A command is *guessed* if a condition or an add of it read a row that is unreadable or unsure, if it has either and its earlier outcome is unreadable, or if such a row or a guessed lock turned it away. All of its rows are then *unsure*, until a write that is not guessed replaces them, and it leaves no outcome.
+**The fix,** which [was replaced later](recovery-drops-committed-add.md). A command is *guessed* if a condition or an add of it read a row that is unreadable or unsure, if it has either and its earlier outcome is unreadable, or if such a row or a guessed lock turned it away. All of its rows are then *unsure*, until a write that is not guessed replaces them, and it leaves no outcome.
 A prepare that passes makes no row unsure, since only a verdict applies it, and that shows that its conditions held. An add to an unsure row stays unsure.
 Another replica settles an unsure row if it is certain of it, and has the last entry that may have changed it. Otherwise the row is left out. The founder's file gets its last certain version, and the last seven that guessed commands wrote or tried to put.
 

@@ -23,6 +23,6 @@ So no rule can both keep every acknowledged write and drop every uncommitted one
 
 **An older version beneath a bad block** used to show as the current row. Leaving out all rows between the block's bounds could empty a range for the sake of three rows. But the block's file has a Bloom filter, which says which of them it may have had.
 Just those are left out, and the range's founder writes them to a file. That costs about one sound row in a hundred between the bounds, or all of them if the filter is unreadable too.
-A replica that lags still gives its rows as it has them, also in place of another's bad block. They lack their last writes, as the plan says of those keys.
+A replica that lagged still gave its rows in place of another's bad block, which was [fixed later](recovery-drops-committed-add.md).
 
 **The tests** are `whole.TestARecoveryAppliesNoWriteThatADeposedLeaderLoggedAlone`, `whole.TestARecoveryAppliesNoWriteThatARestartedLeaderLoggedAlone`, `whole.TestARecoveryNamesAWriteWhoseFateNobodyKnows`, `whole.TestARecoveryShowsNoOlderVersionFromBeneathABadBlock`, and [the model](recovery-tears.md).

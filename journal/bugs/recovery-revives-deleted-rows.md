@@ -10,7 +10,7 @@
 If a bad block may have replaced the deletion itself, a lagging replica's row goes to the founder's file.
 Narrower spans would not have been enough, since the bad block of a sparse file can span a range.
 
-**What is left.** A lagging replica still fills the bounds of a bad block wherever the better one has neither a row nor a deletion, as when the deletion was in that block or has been compacted away. The plan names those keys.
+**What was left.** A lagging replica still filled the bounds of a bad block wherever the better one had neither a row nor a deletion. That was [fixed later](recovery-drops-committed-add.md).
 
 **The cost** is the deleted keys in a recovery's pages.
 

@@ -153,6 +153,67 @@ func (z *Answer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Entry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Term"
+	o = append(o, 0x82, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Index"
+	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Entry) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GroupAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -790,8 +851,8 @@ func (z Interval) Msgsize() (s int) {
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Shadowed == nil {
 		zb0001Len--
@@ -812,6 +873,10 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unsure == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Log == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -878,6 +943,20 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unsure", za0006)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Log"
+			o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Log)))
+			for za0007 := range z.Log {
+				// map header, size 2
+				// string "Term"
+				o = append(o, 0x82, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+				o = msgp.AppendUint64(o, z.Log[za0007].Term)
+				// string "Index"
+				o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+				o = msgp.AppendUint64(o, z.Log[za0007].Index)
 			}
 		}
 	}
@@ -1057,6 +1136,54 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Log":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log")
+				return
+			}
+			if cap(z.Log) >= int(zb0009) {
+				z.Log = (z.Log)[:zb0009]
+			} else {
+				z.Log = make([]Entry, zb0009)
+			}
+			for za0007 := range z.Log {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Log", za0007)
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Log", za0007)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Term":
+						z.Log[za0007].Term, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Log", za0007, "Term")
+							return
+						}
+					case "Index":
+						z.Log[za0007].Index, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Log", za0007, "Index")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Log", za0007)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1095,6 +1222,7 @@ func (z *Page) Msgsize() (s int) {
 	for za0006 := range z.Unsure {
 		s += z.Unsure[za0006].Msgsize()
 	}
+	s += 4 + msgp.ArrayHeaderSize + (len(z.Log) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -2146,9 +2274,9 @@ func (z *Testimony) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 3
 	// string "Key"
-	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendString(o, z.Key)
 	// string "Versions"
 	o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
@@ -2156,9 +2284,6 @@ func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Versions {
 		o = msgp.AppendBytes(o, z.Versions[za0001])
 	}
-	// string "Term"
-	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Term)
 	// string "Index"
 	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.Index)
@@ -2208,12 +2333,6 @@ func (z *Unsure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Term":
-			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Term")
-				return
-			}
 		case "Index":
 			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2238,6 +2357,6 @@ func (z *Unsure) Msgsize() (s int) {
 	for za0001 := range z.Versions {
 		s += msgp.BytesPrefixSize + len(z.Versions[za0001])
 	}
-	s += 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	s += 6 + msgp.Uint64Size
 	return
 }

@@ -8,9 +8,16 @@ import (
 // Reader returns the first records of an interval of a replica.
 type Reader func(c *Replica, start, end string) (Page, error)
 
-// Merge yields in order the records of an interval, from some replicas of which the best comes first. later says whether one version replaces another.
-// If a record's present version is not known, it yields each that it may have, to be set aside.
-func Merge(read Reader, replicas []*Replica, start, end string, later func(a, than []byte) bool, yield func(key string, value []byte, aside bool) error) error {
+// choice is what becomes of one record.
+type choice struct {
+	// versions has its present one, or none if it is absent. If that is unknown, it has those that the record may have.
+	versions [][]byte
+	unknown  bool
+	from     *Replica // whose prepared writes go with it
+}
+
+// merge yields in order the records of an interval, from some replicas of which the best comes first. later says whether one version replaces another.
+func merge(read Reader, replicas []*Replica, start, end string, later func(a, than []byte) bool, yield func(key string, c choice) error) error {
 	for start < end && len(replicas) > 0 {
 		var keys []string
 		pages, next := make([]Page, len(replicas)), end
@@ -20,6 +27,9 @@ func Merge(read Reader, replicas []*Replica, start, end string, later func(a, th
 				return err
 			}
 			pages[i], next, keys = page, page.Next, append(keys, page.Keys...)
+			first, _ := slices.BinarySearch(c.locked, start)
+			last, _ := slices.BinarySearch(c.locked, next)
+			keys = append(keys, c.locked[first:last]...)
 			for _, u := range page.Unsure {
 				keys = append(keys, u.Key)
 			}
@@ -29,14 +39,8 @@ func Merge(read Reader, replicas []*Replica, start, end string, later func(a, th
 			if key >= next {
 				break
 			}
-			versions, aside := choose(key, replicas, pages, later)
-			for i, value := range versions {
-				if slices.ContainsFunc(versions[:i], func(v []byte) bool { return slices.Equal(v, value) }) {
-					continue
-				}
-				if err := yield(key, value, aside); err != nil {
-					return err
-				}
+			if err := yield(key, choose(key, replicas, pages, later)); err != nil {
+				return err
 			}
 		}
 		start = next
@@ -44,38 +48,63 @@ func Merge(read Reader, replicas []*Replica, start, end string, later func(a, th
 	return nil
 }
 
-// choose returns a record's version, if it has one, or else those to set aside. It asks the replicas down to the first that is certain
-// of the record or of its absence. That one decides if it has come far enough. Otherwise the latest version stands, unless a replica doubts it.
-func choose(key string, replicas []*Replica, pages []Page, later func(a, than []byte) bool) (versions [][]byte, aside bool) {
-	var latest [][]byte // one at most
-	var shadowed, checked, unsure bool
-	enough := *replicas[0]
+// choose asks the replicas down to the first that is certain of a record or of its absence. That one decides, unless the record may have changed since:
+// if a later entry names it, or if that replica has a prepared write to it, whose commit would name no row.
+// If none can be certain, as without a state, the latest version stands, unless it is from a replica that lags or some replica doubts it.
+func choose(key string, replicas []*Replica, pages []Page, later func(a, than []byte) bool) choice {
+	var latest, guessed [][]byte // one at most of the first
+	var doubted, checked, unsure bool
+	best := replicas[0]
 	for i, c := range replicas {
 		page := &pages[i]
-		if at, found := slices.BinarySearchFunc(page.Unsure, key, func(u Unsure, key string) int { return strings.Compare(u.Key, key) }); found {
-			u := page.Unsure[at]
-			if !unsure && latest == nil {
-				enough = Replica{Descriptor: c.Descriptor, Term: u.Term, Index: u.Index}
-			}
-			versions, unsure = append(versions, u.Versions...), true
+		if u := page.unsure(key); u != nil {
+			guessed, unsure = append(guessed, u.Versions...), true
 			continue
 		}
-		own, marked, certain := page.find(key)
+		own, shadowed, certain := page.find(key)
 		certain = certain && !c.Stateless // nothing says how far that had come
-		switch far := compare(*c, enough) <= 0; {
-		case certain && far:
-			return own, false
+		switch level := compare(*c, *best) <= 0; {
+		case certain && !pages[0].namesAfter(key, c.Index) && (level || c.Descriptor.ID == best.Descriptor.ID && pages[0].follows(c) && !c.locks(key)):
+			return choice{versions: own, from: c}
 		case own == nil:
 		case latest == nil || later(own[0], latest[0]):
-			latest, shadowed, checked = own, marked, page.Checked
-		case page.Checked && !later(latest[0], own[0]) && (!checked || shadowed && far): // one that lags would not know
-			shadowed, checked = marked, true
+			latest, doubted, checked = own, shadowed || !level, page.Checked
+		case page.Checked && level && !later(latest[0], own[0]) && (!checked || doubted):
+			doubted, checked = shadowed, true
 		}
 		if certain {
 			break
 		}
 	}
-	return append(latest, versions...), shadowed || unsure
+	c := choice{versions: latest, unknown: latest == nil || doubted || unsure || best.locks(key), from: best}
+	for _, version := range guessed {
+		if !slices.ContainsFunc(c.versions, func(v []byte) bool { return slices.Equal(v, version) }) {
+			c.versions = append(c.versions, version)
+		}
+	}
+	return c
+}
+
+func (p *Page) namesAfter(key string, index uint64) bool {
+	u := p.unsure(key)
+	return u != nil && u.Index > index
+}
+
+// follows reports whether the page's log goes on from a replica's last entry.
+func (p *Page) follows(c *Replica) bool {
+	return slices.ContainsFunc(p.Log, func(e Entry) bool { return e.Term == c.Term && e.Index >= c.Index }) && p.Log[0].Index <= c.Index
+}
+
+func (c *Replica) locks(key string) bool {
+	_, found := slices.BinarySearch(c.locked, key)
+	return found
+}
+
+func (p *Page) unsure(key string) *Unsure {
+	if i, found := slices.BinarySearchFunc(p.Unsure, key, func(u Unsure, key string) int { return strings.Compare(u.Key, key) }); found {
+		return &p.Unsure[i]
+	}
+	return nil
 }
 
 // find returns a key's one version or none, whether that is shadowed, and whether the replica is certain of it.

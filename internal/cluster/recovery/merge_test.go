@@ -29,9 +29,9 @@ func TestAMergeHasTheLatestVersionOfEachRecordWhereverThePagesEnd(t *testing.T) 
 			return page, nil
 		}
 		var keys []string
-		must.Do(Merge(read, replicas, "a", "z", func(a, than []byte) bool { return a[0] > than[0] }, func(key string, value []byte, _ bool) error {
+		must.Do(merge(read, replicas, "a", "z", func(a, than []byte) bool { return a[0] > than[0] }, func(key string, c choice) error {
 			keys = append(keys, key)
-			must.Equal(t, key, value[0], want[key])
+			must.Equal(t, key, c.versions[0][0], want[key])
 			return nil
 		}))
 		must.Equal(t, "the keys", keys, slices.Sorted(maps.Keys(want)))
@@ -39,12 +39,15 @@ func TestAMergeHasTheLatestVersionOfEachRecordWhereverThePagesEnd(t *testing.T) 
 }
 
 func TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt(t *testing.T) {
-	key, all := []string{"k"}, []Interval{{"a", "z"}}
+	key, all, log := []string{"k"}, []Interval{{"a", "z"}}, []Entry{{0, 2}, {0, 9}}
 	has := func(version string) Page { return Page{Checked: true, Keys: key, Values: [][]byte{[]byte(version)}} }
 	ofOldNode, shadowed := has("1"), has("1")
 	ofOldNode.Checked, shadowed.Shadowed = false, key
 	absent, hidden, deleted := Page{Checked: true}, Page{Checked: true, Hidden: all}, Page{Checked: true, Hidden: all, Deleted: key}
-	guessed := Page{Checked: true, Unsure: []Unsure{{Key: "k", Versions: [][]byte{[]byte("2")}, Index: 5}}}
+	guessed := Page{Checked: true, Unsure: []Unsure{{Key: "k", Versions: [][]byte{[]byte("2")}, Index: 5}}, Log: log}
+	logged, ofOtherTerm := hidden, hidden
+	logged.Log, ofOtherTerm.Log = log, []Entry{{0, 2}, {0, 2}, {1, 9}}
+	const locking = 7 // a replica at this entry has a prepared write to the row
 	for name, c := range map[string]struct {
 		best, second  Page
 		index         uint64 // of the second; the best is at 9
@@ -52,8 +55,13 @@ func TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt(t *testing
 	}{
 		"absent outside a bad block":    {absent, has("1"), 1, "", ""},
 		"deleted within its bounds":     {deleted, has("1"), 1, "", ""},
-		"hidden by it":                  {hidden, has("1"), 1, "1", ""},
-		"absent at an old node":         {Page{}, has("1"), 1, "1", ""},
+		"hidden, and sound elsewhere":   {hidden, has("1"), 9, "1", ""},
+		"hidden, and unchanged since":   {logged, has("1"), 2, "1", ""},
+		"hidden, and the log is cut":    {logged, has("1"), 1, "", "1"},
+		"hidden, and the logs differ":   {ofOtherTerm, has("1"), 3, "", "1"},
+		"hidden, and locked elsewhere":  {logged, has("1"), locking, "", "1"},
+		"guessed, and locked elsewhere": {guessed, has("1"), locking, "", "12"},
+		"absent at an old node":         {Page{}, has("1"), 1, "", "1"},
 		"shadowed, and sound elsewhere": {shadowed, has("1"), 9, "1", ""},
 		"shadowed, and gone elsewhere":  {shadowed, deleted, 9, "", ""},
 		"shadowed, and the other lags":  {shadowed, has("1"), 1, "", "1"},
@@ -70,8 +78,12 @@ func TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt(t *testing
 			return page, nil
 		}
 		got := map[bool]string{}
-		must.Do(Merge(read, []*Replica{{Index: 9}, {Node: 1, Index: c.index}}, "a", "z", func(a, than []byte) bool { return a[0] > than[0] },
-			func(_ string, value []byte, aside bool) error { got[aside] += string(value); return nil }))
+		second := &Replica{Node: 1, Index: c.index}
+		if c.index == locking {
+			second.locked = key
+		}
+		must.Do(merge(read, []*Replica{{Index: 9}, second}, "a", "z", func(a, than []byte) bool { return a[0] > than[0] },
+			func(_ string, c choice) error { got[c.unknown] += string(slices.Concat(c.versions...)); return nil }))
 		if got[false] != c.served || got[true] != c.aside {
 			t.Errorf("%s: it serves %q, and sets aside %q", name, got[false], got[true])
 		}

@@ -25,6 +25,8 @@ type Replica struct {
 
 	Knows       []ranges.Knowledge   `msg:",omitempty" since:"5"` // one for each of its states
 	Unconfirmed []ranges.Unconfirmed `msg:",omitempty" since:"5"`
+
+	locked []string `msg:"-"` // the rows to which its States have prepared writes, in order
 }
 
 // Question is for a node. One of Examine, Read and Found is set.
@@ -70,7 +72,12 @@ type Page struct {
 	Deleted []string   `msg:",omitempty" since:"5"`
 	// Unsure is in key order, and overrides the other fields.
 	Unsure []Unsure `msg:",omitempty" since:"5"`
+	// Log has the entry after which the replica's log begins, and then the last entry of each term. No entry there names a row that is in doubt, but for the Unsure.
+	Log []Entry `msg:",omitempty" since:"5"`
 }
+
+// Entry names one of a log.
+type Entry struct{ Term, Index uint64 }
 
 // Interval is the records from Start, and before End.
 type Interval struct{ Start, End string }
@@ -79,8 +86,7 @@ type Interval struct{ Start, End string }
 type Unsure struct {
 	Key      string
 	Versions [][]byte // that it may have
-	// Term and Index are of the last entry that may have changed it.
-	Term, Index uint64
+	Index    uint64   // of the last entry that asks to write it, or zero
 }
 
 // Report says what has been recovered of a table, and what a recovery would do now.

@@ -67,7 +67,7 @@ func recoverPastAGuess(t *testing.T, twoPhases bool) {
 		lost := c.recoverAll(func() {})
 		rows, inFile := map[int]string{5: "", 50: "", 100: "", 101: "", 500: "", 501: "plain", 502: "sound", 20: table.may[20][0]}, []string{table.may[100][0], "swapped"}
 		if twoPhases { // the log has the verdicts on the prepares that pass
-			rows[5], rows[101], rows[500] = table.may[5][0], "dependent", "dependent"
+			rows[5], rows[50], rows[100], rows[101], rows[500], inFile = table.may[5][0], "swapped", "swapped", "dependent", "dependent", nil
 		} else {
 			inFile = append(inFile, table.may[5][0], "dependent")
 		}
@@ -112,6 +112,59 @@ func TestARecoveryTakesNoDeletedRowFromAnObserverThatLags(t *testing.T) {
 		c.recoverAll(func() {})
 		for id, may := range table.may {
 			if got, _ := table.current(id); got != []string{may[0], ""}[id%2] {
+				c.Fatalf("row %d is %.20q", id, got)
+			}
+		}
+	})
+}
+
+// The transaction has no id and begins in another table, so the range that refuses it hears no more of it.
+func TestARecoveryKeepsACommitThatWaitsBehindARefusedPrepare(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		m, table := c.Storage[0], newMemos(c, 120)
+		c.addCounter("counter")
+		m.Stop()
+		m.Start()
+		time.Sleep(10 * time.Second)
+		refused := []string{addOne("counter"), memoOp(50, "refused", `,"if_version":"0"`), memoOp(5, "refused", "")}
+		if err := m.Call(http.MethodPost, "/v1/txn", `{"ops":[`+strings.Join(refused, ",")+`]}`, nil); !strings.Contains(fmt.Sprint(err), "condition_failed") {
+			c.Fatalf("an insert over a row: %v", err)
+		}
+		c.commit(addOne("counter"), memoOp(5, "committed", ""))
+		time.Sleep(500 * time.Millisecond) // for the commit to reach the log
+		table.killAndSpoil(m, 50)
+		c.recoverAll(func() {})
+		for id, want := range map[int]string{5: "committed", 50: ""} {
+			if got, _ := table.current(id); got != want {
+				c.Fatalf("row %d is %.20q", id, got)
+			}
+		}
+	})
+}
+
+func (t *memos) killAndSpoil(m *Machine, row int) {
+	m.Kill()
+	t.spoil(m, row)
+	m.EditDisk(markBadBlock)
+	m.Start()
+	time.Sleep(10 * time.Second)
+}
+
+// The split has not been flushed, so the right half has a log and no replica.
+func TestARecoveryKeepsTheLogOfARangeThatSplitOffPastABadBlock(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		m, table := c.Storage[0], newMemos(c, 120)
+		m.Stop()
+		m.Start()
+		c.commit(memoOp(50, "before", ""))
+		c.check(m.Change(http.MethodPost, "/v1/tables/memos/split", `{"keys":[{"id":80}]}`, nil))
+		c.commit(memoOp(100, "after", ""))
+		table.killAndSpoil(m, 50)
+		c.recoverAll(func() {})
+		for id, want := range map[int]string{50: "before", 100: "after", 101: table.may[101][0]} {
+			if got, _ := table.current(id); got != want {
 				c.Fatalf("row %d is %.20q", id, got)
 			}
 		}

@@ -94,7 +94,7 @@ func (r reader) writeAll(ctx context.Context, to string, done func(Replica)) err
 			SplitEntries: func(child base.RangeID) iter.Seq[raftpb.Entry] {
 				return replay.Log{Log: log, Range: child, Fail: r.fail}.EntriesAfter(record.Record{ID: rec.ID, Applied: record.Origin})
 			},
-		}.Around(rec, math.MaxUint64, ranges.Touches))
+		}.Around(rec, math.MaxUint64, ranges.Guessing{}))
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

@@ -67,12 +67,21 @@ const pendingSuffix = ".pending"
 func writePending(files vfs.FS, dir string, m *replay.Result) (out Replica, parts []*ranges.Range, _ error) {
 	out.Damaged = m.Stuck
 	var lines []byte
-	for _, state := range m.States {
+	for _, state := range m.LastStates() {
 		part, err := ranges.Open(state, m.Store(func(error) { out.Damaged = true }))
 		if err != nil {
 			return out, nil, err
 		}
 		parts, lines = append(parts, part), part.AppendPendingLines(lines)
+	}
+	for key, versions := range m.Guessed {
+		for _, part := range parts {
+			if in := ranges.RowsOf(part.Descriptor().Span); in.Start <= key && key < in.End {
+				for _, version := range versions {
+					lines = part.AppendGuessedLine(lines, key, version)
+				}
+			}
+		}
 	}
 	out.Table, out.Pending = parts[0].TableName(), bytes.Count(lines, []byte{'\n'})
 	// Two replicas of a range that have come equally far are the same, and no others may share a name.

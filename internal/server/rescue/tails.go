@@ -37,7 +37,7 @@ func Tails(files vfs.FS, path string, host *replica.Host) error {
 }
 
 func writeTail(w io.Writer, r *replica.Replica) error {
-	m, written := r.ReplayTail(ranges.Touches)
+	m, written := r.ReplayTail(ranges.Guessing{}.Rows)
 	if m == nil {
 		return nil
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // pageTime bounds the wait for a megabyte of a replica, at the lowest pace that a repair may have.
@@ -101,24 +100,9 @@ func (f *founder) gather(ctx context.Context, view *meta.View) error {
 		}
 	}
 	f.replicas, f.stretches = replicas, recovery.Stretches(f.plan.Range.Span, replicas)
-	for i := range replicas {
-		leads := func(key base.Key, where func(recovery.Stretch) bool) bool {
-			return slices.ContainsFunc(f.stretches, func(s recovery.Stretch) bool {
-				return s.Contains(key) && len(s.Replicas) > 0 && s.Replicas[0] == &replicas[i] && where(s)
-			})
-		}
-		best := func(key base.Key) bool { return leads(key, func(recovery.Stretch) bool { return true }) }
-		whole := func(key base.Key) bool { return leads(key, recovery.Stretch.Whole) }
-		for _, state := range replicas[i].States {
-			if err := f.state.Inherit(state, best, whole); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
 }
 
-// copyRecords passes on the rows, and then the outcomes by which repeats are known. It sets aside the rows that a bad block leaves in doubt.
 func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) error, setAside func([]byte) error) error {
 	read := func(c *recovery.Replica, start, end string) (recovery.Page, error) {
 		ctx, cancel := context.WithTimeout(ctx, pageTime)
@@ -126,31 +110,5 @@ func (f *founder) copyRecords(ctx context.Context, set func(string, []byte) erro
 		answer, err := f.ask(ctx, c.Node, recovery.Question{Read: &recovery.Read{Range: c.Descriptor.ID, Term: c.Term, Index: c.Index, Start: start, End: end}})
 		return answer.Page, err
 	}
-	for _, s := range f.stretches {
-		in := filedUnder(statemachine.RowSpace, s.Span)
-		err := recovery.Merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(key string, value []byte, aside bool) error {
-			if aside {
-				return setAside(value)
-			}
-			f.state.AddRow([]byte(key), value)
-			return set(key, value)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	setOutcome := func(key string, value []byte, _ bool) error { return set(key, value) }
-	for _, prefix := range f.state.OutcomePrefixes() {
-		for _, s := range f.stretches {
-			// An outcome is written once, so any replica will do, and those of a damaged one may be in a bad block.
-			sources, in := s.Replicas, filedUnder(prefix, s.Span)
-			if sound := slices.IndexFunc(sources, func(c *recovery.Replica) bool { return !c.Damaged }); sound >= 0 {
-				sources = sources[:sound+1]
-			}
-			if err := recovery.Merge(read, sources, in.Start, in.End, func(_, _ []byte) bool { return false }, setOutcome); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return recovery.Assembly{Stretches: f.stretches, Read: read, State: f.state, Set: set, SetAside: setAside}.Run()
 }

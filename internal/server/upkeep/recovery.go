@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
@@ -61,7 +62,7 @@ func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 	default:
 		return nil
 	}
-	m := r.ReplayAround(math.MaxUint64, ranges.Touches)
+	m := r.ReplayAround(math.MaxUint64, ranges.Guessing{})
 	if m == nil {
 		return nil
 	}
@@ -75,7 +76,7 @@ func (k *Keeper) rescue(r *replica.Replica, by *meta.Recovery) error {
 
 // replayIn returns a replica as a recovery takes it, given the terms that the map knew of, or nil.
 func replayIn(terms meta.Terms, r *replica.Replica) *replay.Result {
-	return r.ReplayAround(overtaken(terms, r), ranges.Touches)
+	return r.ReplayAround(overtaken(terms, r), ranges.Guessing{})
 }
 
 // overtaken returns the first of a replica's entries that a later leader has replaced, or else the highest index.
@@ -179,26 +180,30 @@ func (k *Keeper) examine(ctx context.Context, held []*replica.Replica, replayOf 
 		if m == nil {
 			return nil, errAltered
 		}
-		c := recovery.Replica{
-			Node: k.Host.Node, Descriptor: m.Descriptor, Term: m.Reached.Term, Index: m.Reached.Index, Stuck: m.Stuck,
-			Observer: r.Observes(), Damaged: k.Host.Damaged, States: m.States,
-		}
-		committed := m.Committed
-		if committed == nil {
-			committed = m.States[0]
-		}
-		var err error
-		if c.Knows, c.Unconfirmed, err = ranges.Audit(committed, m.Tail, m.States); err != nil {
-			return nil, err
-		}
-		if c.Damaged {
-			if c.Doubtful, err = k.doubtsOf(ctx, m); err != nil {
+		for _, part := range m.WithParts() {
+			c, err := k.describe(ctx, part)
+			if err != nil {
 				return nil, err
 			}
+			c.Observer = r.Observes()
+			replicas = append(replicas, c)
 		}
-		replicas = append(replicas, c)
 	}
 	return replicas, nil
+}
+
+func (k *Keeper) describe(ctx context.Context, m *replay.Result) (c recovery.Replica, err error) {
+	c = recovery.Replica{
+		Node: k.Host.Node, Descriptor: m.Descriptor, Term: m.Reached.Term, Index: m.Reached.Index, Stuck: m.Stuck, Damaged: k.Host.Damaged, States: m.States,
+	}
+	committed := m.Committed
+	if committed == nil {
+		committed = m.States[0]
+	}
+	if c.Knows, c.Unconfirmed, err = ranges.Audit(committed, m.Tail, m.States); err == nil && c.Damaged {
+		c.Doubtful, err = k.doubtsOf(ctx, m)
+	}
+	return c, err
 }
 
 // addLeftovers adds a stateless replica of each span in which this node has rows that belong to no replica.
@@ -274,21 +279,28 @@ func (k *Keeper) read(ctx context.Context, plan *meta.Recovery, retired []*repli
 	in := statemachine.Interval{Start: q.Start, End: q.End}
 	if q.Range == 0 {
 		page, err := k.Host.ArchivePage(in)
-		return pageToSend(in, page, nil), err
+		return pageToSend(in, page, nil, nil), err
 	}
 	for _, r := range retired {
-		if m := k.replayOf(plan, r); m != nil && m.Descriptor.ID == q.Range && m.Reached.Term == q.Term && m.Reached.Index == q.Index {
+		whole := k.replayOf(plan, r)
+		if whole == nil {
+			continue
+		}
+		for _, m := range whole.WithParts() {
+			if m.Descriptor.ID != q.Range || m.Reached.Term != q.Term || m.Reached.Index != q.Index {
+				continue
+			}
 			page, unsure := m.Sift(in)
-			if k.Host.Replica(q.Range) != r { // the page may be from after its rows were deleted
+			if k.Host.Replica(whole.Descriptor.ID) != r { // the page may be from after its rows were deleted
 				break
 			}
-			return pageToSend(in, page, unsure), k.pace(ctx, page)
+			return pageToSend(in, page, unsure, m.Marks()), k.pace(ctx, page)
 		}
 	}
 	return recovery.Page{}, errAltered
 }
 
-func pageToSend(in statemachine.Interval, page store.Page, unsure []replay.Unsure) recovery.Page {
+func pageToSend(in statemachine.Interval, page store.Page, unsure []replay.Unsure, log []raftlog.Position) recovery.Page {
 	sent := recovery.Page{Keys: page.Keys, Values: page.Values, Next: page.Next}
 	if !strings.HasPrefix(in.Start, statemachine.RowSpace) { // an outcome is right wherever it is found
 		return sent
@@ -298,7 +310,10 @@ func pageToSend(in statemachine.Interval, page store.Page, unsure []replay.Unsur
 		sent.Hidden = append(sent.Hidden, recovery.Interval(hidden))
 	}
 	for _, u := range unsure {
-		sent.Unsure = append(sent.Unsure, recovery.Unsure{Key: u.Key, Versions: u.Versions, Term: u.Last.Term, Index: u.Last.Index})
+		sent.Unsure = append(sent.Unsure, recovery.Unsure{Key: u.Key, Versions: u.Versions, Index: u.Last})
+	}
+	for _, mark := range log {
+		sent.Log = append(sent.Log, recovery.Entry{Term: mark.Term, Index: mark.Index})
 	}
 	return sent
 }

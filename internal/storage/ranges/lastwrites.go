@@ -7,7 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// AppendKeyLine appends a line of JSON with the key and the row of a record that [Touches] has named, if the range holds it.
+// AppendKeyLine appends a line of JSON with the key and the row of a record that [Guessing.Rows] has named, if the range holds it.
 func (r *Range) AppendKeyLine(dst []byte, record string) []byte {
 	key := base.Key(strings.TrimPrefix(record, statemachine.RowSpace))
 	if !r.Descriptor().Span.Contains(key) {

@@ -21,6 +21,7 @@ type Rebuild struct {
 	decisions map[TxnID]Decision
 	owed      []Verdict                `msg:"-"`
 	passed    map[TxnID]base.Timestamp `msg:"-"` // the highest Above of each attempt's parts
+	leftOut   map[base.Key]bool        `msg:"-"`
 }
 
 // NewRebuild begins with a range that has no rows.
@@ -30,13 +31,33 @@ func NewRebuild(d base.Descriptor, table *schema.Table, segmentBytes int64) *Reb
 			Descriptor: d, Table: table.First(), Changes: table.History(),
 			SegmentBytes: segmentBytes, Segments: []Segment{{Start: d.Span.Start, Revision: table.Revision()}},
 		},
-		table: table, prepared: map[TxnID]*Prepared{}, decisions: map[TxnID]Decision{}, passed: map[TxnID]base.Timestamp{},
+		table: table, prepared: map[TxnID]*Prepared{}, decisions: map[TxnID]Decision{}, passed: map[TxnID]base.Timestamp{}, leftOut: map[base.Key]bool{},
 	}
 }
 
-// Inherit takes what it can use of one copy's state. best says for which keys that copy is the best.
-// whole says for which of those it also has the row, without which a prepared write could not be applied.
-func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error {
+// LockedRows returns in order the records of the rows to which some states have prepared writes.
+func LockedRows(states [][]byte) (records []string, _ error) {
+	for _, encoded := range states {
+		s, err := decodeState(encoded)
+		if err != nil {
+			return nil, err
+		}
+		for _, txn := range s.Prepared {
+			for _, w := range txn.Writes {
+				records = append(records, statemachine.RowSpace+string(w.Key))
+			}
+		}
+	}
+	slices.Sort(records)
+	return slices.Compact(records), nil
+}
+
+// LeaveOut says, ahead of [Rebuild.Inherit], that a key's row is not known. Its prepared writes are kept only if none builds on it.
+// They lose their conditions, which a commit shows to have held.
+func (b *Rebuild) LeaveOut(key base.Key) { b.leftOut[key] = true }
+
+// Inherit takes what it can use of one copy's state. best says for which keys that copy is the best, and source for which it gives the prepared writes.
+func (b *Rebuild) Inherit(encoded []byte, best, source func(base.Key) bool) error {
 	old, err := decodeState(encoded)
 	if err != nil {
 		return err
@@ -55,8 +76,16 @@ func (b *Rebuild) Inherit(encoded []byte, best, whole func(base.Key) bool) error
 			b.decisions[d.Txn] = d
 		}
 	}
+	baseless := map[base.Key]bool{}
 	for _, txn := range old.Prepared {
-		if part := txn.only(func(w Write) bool { return whole(w.Key) }); len(part.Writes) > 0 {
+		for i, w := range txn.Writes {
+			if b.leftOut[w.Key] {
+				txn.Writes[i], baseless[w.Key] = w.unconditional(), baseless[w.Key] || !w.Replace
+			}
+		}
+	}
+	for _, txn := range old.Prepared {
+		if part := txn.only(func(w Write) bool { return source(w.Key) && !baseless[w.Key] }); len(part.Writes) > 0 {
 			b.prepared[txn.Txn] = joinParts(b.prepared[txn.Txn], part)
 			b.passed[txn.Txn] = max(b.passed[txn.Txn], txn.Above)
 		}

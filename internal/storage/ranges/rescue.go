@@ -45,35 +45,11 @@ func (r *Range) AppendPendingLines(dst []byte) []byte {
 	return dst
 }
 
-// Touches returns what an encoded command asks of its rows, and what a reply, which may be nil, says has become of that.
-func Touches(command []byte, reply statemachine.Reply) (f statemachine.Footprint) {
-	var c Command
-	var writes []Write
-	var ts base.Timestamp // a prepare has none yet
-	switch {
-	case len(command) == 0 || c.decode(command) != nil:
-	case c.OnePhase != nil:
-		writes, ts = c.OnePhase.Writes, c.OnePhase.TS
-	case c.Prepare != nil:
-		writes = c.Prepare.Writes
-	}
-	for _, w := range writes {
-		touch := statemachine.Touch{Key: statemachine.RowSpace + string(w.Key), Tests: w.IfVersion != nil || len(w.Adds) > 0, Derives: !w.Replace}
-		if w.Replace && len(w.Row) > 0 {
-			touch.Record = Version{ts, w.Row}.encode()
-		}
-		f.Writes = append(f.Writes, touch)
-	}
-	switch result, _ := reply.(*Result); {
-	case result == nil:
-	case result.Status == Wait || result.Status == Die:
-		f.Fate = statemachine.Blocked
-	case result.Status == OK:
-		f.Fate = statemachine.Accepted
-	case result.Status == Failed || result.Status == Repeated:
-		f.Fate = statemachine.Rejected
-	}
-	return f
+// AppendGuessedLine is like a line of [Range.AppendPendingLines], for a version that a row may have.
+func (r *Range) AppendGuessedLine(dst []byte, key string, record []byte) []byte {
+	dst = append(dst, `{"known_committed":false,"key":`...)
+	dst, _ = r.table.AppendKeyJSON(dst, base.Key(key[len(statemachine.RowSpace):]).PrimaryKey()) // the key came from the same table
+	return append(r.columns.AppendObject(append(dst, `,"row":`...), r.shown(decodeVersion(record).Row)), "}\n"...)
 }
 
 // Summary is what a replica can tell a meta group that has lost its last entries.

@@ -1,6 +1,11 @@
 package replica
 
 import (
+	"iter"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
@@ -16,12 +21,21 @@ func (r *Replica) replayer() replay.Replayer {
 func (r *Replica) Replay() *replay.Result { return r.replayBy(r.replayer().All) }
 
 // ReplayAround is [Replica.Replay] for a recovery. It goes on past bad blocks, and leaves out the entries from an index on.
-func (r *Replica) ReplayAround(end uint64, touches replay.Touches) *replay.Result {
+func (r *Replica) ReplayAround(end uint64, guessing statemachine.Guessing) *replay.Result {
 	replayer := r.replayer()
+	replayer.SplitEntries = func(child base.RangeID) iter.Seq[raftpb.Entry] {
+		return r.host.logOf(child).EntriesAfter(record.Record{ID: r.id, Applied: record.Origin})
+	}
 	if d := r.Descriptor(); !r.votesAlone() || d.IsJoint() { // or else whatever it has logged is committed
 		replayer.Tail = r.knownCommitted() + 1
+		replayer.SplitTail = func(child base.RangeID) uint64 { return r.host.Log.Group(child).HardState().Commit + 1 }
 	}
-	return r.replayBy(func(rec record.Record) *replay.Result { return replayer.Around(rec, end, touches) })
+	if log := r.host.Log.Group(r.rangeID); r.host.Damaged && !r.Observes() {
+		first, _ := log.FirstIndex()
+		term, _ := log.Term(first - 1) // without it, no entry follows
+		replayer.LogStart = raftlog.Position{Index: first - 1, Term: term}
+	}
+	return r.replayBy(func(rec record.Record) *replay.Result { return replayer.Around(rec, end, guessing) })
 }
 
 func (r *Replica) knownCommitted() uint64 {

@@ -45,15 +45,15 @@ func (h *Host) HasApplied(id base.RangeID, entry raftlog.Position) bool {
 }
 
 // ReplayTail is [Replica.Replay] with the logs of the ranges that split off. It also returns the records that the tails write.
-func (r *Replica) ReplayTail(touches replay.Touches) (m *replay.Result, written map[string]bool) {
+func (r *Replica) ReplayTail(rows func(command []byte) []string) (m *replay.Result, written map[string]bool) {
 	written = map[string]bool{}
 	noting := func(id base.RangeID, rec record.Record) iter.Seq[raftpb.Entry] {
 		return func(yield func(raftpb.Entry) bool) {
 			committed := r.host.Log.Group(id).HardState().Commit
 			for e := range r.host.logOf(id).EntriesAfter(rec) {
 				if e.Index > committed {
-					for _, w := range touches(wire.Command(&e), nil).Writes {
-						written[w.Key] = true
+					for _, key := range rows(wire.Command(&e)) {
+						written[key] = true
 					}
 				}
 				if !yield(e) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"hash/maphash"
+	"math"
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -98,7 +99,7 @@ func (f *repeatFilter) rebuild(ctx context.Context, s *Store) {
 	view := s.View()
 	defer view.Close()
 	all := spaceOf(statemachine.RepeatSpace[0])
-	view.Scan(all.Start, all.End, func(key, _ []byte) bool {
+	hidden := view.TryScan(all.Start, all.End, func(key, _ []byte) bool {
 		found = append(found, maphash.Bytes(f.seed, key))
 		turn.endIfDue()
 		return ctx.Err() == nil
@@ -114,4 +115,7 @@ func (f *repeatFilter) rebuild(ctx context.Context, s *Store) {
 	words.add(f.meanwhile)
 	f.words, f.room = words, len(words)*keysPerWord-len(found)-len(f.meanwhile)
 	f.rebuilding, f.meanwhile = false, nil
+	if hidden != nil { // a damaged store does without a filter
+		f.words, f.room = nil, math.MaxInt
+	}
 }

@@ -42,7 +42,7 @@ func (s *Service) testify() (*recovery.Testimony, error) {
 }
 
 func addRange(t *recovery.Testimony, r *replica.Replica) error {
-	described, replayed := route.Describe(r), r.ReplayAround(math.MaxUint64, ranges.Touches)
+	described, replayed := route.Describe(r), r.ReplayAround(math.MaxUint64, ranges.Guessing{})
 	if replayed == nil || described.Descriptor.Generation == 0 { // it has just been removed
 		return nil
 	}

@@ -1,10 +1,16 @@
 package replay
 
 import (
+	"iter"
 	"maps"
+	"math"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -14,66 +20,162 @@ import (
 // mostDoubts bounds the intervals that a replay casts doubt on. Beyond that, each covers several records.
 const mostDoubts = 1024
 
-// Touches returns the footprint of a command, given its reply, or nil if it has not been applied.
-type Touches func(command []byte, reply statemachine.Reply) statemachine.Footprint
-
 // Around applies the entries before an index, and does not stop at a bad block. The entries after that have been acknowledged like any others.
-// A record that cannot be read counts as absent. That casts doubt on all that its command writes, and on all that depends on those in turn.
-// Where the guess may have changed what a command did, its rows are [Unsure] until they are replaced, and it leaves no outcome.
-func (r Replayer) Around(rec record.Record, end uint64, touches Touches) *Result {
-	strict := r.before(rec, end)
-	if !strict.Stuck {
-		return strict
+// The rows that depend on what it cannot read are [Unsure].
+func (r Replayer) Around(rec record.Record, end uint64, guessing statemachine.Guessing) *Result {
+	own := r
+	own.SplitEntries = nil
+	m := own.before(rec, end)
+	if m.Stuck || len(m.States) > 1 {
+		d := detour{Replayer: r, guessing: guessing, stops: map[base.RangeID]uint64{}}
+		m = d.run(m, rec, end)
 	}
-	m, whole := r.around(rec, end, end, touches)
-	if !whole { // the machine could not do without a record, and has applied half of an entry
-		m, whole = r.around(rec, m.Reached.Index+1, end, touches)
+	from := rec
+	if r.LogStart.Index != 0 && r.LogStart.Index < rec.Applied.Index {
+		from.Applied = r.LogStart
 	}
-	if !whole {
-		strict.doubts = []statemachine.Interval{record.WholeSpace(statemachine.RowSpace)}
-		return strict
+	m.history = historyOf(from.Applied, entriesBefore(r.EntriesAfter(from), m.Reached.Index+1), guessing)
+	for _, part := range m.WithParts() {
+		for key := range m.history.last { // a part may hold prepared writes from before its own log
+			part.history.last[key] += 0
+		}
+		for _, key := range m.beyond {
+			if _, unsure := m.unsure[key]; unsure {
+				part.history.last[key] = math.MaxUint64
+			}
+		}
 	}
 	return m
 }
 
-// around applies the entries before stopAt, and casts doubt on what those from there to end write. It reports false if the machine panics.
-func (r Replayer) around(rec record.Record, stopAt, end uint64, touches Touches) (m *Result, whole bool) {
-	m = &Result{Reached: rec.Applied, Stuck: true, States: [][]byte{nil}, unsaved: r.Store.NewBuffer()}
-	defer m.unsaved.Discard()
-	scratch, doubted := newLenientStore(m.unsaved), map[string]bool{}
-	whole = contain.Call(func() error {
-		machine, err := r.Open(r.Range, rec.State, scratch)
-		if err != nil {
+func entriesBefore(entries iter.Seq[raftpb.Entry], end uint64) iter.Seq[raftpb.Entry] {
+	return func(yield func(raftpb.Entry) bool) {
+		for e := range entries {
+			if e.Index >= end || !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// detour is a replay by guessers.
+type detour struct {
+	Replayer
+	guessing statemachine.Guessing
+	stops    map[base.RangeID]uint64 // the first entry that each range's guesser cannot apply
+}
+
+// run begins again whenever a guesser panics, since that has applied half of an entry. strict is the replay that stops at a bad block.
+func (d detour) run(strict *Result, rec record.Record, end uint64) *Result {
+	for {
+		m := &Result{Descriptor: strict.Descriptor, Reached: rec.Applied, Stuck: strict.Stuck, unsaved: d.Store.NewBuffer(), certainty: &certainty{}}
+		stops := len(d.stops)
+		err := contain.Call(func() error {
+			defer m.unsaved.Discard()
+			scratch := &machinestore.Store{Buffer: m.unsaved, OnBadBlock: func(error) {}}
+			open := func(commands statemachine.Commands) (statemachine.Guesser, error) {
+				return d.guessing.Open(rec.State, scratch, commands)
+			}
+			return d.follow(m, open, slices.Collect(entriesBefore(d.EntriesAfter(rec), end)), d.Tail)
+		})
+		switch {
+		case err == nil:
+			for keys := range slices.Chunk(slices.Sorted(maps.Keys(m.unsure)), 1+len(m.unsure)/mostDoubts) {
+				m.doubts = append(m.doubts, statemachine.Interval{Start: keys[0], End: keys[len(keys)-1] + "\x00"})
+			}
+			return m
+		case len(d.stops) == stops:
+			strict.doubts = []statemachine.Interval{record.WholeSpace(statemachine.RowSpace)}
+			return strict
+		}
+	}
+}
+
+// follow applies one range's entries, and then those of the ranges that they split off.
+func (d detour) follow(m *Result, open func(statemachine.Commands) (statemachine.Guesser, error), entries []raftpb.Entry, tail uint64) error {
+	guesser, err := open(d.commands(m.Descriptor.ID, entries))
+	if err != nil {
+		return err
+	}
+	m.Descriptor, m.States = guesser.Descriptor(), [][]byte{nil}
+	d.applyAll(m, guesser, entries, tail)
+	m.States[0] = guesser.End()
+	for i, id := range m.children {
+		part := &Result{Descriptor: base.Descriptor{ID: id}, Reached: record.Origin, Stuck: m.Stuck, unsaved: m.unsaved, certainty: m.certainty}
+		entries, tail := d.splitLog(id)
+		open := func(commands statemachine.Commands) (statemachine.Guesser, error) {
+			return guesser.Child(m.States[1+i], commands)
+		}
+		if err := d.follow(part, open, entries, tail); err != nil {
 			return err
 		}
-		m.Descriptor = machine.Descriptor()
-		for e := range r.EntriesAfter(rec) {
-			if e.Index >= end {
-				break
+		if len(entries) == 0 {
+			m.States[1+i] = part.States[0]
+			continue
+		}
+		part.history = historyOf(record.Origin, slices.Values(entries), d.guessing)
+		m.Parts, part.Parts = slices.Concat(m.Parts, []*Result{part}, part.Parts), nil
+	}
+	m.unsure = guesser.Unsure()
+	return nil
+}
+
+func (d detour) splitLog(id base.RangeID) (_ []raftpb.Entry, tail uint64) {
+	if d.SplitEntries == nil {
+		return nil, 0
+	}
+	if d.SplitTail != nil {
+		tail = d.SplitTail(id)
+	}
+	return slices.Collect(d.SplitEntries(id)), tail
+}
+
+// applyAll leaves a stop behind if the guesser panics.
+func (d detour) applyAll(m *Result, guesser statemachine.Guesser, entries []raftpb.Entry, tail uint64) {
+	id := m.Descriptor.ID
+	stop, stops := d.stops[id]
+	if !stops {
+		stop = math.MaxUint64
+	}
+	for _, e := range entries {
+		if m.Reached = (raftlog.Position{Index: e.Index, Term: e.Term}); e.Index >= stop {
+			d.skip(m, guesser, e)
+			continue
+		}
+		if !stops {
+			d.stops[id] = e.Index
+		}
+		m.apply(guesser, &e, tail)
+	}
+	if !stops {
+		delete(d.stops, id)
+	}
+}
+
+// commands yields those of some entries of a range, and then all those of the ranges that they may split off, and of theirs in turn.
+func (d detour) commands(of base.RangeID, entries []raftpb.Entry) statemachine.Commands {
+	return func(yield func(base.RangeID, []byte) bool) {
+		for i, ids, log := 0, []base.RangeID{of}, entries; i < len(ids); i++ {
+			if i > 0 {
+				log, _ = d.splitLog(ids[i])
 			}
-			at := raftlog.Position{Index: e.Index, Term: e.Term}
-			var reply statemachine.Reply
-			if scratch.begin(); e.Index < stopAt {
-				reply = m.apply(machine, &e, r.Tail)
-				m.Reached = at
-			}
-			f := touches(wire.Command(&e), reply)
-			if e.Index >= stopAt {
-				scratch.doubt(f.Writes, at)
-			}
-			if e.Index >= stopAt || scratch.judge(f, at) || scratch.missed ||
-				slices.ContainsFunc(f.Writes, func(w statemachine.Touch) bool { return w.Tests && doubted[w.Key] }) {
-				for _, w := range f.Writes {
-					doubted[w.Key] = true
+			for _, e := range log {
+				command := wire.Command(&e)
+				if command != nil && !yield(ids[i], command) {
+					return
+				}
+				if child := d.guessing.SplitsOff(command); child != 0 && !slices.Contains(ids, child) {
+					ids = append(ids, child)
 				}
 			}
 		}
-		m.States[0] = machine.AppendState(nil)
-		return nil
-	}) == nil
-	m.unsure = scratch.end()
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(doubted)), 1+len(doubted)/mostDoubts) {
-		m.doubts = append(m.doubts, statemachine.Interval{Start: keys[0], End: keys[len(keys)-1] + "\x00"})
 	}
-	return m, whole
+}
+
+func (d detour) skip(m *Result, guesser statemachine.Guesser, e raftpb.Entry) {
+	for id, command := range d.commands(m.Descriptor.ID, []raftpb.Entry{e}) {
+		if guesser.Skip(command); id != m.Descriptor.ID {
+			m.beyond = append(m.beyond, d.guessing.Rows(command)...)
+		}
+	}
 }

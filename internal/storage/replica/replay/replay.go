@@ -5,6 +5,7 @@ package replay
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -29,6 +30,10 @@ type Replayer struct {
 	SplitEntries func(base.RangeID) iter.Seq[raftpb.Entry]
 	// Tail, unless it is zero, is the first entry that is not known to be committed.
 	Tail uint64
+	// SplitTail, if it is set, returns the same for a range that an entry splits off.
+	SplitTail func(base.RangeID) uint64
+	// LogStart, unless it is zero, is the entry after which the log begins.
+	LogStart raftlog.Position
 	// Fail is called when the node must not go on. It must not return.
 	Fail func(error)
 }
@@ -46,10 +51,13 @@ type Result struct {
 	// Both are nil if there are no such commands.
 	Committed []byte
 	Tail      []statemachine.Applied
+	// Parts has, after [Replayer.Around], the ranges that split off and have entries of their own. States has them as they were at the split.
+	Parts []*Result
 
-	unsaved *store.Buffer
-	doubts  []statemachine.Interval // see [Replayer.Around]
-	unsure  []Unsure                // likewise, in order
+	unsaved  *store.Buffer
+	children []base.RangeID // of the later States
+	history  history
+	*certainty
 }
 
 // Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
@@ -61,6 +69,21 @@ func (m *Result) Page(in statemachine.Interval) store.Page {
 		}
 	}
 	return page
+}
+
+// WithParts returns the replica, and then its Parts.
+func (m *Result) WithParts() []*Result { return append([]*Result{m}, m.Parts...) }
+
+// LastStates is States with the Parts as their own entries leave them.
+func (m *Result) LastStates() (states [][]byte) {
+	for _, part := range m.WithParts() {
+		for i, state := range part.States {
+			if i == 0 || !slices.ContainsFunc(m.Parts, func(p *Result) bool { return p.Descriptor.ID == part.children[i-1] }) {
+				states = append(states, state)
+			}
+		}
+	}
+	return states
 }
 
 // Store returns the records, for opening the states. It tells onBadBlock of each that cannot be read.
@@ -82,7 +105,7 @@ func (r Replayer) before(rec record.Record, end uint64) *Result {
 
 // until applies the log to a record, up to the entry before stopAt. If a bad block is in the way, it returns only the index of that entry.
 func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked uint64) {
-	m = &Result{Reached: rec.Applied, unsaved: r.Store.NewBuffer()}
+	m = &Result{Reached: rec.Applied, unsaved: r.Store.NewBuffer(), certainty: &certainty{}}
 	defer m.unsaved.Discard()
 	scratch := &machinestore.Store{Buffer: m.unsaved}
 	open := func(id base.RangeID, state []byte) statemachine.Machine {
@@ -126,20 +149,19 @@ func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked ui
 	return m, 0
 }
 
-func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry, tail uint64) statemachine.Reply {
+func (m *Result) apply(machine statemachine.Machine, e *raftpb.Entry, tail uint64) {
 	command, inTail := wire.Command(e), tail != 0 && e.Index >= tail
 	if command == nil {
-		return nil
+		return
 	}
 	if inTail && m.Committed == nil {
 		m.Committed = machine.AppendState(nil)
 	}
 	out := machine.Apply(e.Term, command)
 	if out.Child != nil {
-		m.States = append(m.States, out.Child.State)
+		m.States, m.children = append(m.States, out.Child.State), append(m.children, out.Child.Descriptor.ID)
 	}
 	if inTail {
 		m.Tail = append(m.Tail, statemachine.Applied{Command: command, Reply: out.Reply})
 	}
-	return out.Reply
 }

@@ -1,0 +1,79 @@
+package ranges
+
+import (
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+//msgp:ignore hindsight attemptPart transactionPart
+
+// hindsight is what the later commands of a log show of the earlier ones, whatever the rows were. It numbers them from one.
+type hindsight struct {
+	passed      map[TxnID]bool // all of their prepares
+	lastPrepare map[attemptPart]int
+	lastTry     map[transactionPart]int
+	lastSplit   map[base.RangeID]int
+	logged      map[base.RangeID]bool
+}
+
+// A part is known by its first key, since a range may also be sent another range's.
+type (
+	attemptPart struct {
+		txn   TxnID
+		first base.Key
+	}
+	transactionPart struct {
+		age   Age
+		first base.Key
+	}
+)
+
+func hindsightOf(commands statemachine.Commands) hindsight {
+	h, n := hindsight{map[TxnID]bool{}, map[attemptPart]int{}, map[transactionPart]int{}, map[base.RangeID]int{}, map[base.RangeID]bool{}}, 0
+	for id, encoded := range commands {
+		h.logged[id] = true
+		c := commandIn(encoded)
+		switch n++; {
+		case c.OnePhase != nil:
+			h.lastTry[transactionPart{c.OnePhase.Age, c.OnePhase.Writes[0].Key}] = n
+		case c.Split != nil:
+			h.lastSplit[c.Split.Right] = n
+		case c.Prepare != nil:
+			first := c.Prepare.Writes[0].Key
+			h.lastTry[transactionPart{c.Prepare.Age, first}], h.lastPrepare[attemptPart{c.Prepare.Txn, first}] = n, n
+		}
+		for _, v := range c.verdicts() {
+			h.passed[v.Txn] = h.passed[v.Txn] || v.TS != 0
+		}
+	}
+	return h
+}
+
+// fateOf reports whether the nth command is known to have passed, or to have been refused. Only a refused prepare is sent again.
+func (h hindsight) fateOf(n int, c *Prepare) (passed, refused bool) {
+	refused = h.lastPrepare[attemptPart{c.Txn, c.Writes[0].Key}] > n
+	return !refused && h.passed[c.Txn], refused
+}
+
+// triedAgain reports whether the coordinator of the nth command went on to another attempt.
+func (h hindsight) triedAgain(n int, c *OnePhase) bool {
+	return h.lastTry[transactionPart{c.Age, c.Writes[0].Key}] > n
+}
+
+// splitOff reports whether the nth command is known to have split the range.
+func (h hindsight) splitOff(n int, c *Split) bool {
+	return h.logged[c.Right] && h.lastSplit[c.Right] == n
+}
+
+// verdicts returns those that the command brings, or that a coordinator proposes to an anchor.
+func (c *Command) verdicts() []Verdict {
+	switch {
+	case c.Commit != nil:
+		return []Verdict{{c.Commit.Txn, c.Commit.TS}}
+	case c.Decide != nil:
+		return []Verdict{{c.Decide.Txn, c.Decide.TS}}
+	case c.Findings != nil:
+		return c.Findings.Verdicts
+	}
+	return nil
+}
