@@ -57,8 +57,7 @@ if it awaits nobody, or if it begins as vouched. The random lives have the episo
 We require that a cluster serve after a power cut beside a dead export node. That is a requirement of the product, and no law. Given it, a cluster serves from old disks until a witness is heard, by the [proof](two-old-disks.md#what-no-rule-can-tell) for silent witnesses. These are choices of ours, and not forced:
 
 - An export node has one second to answer. A longer wait would hear more of them in time.
-- A witness that was removed or given up is not asked, and may exit or be rebuilt without having been heard.
-- A witness that is too damaged to start stops nothing. An export node then keeps its data if a waiver awaits it, which a lone voter's does not, and a storage node only if there has been a vouch.
+- A witness that was removed, given up or too damaged to start was not heard. It [now is](bugs/witness-unheard.md).
 - A vouch does not answer for the second node of two. The voter refuses for as long as that runs on its later folder.
 - Waivers need cluster version 5. Before that, only a witness that answers in time stops a range, and a late export node just keeps its data.
 - A vouch goes to whatever runs with a member's token. So one that is meant for the real cluster also answers for an old founder that runs at that moment.

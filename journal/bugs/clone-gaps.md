@@ -25,6 +25,18 @@ So the peers refuse the new process just as they would have refused the old, and
 
 **Tests.** Those of `e2e/restored_test.go`, and `membership.TestARunThatContinuesAnotherOutranksNoClone`, which checks only the numbers.
 
+## An image that its export node answers
+
+**How it showed.** An image of a lone voter ran under its original's `--advertise`. Its export node answered it and could not call it back, and it took writes.
+
+**Cause.** Only a copy of files waited for an export node's call, since only that can be told from a restart.
+
+**Fix.** Any lone voter that a member answers must be called back. After five answers without a call it refuses even if that member goes silent, or first answered after the start. A call or a vouch ends that.
+
+**Cost.** A lone voter that its export nodes cannot dial, as behind a one-way firewall, needs a vouch at each start. One that nobody has called asks its members every second.
+
+**Test.** `e2e.TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack`, which served at once before the fix.
+
 ## What is left
 
-Another model checked the proof above. Only the case with no members is forced, and serving while known members are silent is our choice. An image whose export node answers, but cannot call it back, has evidence and still serves. `e2e.TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack` shows that, and no fix was tried.
+Another model checked the proof above. With no members, physics forces it. With silent members it also assumes that a cluster restarts beside a dead node that holds no vote, as [the promises](../../docs/promises.md) require.

@@ -16,5 +16,8 @@ A node that stops saves its marks before its observers. Comparing terms with the
 **A wrong guess.** We took it that marks which are saved within a second can miss only an image from that second. A model-run tester killed an export node just after it had returned and taken a seed, and it then missed a rollback to any time in its absence (seeded-observer-keeps-undone-rows).
 A node now asks for the marks before it asks for a seed, and saves those of a source's first answer after a pause at once. That costs a round trip for each seed, and a sync after each pause. The test is `whole.TestAnExportNodeThatIsKilledJustAfterASeedStillShowsARollback`.
 
-**What is left.** An export node that is killed within a second of a flush or a seed can have rows from its last two seconds and no mark of them, and so miss a rollback to an image from that time. A sync before every save of an observer would end that, and was not built.
-The tester also saw slices stall at an observer that mismatched, where whole exports fell back to a voter. That has not been traced.
+**The last two seconds.** An export node that was killed just after a flush or a seed could still have rows and no mark of them. One rule has replaced both of those steps: **an observer's rows reach the store only once the log has their marks.**
+A save first syncs any new marks, and a seed is taken only once a member that has applied as far has given its own. That costs an export node at most one sync for each answer that precedes a save, and a storage node nothing.
+The tests are in `replica/observer_marks_test.go`.
+
+**What is left.** The tester also saw slices stall at an observer that mismatched, where whole exports fell back to a voter. That has not been traced.

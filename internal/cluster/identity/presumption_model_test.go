@@ -13,8 +13,8 @@ import (
 // Either may make its waiver at any time, any node may ask any other, and an operator's vouch may reach any node.
 const lateNode = 4
 
-// bothWaive makes the search a hundred times larger.
-var bothWaive = os.Getenv("TIDEMARK_LONG_TESTS") != ""
+// longSearches makes some up to a hundred times larger.
+var longSearches = os.Getenv("TIDEMARK_LONG_TESTS") != ""
 
 type presumingWorld struct {
 	saw     [3]bool // of node 1 and of node 2
@@ -45,7 +45,7 @@ func (w presumingWorld) ask(asker, asked int) (presumingWorld, Decision) {
 
 func (w presumingWorld) successors(waiver func(node base.NodeID) Waiver) (all []presumingWorld) {
 	for a := 1; a <= lateNode; a++ {
-		if next := w; (a == 1 || a == 2 && bothWaive) && !w.made[a] {
+		if next := w; (a == 1 || a == 2 && longSearches) && !w.made[a] {
 			next.made[a] = true
 			for told := 1; told < lateNode; told++ {
 				next.waivers[told] = w.self(told).WithWaivers(Waivers{waiver(base.NodeID(a))})

@@ -162,13 +162,13 @@ func (r round) yieldToTwin() *Decision {
 	return nil
 }
 
-// awaitCall keeps a process from running under an address that does not lead to it. At its old address, a storage node depends on no export node, unless it was restored.
+// awaitCall keeps a process from running under an address that does not lead to it. At its old address, a storage node depends on no export node, unless it votes alone.
 func (r round) awaitCall() *Decision {
 	callers := r.kin
-	if !r.Moving && !r.isRestored() {
+	if !r.Moving && !r.Alone {
 		callers = r.storage
 	}
-	if r.Reached || len(callers) == 0 || r.Vouched && !r.Moving {
+	if r.Reached || len(callers) == 0 && !r.Uncalled || r.Vouched && !r.Moving {
 		return nil
 	}
 	return wait("its peers do not reach it at its --advertise, %s, which may be mistyped or lead to another process", r.Addr)

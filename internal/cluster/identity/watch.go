@@ -20,7 +20,7 @@ func Watch(self Self, run base.Run, answers Answers) Decision {
 		}
 		return nil
 	}
-	return r.decide(r.heedWitness, r.awaitVouch, r.yieldToSuccessor, r.yieldToSurvivor, r.yieldToWaiver, restartToMove, r.followRollback, func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.catchUp)
+	return r.decide(r.heedWitness, r.awaitVouch, r.yieldToSuccessor, r.yieldToSurvivor, r.yieldToWaiver, restartToMove, r.followRollback, func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.awaitLateCall, r.catchUp)
 }
 
 // yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.
@@ -41,6 +41,34 @@ func (r round) yieldAddress() *Decision {
 		}
 	}
 	return nil
+}
+
+// awaitLateCall is [round.awaitCall] for a lone voter whose members were silent at its start.
+func (r round) awaitLateCall() *Decision {
+	if !r.Uncalled {
+		return nil
+	}
+	return r.awaitCall()
+}
+
+// OwesCall reports whether a member has answered a lone voter, and so should call it back.
+func OwesCall(self Self, answers Answers) bool {
+	return self.Alone && !self.Reached && len(newRound(self, answers).kin) > 0
+}
+
+// Strangers returns the addresses of the members of any other history of the cluster that has answered. Either history may have writes that the other lacks.
+func Strangers(self Self, answers Answers) (addrs []string) {
+	for _, p := range self.others(answers).where(self.sharesLineage) {
+		if self.Roster.agreesWith(p.Roster) {
+			continue
+		}
+		for _, m := range p.Roster.Members {
+			if !self.Roster.Has(m.Token) {
+				addrs = append(addrs, m.Addr)
+			}
+		}
+	}
+	return addrs
 }
 
 // catchUp learns from peers what a node would need in order to admit them, and otherwise says why it cannot.

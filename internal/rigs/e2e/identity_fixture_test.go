@@ -129,6 +129,13 @@ func newPair(t *testing.T, nodeFlags ...string) *rig {
 	return r
 }
 
+// vouchOnceAt gives the operator's word through a node, which must then serve.
+func (r *rig) vouchOnceAt(n *localcluster.Node) {
+	r.t.Helper()
+	noError(r.t, command(r.t, r.Cluster, "nodes", "vouch", "--url", n.URL, "--secret-file", r.SecretFile()).Run())
+	r.insist(n, http.MethodGet, firstRow, "").is(200)
+}
+
 // vouchAt gives the operator's word through a node, again and again until that serves, since its peers may still be starting.
 func (r *rig) vouchAt(n *localcluster.Node) {
 	r.t.Helper()

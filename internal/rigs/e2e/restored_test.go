@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
 // These tests start nodes on files that were copied, which, unlike an image of a disk, shows.
+
+const unreached = "do not reach it at its --advertise"
 
 func copyInto(t *testing.T, n *localcluster.Node, from string) {
 	noError(t, errors.Join(faults.EmptyFolder(n.Dir), faults.CopyFolder(n.Dir, from)))
@@ -47,7 +48,7 @@ func TestACopyWaitsForThePartnerThatWasDeadWhenItWasMade(t *testing.T) {
 	copyInto(t, copied, backup)
 	startNodes(t, copied)
 	r.refusesFor(5*time.Second, copied)
-	r.vouchAt(copied)
+	r.vouchOnceAt(copied)
 }
 
 func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
@@ -59,7 +60,7 @@ func TestACopyOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
 	twin := r.twinOf(r.Nodes()[0])
 	copyInto(t, twin, r.Nodes()[0].Dir)
 	startNodes(t, twin)
-	r.awaitLogged(twin, "do not reach it at its --advertise")
+	r.awaitLogged(twin, unreached)
 	exporter.Kill()
 	r.refusesFor(9*time.Second, twin)
 	startNodes(t, r.Nodes()[0], exporter)
@@ -70,18 +71,21 @@ func TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r := newRig(t, 1)
-	must.Get(r.AddExportNode(t.Context()))
+	exporter := must.Get(r.AddExportNode(t.Context()))
 	time.Sleep(2 * time.Second) // for the members to be saved
 	twin := r.twinOf(r.Nodes()[0])
 	startNodes(t, twin)
-	known.Bug(t, "clone-gaps", func() error {
-		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(200 * time.Millisecond) {
-			if a, err := r.try(5*time.Second, twin, http.MethodPost, "/v1/txn", addToAll()); err == nil && a.status == http.StatusOK {
-				return known.Broken("an image that no member can reach has taken a write")
-			}
-		}
-		return nil
-	})
+	r.refusesFor(3*time.Second, twin)
+	r.awaitLogged(twin, unreached)
+	exporter.Kill()
+	r.refusesFor(5*time.Second, twin)
+
+	twin.Kill()
+	startNodes(t, twin) // nothing now tells it from its original
+	r.insist(twin, http.MethodGet, firstRow, "").is(200)
+	startNodes(t, exporter)
+	r.awaitObjection(twin, unreached)
+	r.vouchOnceAt(twin)
 }
 
 func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
@@ -94,6 +98,7 @@ func TestAnOperatorCanAnswerForACopyWhileANodeIsDead(t *testing.T) {
 	copyInto(t, moved, backup)
 	startNodes(t, moved, other)
 	r.refusesFor(3*time.Second, moved)
-	r.vouchAt(moved)
+	r.awaitObjection(other, "")
+	r.vouchOnceAt(moved)
 	r.holdsBalances(1)
 }

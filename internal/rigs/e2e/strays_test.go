@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -154,4 +155,49 @@ func TestAForkThatHasGrownIsStoppedAsAWholeByOneSoundNode(t *testing.T) {
 			r.keepTheirData(sound[c.witness], sound[2])
 		})
 	}
+}
+
+func TestStraysStopWhileTheFounderIsDownIfTheirJoinNamesASoundNode(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	for _, n := range strays {
+		setJoin(n, sound...)
+		noError(t, n.Restart(t.Context()))
+		r.awaitWhole()
+	}
+	sound[0].Kill()
+	startNodes(t, sound[1:]...)
+	for _, n := range strays {
+		r.awaitObjection(n, wentBack)
+	}
+	r.vouchAt(sound[1])
+	r.keepTheirData(sound[1:]...)
+}
+
+// No node of either side has an address of the other, except the founder's.
+func TestStraysStopWhileTheFounderIsDown(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r, sound, strays := strayFromFounder(t, 2)
+	sound[0].Kill()
+	startNodes(t, sound[1:]...)
+	r.vouchAt(sound[1])
+	r.keepTheirData(sound[1:]...)
+	time.Sleep(3 * time.Second) // in which each node calls the founder's address three times
+	known.Bug(t, "witness-unheard", func() error {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if a, _ := r.try(5*time.Second, strays[0], http.MethodGet, firstRow, ""); a.status == 200 {
+				return known.Broken("a node that joined the copy answers %.40s", a.body)
+			}
+		}
+		return nil
+	})
+	noError(t, faults.EmptyFolder(sound[0].Dir))
+	setJoin(sound[0], sound[1:]...)
+	startNodes(t, sound[0])
+	for _, n := range strays {
+		r.awaitObjection(n, wentBack)
+	}
+	r.keepTheirData(sound...)
 }

@@ -317,6 +317,11 @@ func TestALeftoverOfARollbackIsNeverAdmitted(t *testing.T) {
 					}
 				}
 				time.Sleep(5 * time.Second)
+				answers := func(m *Machine) bool { return m.Call(http.MethodGet, "/v1/tables", "", nil) == nil }
+				if Await(10*time.Second, func() bool { return slices.ContainsFunc(c.Machines(), answers) }) {
+					c.Fatalf("the cluster serves before any vouch")
+				}
+				c.mustTellOfARollback()
 				c.Vouch()
 				c.Clients.Rest(false)
 				c.AwaitWhole()

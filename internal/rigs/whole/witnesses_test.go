@@ -8,12 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
-	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // In these stories, the only node that can show a rollback is an export node, or comes late.
@@ -41,6 +37,10 @@ func (c *Cluster) mustAskForAVouch(witness *Machine) {
 	witness.Stop()
 	cutPower(time.Second, Without(c.Storage, witness)...)
 	c.mustOnlyRead(5, 20*time.Second)
+	c.mustTellOfARollback()
+}
+
+func (c *Cluster) mustTellOfARollback() {
 	var status client.Status
 	c.Must(func(m *Machine) error { return m.callWithSecret(http.MethodGet, "/v1/status", "", &status) })
 	if !slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return len(o.WentBack) > 1 }) &&
@@ -287,25 +287,6 @@ func TestAnExportNodeThatIsKilledJustAfterASeedStillShowsARollback(t *testing.T)
 	})
 }
 
-func TestAnExportNodeThatHasLostItsIdentityKeepsWhatARollbackHasUndone(t *testing.T) {
-	needLongStories(t)
-	Run(t, Options{Storage: 3, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
-		c.restWithCounter()
-		witness, putBack := c.Export[0], imagesOf(c.Storage...)
-		c.count(c.Storage, "lost", 5)
-		time.Sleep(time.Second)
-		witness.Stop()
-		witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/data/identity.json")) })
-		putBack()
-		cutPower(0, c.Storage...)
-		c.mustCount(c.Storage, 0)
-		witness.Start()
-		c.AwaitWhole()
-		time.Sleep(5 * time.Second) // for any sweep
-		c.mustHaveKeptFive(witness)
-	})
-}
-
 func TestALateStorageNodeShowsThatTheOtherFourWentBack(t *testing.T) {
 	needLongStories(t)
 	eachSeed(t, Options{Storage: 5}, func(c *Cluster) {
@@ -368,22 +349,4 @@ func TestAnExportNodeThatMissedDisksGoingBackInTurnStopsNothing(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Its log is whole, and has the marks.
-func TestAWitnessThatHasLostItsIdentityStillShowsARollback(t *testing.T) {
-	known.Bug(t, "witness-unheard", shownBy(t, Options{Storage: 1, Export: 1}, func(c *Cluster) error {
-		witness, putBack := c.Export[0], imagesOf(c.Storage...)
-		c.count(c.Storage, "lost", 5)
-		time.Sleep(time.Second)
-		witness.Stop()
-		witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/data/identity.json")) })
-		putBack()
-		c.Mend()
-		time.Sleep(30 * time.Second)
-		if c.Storage[0].Call(http.MethodGet, counterRow, "", nil) == nil {
-			return known.Broken("the voter serves without the count that its export node had")
-		}
-		return nil
-	}))
 }

@@ -5,21 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 )
 
 // formerName is the identity of a store that was set aside, until its successor has saved its own.
 const formerName = "former-identity.json"
+
+// discardedName is a store that is being deleted.
+const discardedName = "discarded"
 
 // MarkDamaged marks the data, so that it is never used again.
 func (f *Folder) MarkDamaged() error { return f.mark("condemned") }
 
 // MarkOutgrown is [Folder.MarkDamaged] for data that may have writes that no other has. It is never swept.
 func (f *Folder) MarkOutgrown() error { return errors.Join(f.Preserve(), f.MarkDamaged()) }
+
+// IsOutgrown reports whether the data has both marks of [Folder.MarkOutgrown].
+func (f *Folder) IsOutgrown() bool { return f.IsPreserved() && f.exists(f.Data("condemned")) }
 
 // Preserve marks the data, so that it is never swept if it comes to be set aside.
 func (f *Folder) Preserve() error { return f.mark("outgrown") }
@@ -57,9 +65,9 @@ func (f *Folder) mark(name string) error {
 // The data was that of a node, or of an unknown one if that is zero.
 func (f *Folder) SetAside(node base.NodeID) error {
 	// A link needs no room, which the new identity may have to wait for. If the identity is missing, the new store has only --join.
-	identity, former := f.Data(identityName), filepath.Join(f.dir, formerName)
-	if _ = f.fs.Remove(former); f.fs.Link(identity, former) != nil {
-		_ = vfs.Copy(f.fs, identity, former)
+	current, former := f.Data(identityName), filepath.Join(f.dir, formerName)
+	if _ = f.fs.Remove(former); f.fs.Link(current, former) != nil {
+		_ = vfs.Copy(f.fs, current, former)
 	}
 	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])
 	if f.IsPreserved() {
@@ -77,33 +85,40 @@ func (f *Folder) readFormer() (Identity, error) {
 	return f.decode(text)
 }
 
-// Sweep deletes the set-aside stores that are spent. It gives spent the node that [Folder.SetAside] was given.
-func (f *Folder) Sweep(spent func(base.NodeID) bool) error {
-	return f.eachSetAside(spent, func(name string) error { return f.fs.RemoveAll(filepath.Join(f.dir, name)) })
-}
-
-// PreserveSetAside keeps some set-aside stores from ever being swept, and returns their new paths.
-func (f *Folder) PreserveSetAside(wanted func(base.NodeID) bool) (paths []string, _ error) {
-	err := f.eachSetAside(wanted, func(name string) error {
-		path := filepath.Join(f.dir, outgrown(name))
-		if err := f.fs.Rename(filepath.Join(f.dir, name), path); err != nil {
-			return err
-		}
-		paths = append(paths, path)
-		return f.syncDir(f.dir)
-	})
-	return paths, err
-}
-
-func outgrown(name string) string { return strings.Replace(name, "set-aside", "outgrown", 1) }
-
-func (f *Folder) eachSetAside(of func(base.NodeID) bool, do func(name string) error) error {
+// Sweep deletes the set-aside stores that can be spared. It keeps those that must stay from ever being swept, and returns their new paths.
+// It gives judge the node that [Folder.SetAside] was given.
+func (f *Folder) Sweep(judge func(node base.NodeID, dir string) identity.Fate) (kept []string, _ error) {
 	names, err := f.fs.List(f.dir)
 	for _, name := range names {
 		var node base.NodeID
-		if _, mismatch := fmt.Sscanf(name, "set-aside-%d-", &node); mismatch == nil && of(node) {
-			err = errors.Join(err, do(name))
+		if _, mismatch := fmt.Sscanf(name, "set-aside-%d-", &node); mismatch != nil {
+			continue
+		}
+		switch dir := filepath.Join(f.dir, name); judge(node, dir) {
+		case identity.Undecided:
+		case identity.Spare:
+			err = errors.Join(err, f.discard(dir))
+		case identity.Keep:
+			path := filepath.Join(f.dir, outgrown(name))
+			if failure := f.fs.Rename(dir, path); failure != nil {
+				return kept, failure
+			}
+			kept, err = append(kept, path), errors.Join(err, f.syncDir(f.dir))
 		}
 	}
-	return err
+	if slices.Contains(names, discardedName) {
+		err = errors.Join(err, f.fs.RemoveAll(filepath.Join(f.dir, discardedName)))
+	}
+	return kept, err
 }
+
+// discard renames a store before it deletes it, so that no crash leaves a part of it to be judged.
+func (f *Folder) discard(dir string) error {
+	discarded := filepath.Join(f.dir, discardedName)
+	if err := errors.Join(f.fs.RemoveAll(discarded), f.fs.Rename(dir, discarded)); err != nil {
+		return f.fs.RemoveAll(dir) // a full disk may refuse the new name
+	}
+	return errors.Join(f.syncDir(f.dir), f.fs.RemoveAll(discarded))
+}
+
+func outgrown(name string) string { return strings.Replace(name, "set-aside", "outgrown", 1) }

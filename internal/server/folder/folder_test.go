@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -94,11 +95,18 @@ func TestNoFlippedBitChangesAnIdentity(t *testing.T) {
 	}
 }
 
+func sweep(f *Folder, spent base.NodeID) error {
+	_, err := f.Sweep(func(node base.NodeID, _ string) identity.Fate {
+		return map[base.NodeID]identity.Fate{spent: identity.Spare}[node]
+	})
+	return err
+}
+
 func TestOutgrownDataIsNeverSwept(t *testing.T) {
 	f := memberFolder(t)
 	must.Do(f.MarkOutgrown())
 	must.Equal(t, "whether it is damaged", errors.Is(f.Load(), ErrDamaged), true)
-	must.Do(f.SetAside(2), f.Load(), f.Sweep(func(base.NodeID) bool { return true }))
+	must.Do(f.SetAside(2), f.Load(), sweep(f, 2))
 	must.Equal(t, "the logs that are kept", len(must.Get(filepath.Glob(filepath.Join(f.dir, "outgrown-2-*", "log")))), 1)
 }
 
@@ -113,7 +121,7 @@ func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
 		spent base.NodeID
 		kept  int
 	}{{1, 1}, {2, 0}} {
-		must.Do(f.Sweep(func(node base.NodeID) bool { return node == c.spent }))
+		must.Do(sweep(f, c.spent))
 		if logs, _ := filepath.Glob(filepath.Join(f.dir, "set-aside-*", "log")); len(logs) != c.kept {
 			t.Fatalf("with node %d spent, what is left is %v", c.spent, logs)
 		}
@@ -124,7 +132,7 @@ func TestANewStoreKnowsItsClusterThoughTheOldDataWentBeforeItWasMade(t *testing.
 	f := memberFolder(t)
 	must.Do(f.Update(func(id *Identity) { id.Role, id.LineageName = meta.ExportNode, 7 }))
 	old := f.Identity()
-	must.Do(f.SetAside(2), f.Sweep(func(base.NodeID) bool { return true }), os.RemoveAll(f.Data()))
+	must.Do(f.SetAside(2), sweep(f, 2), os.RemoveAll(f.Data()))
 
 	f = &Folder{Latest: base.LatestVersion, fs: vfs.Default, dir: f.dir} // the next process
 	must.Do(f.SettleRole(nil), f.Load(), f.Load())

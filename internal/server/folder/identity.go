@@ -56,6 +56,8 @@ type Identity struct {
 
 	// Reached is a Seq that the log has reached, so that a log which goes back by itself is noticed.
 	Reached uint64 `json:"reached,omitempty"`
+	// Marks is a copy of the log's from that time, in case the log is lost.
+	Marks map[base.NodeID][]uint64 `json:"marks,omitempty"`
 	// GapsAlone is the Alone of a [base.Skipped].
 	GapsAlone base.Gaps `json:"gaps,omitempty"`
 	// Forgot is the highest Seq that a peer has seen of the log, and that the log lacked.

@@ -29,6 +29,7 @@ func (n *node) openData(ctx context.Context) (*store.Store, error) {
 	id := n.folder.Identity()
 	switch {
 	case id.Removed:
+		n.damage.TestifyAsRemoved(ctx)
 		return nil, n.errRemoved()
 	case n.folder.HasBadBlock():
 		if err := n.damage.MindBadBlock(ctx); err != nil {
@@ -121,5 +122,8 @@ func (n *node) startAfresh(log *raftlog.Log) error {
 }
 
 func (n *node) errRemoved() error {
+	if n.folder.IsPreserved() {
+		return fmt.Errorf("this node was removed from its cluster, and may have writes that the cluster lacks: keep %s, and give the node an empty folder to add it again", n.Dir)
+	}
 	return fmt.Errorf("this node was removed from its cluster: empty %s to add it again", n.Dir)
 }

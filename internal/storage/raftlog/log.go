@@ -83,17 +83,21 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	if segmentSize <= segmentHeaderSize || segmentSize > maxRecordSize {
 		return nil, fmt.Errorf("raft log: segment size %d is out of range", segmentSize)
 	}
-	l := &Log{
+	l := newLog(fs, dir, segmentSize)
+	if err := l.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", dir, err), l.files.close())
+	}
+	return l, nil
+}
+
+func newLog(fs vfs.FS, dir string, segmentSize int64) *Log {
+	return &Log{
 		files:      newFiles(fs, dir, segmentSize),
 		marks:      marks{byNode: make(map[base.NodeID]*base.Marks), changed: make(map[markKey]uint64)},
 		cacheLimit: defaultCacheLimit,
 		groups:     make(map[base.RangeID]*Group),
 		staged:     make(map[base.RangeID]bounds),
 	}
-	if err := l.recover(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", dir, err), l.files.close())
-	}
-	return l, nil
 }
 
 // Group returns a range's part of the log, which is empty if the range is unknown. The result

@@ -54,13 +54,20 @@ func (l *Log) HighestMark(node base.NodeID) base.Mark {
 // Witnessed returns the highest Seq heard from a peer, or zero.
 func (l *Log) Witnessed(node base.NodeID) uint64 { return l.HighestMark(node).Seq }
 
-// The log keeps two more things as marks, under ids that no node has.
+// The log keeps three more things as marks, under ids that no node has.
 const (
 	// runMark is added to a node's id for the mark that has the number of its latest run.
 	runMark base.NodeID = 1 << 31
 	// gapMark has the first Seq that the log itself skipped as each run began.
 	gapMark base.NodeID = 1 << 30
+	// nameMark is added to a node's id for the marks that have its names in place of runs.
+	nameMark = gapMark | 1<<29
 )
+
+// NoteName notes a number that stands for a member, so that the log can tell whose marks it has. One of a higher rank replaces it.
+func (l *Log) NoteName(node base.NodeID, name uint64, rank int) {
+	l.Learn(nameMark|node, base.Mark{Run: name, Seq: uint64(rank) + 1}, 0)
+}
 
 // NoteRun notes the number of a peer's run. The next Append stores it, so no entry that comes later is durable without it.
 func (l *Log) NoteRun(node base.NodeID, number uint64) {

@@ -29,12 +29,7 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	var ids []segmentID
-	for _, name := range names {
-		if id, ok := parseFileName(name); ok {
-			ids = append(ids, id)
-		}
-	}
+	ids := segmentsAmong(names)
 	hasSpare := slices.Contains(names, spareName)
 	if len(ids) == 0 {
 		if hasSpare || slices.Contains(names, reachedName) {
@@ -79,6 +74,15 @@ func (l *Log) recover() error {
 		}
 	}
 	return syncDir(f.fs, f.dir)
+}
+
+func segmentsAmong(names []string) (ids []segmentID) {
+	for _, name := range names {
+		if id, ok := parseFileName(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // unvouched is the end of a segment: the records that no later one says were durable.
@@ -153,17 +157,8 @@ func errDamaged(s *segment) error {
 // An erased header keeps its salt, so that the next start erases it again in case this start's sync fails.
 func (f *files) dropTornTail(data []byte, seq uint64) error {
 	s := f.active
-	if needed := s.end + s.salt.leastLength(data[s.end:]); s.version == formatVersion && int64(len(data)) < needed {
-		return &CutShortError{Seq: seq, segment: s.id, path: f.path(s.id.fileName()), length: int64(len(data)), needed: needed}
-	}
-	var strays []int64
-	for offset, synced := range s.salt.headersFrom(data, s.end) {
-		if synced > s.end {
-			return errDamaged(s)
-		}
-		strays = append(strays, offset)
-	}
-	if err := f.checkReached(seq); err != nil {
+	strays, err := f.findTornTail(data, seq)
+	if err != nil {
 		return err
 	}
 	for _, offset := range strays {
@@ -172,6 +167,21 @@ func (f *files) dropTornTail(data []byte, seq uint64) error {
 		}
 	}
 	return nil
+}
+
+// findTornTail returns the offsets of the headers that [files.dropTornTail] must erase.
+func (f *files) findTornTail(data []byte, seq uint64) (strays []int64, _ error) {
+	s := f.active
+	if needed := s.end + s.salt.leastLength(data[s.end:]); s.version == formatVersion && int64(len(data)) < needed {
+		return nil, &CutShortError{Seq: seq, segment: s.id, path: f.path(s.id.fileName()), length: int64(len(data)), needed: needed}
+	}
+	for offset, synced := range s.salt.headersFrom(data, s.end) {
+		if synced > s.end {
+			return nil, errDamaged(s)
+		}
+		strays = append(strays, offset)
+	}
+	return strays, f.checkReached(seq)
 }
 
 // image holds the bytes of one segment file at a time.

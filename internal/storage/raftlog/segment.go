@@ -18,6 +18,7 @@ import (
 const (
 	segmentMagic      = "TMRAFTLG"
 	segmentHeaderSize = 40
+	saltOffset        = 28 // in that header
 	recordHeaderSize  = 24
 
 	// From version 2 on, a file is durably longer than a record needs before the record is written.
@@ -76,7 +77,7 @@ func decodeSegmentHeader(data []byte, id segmentID) (segmentHeader, error) {
 	if v < oldestVersion || v > formatVersion {
 		return segmentHeader{}, fmt.Errorf("segment %d has format version %d, and this build reads %d to %d", id, v, oldestVersion, formatVersion)
 	}
-	h := segmentHeader{segmentID(le.Uint32(data[12:])), segmentID(le.Uint32(data[16:])), le.Uint64(data[20:]), salt(data[28:36]), v}
+	h := segmentHeader{segmentID(le.Uint32(data[12:])), segmentID(le.Uint32(data[16:])), le.Uint64(data[20:]), salt(data[saltOffset:]), v}
 	if h.id != id {
 		return segmentHeader{}, fmt.Errorf("%w: the file of segment %d holds segment %d", ErrCorrupt, id, h.id)
 	}

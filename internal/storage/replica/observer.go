@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,42 +28,16 @@ func (r *Replica) Observes() bool { return isObserver(r.id) }
 
 // StartFeed starts the feed of the host's observers, which runs until the host closes.
 func (h *Host) StartFeed(directory observer.Directory) *observer.Feed {
-	return observer.StartFeed(feedHost{services{h}, new(sync.Map)}, directory, h.Logger)
+	return observer.StartFeed(feedHost{services{h}}, directory, h.Logger)
 }
 
 // feedHost implements [observer.Host].
-type feedHost struct {
-	services
-	answered *sync.Map // when each source last did
-}
+type feedHost struct{ services }
 
 func (f feedHost) NewFrame() []byte { return f.host.sender.NewFrame(nil) }
 
-// Ask saves the marks of a source's first answer after a pause at once, since what follows may span all of that pause.
 func (f feedHost) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
-	answers, err := f.host.ask(to, frame, timeout)
-	if now := f.host.now(); err == nil {
-		if last, ever := f.answered.Load(to); !ever || now-last.(time.Duration) > time.Second {
-			f.host.SaveMarks()
-		}
-		f.answered.Store(to, now)
-	}
-	return answers, err
-}
-
-// takeMarks notes the marks among some answers, and returns the others.
-func (h *Host) takeMarks(answers []wire.Message) []wire.Message {
-	for last := len(answers) - 1; last >= 0 && answers[last].Kind == wire.Marks; last-- {
-		m := &answers[last]
-		h.Log.Learn(base.NodeID(m.From), base.Mark{Run: m.Term, Seq: m.Index}, 0)
-		answers = answers[:last]
-	}
-	return answers
-}
-
-// SaveMarks puts all that has been heard of other logs in this one. On a full disk it waits.
-func (h *Host) SaveMarks() {
-	_ = h.writer.Exclusively(func() { h.writer.Append(nil) }) // fails only when the host stops
+	return f.host.ask(to, frame, timeout)
 }
 
 func (f feedHost) Replicas() (all []observer.Replica) {

@@ -19,6 +19,9 @@ const (
 
 // save writes the buffer, the state and the applied index in one batch. The caller holds r.mu.
 func (r *Replica) save() {
+	if r.Observes() {
+		r.host.SaveMarks()
+	}
 	state, settled := statemachine.Layers(r.machine)
 	r.deleteParts(r.buffer, record.PartsOf(len(state)))
 	record.Set(r.buffer, r.rangeID, record.Record{ID: r.id, Applied: r.applied, State: state})

@@ -61,6 +61,11 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	if byLive, _ := h.dispensable(d); byLive {
 		return errors.New("the disk is full")
 	}
+	if isObserver(rec.ID) {
+		if err := h.saveMarksOfSeed(d, rec.Applied.Index); err != nil {
+			return err
+		}
+	}
 
 	pace, end := h.paceOf(d, rec.ID, false)
 	defer end()

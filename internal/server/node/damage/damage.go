@@ -135,6 +135,7 @@ func (h *Handler) Leave(removed bool) {
 	if !removed {
 		h.Fail(ErrGivenUp)
 	}
+	h.TestifyAsRemoved(h.life)
 	h.quitRemoved()
 	<-h.life.Done()
 	runtime.Goexit()

@@ -18,7 +18,7 @@ func (h *Handler) NoteFork() {
 		if err := h.cfg.Folder.Preserve(); err != nil {
 			h.cfg.Logger.Warn("could not record that this node's data must be kept", "error", err)
 		}
-		if _, err := h.retire(h.life, errForked); err == nil {
+		if _, err := h.retire(h.life, errForked, h.AskToRetire); err == nil {
 			h.Fail(errors.Join(errForked, h.cfg.Folder.Preserve()))
 		}
 	}()

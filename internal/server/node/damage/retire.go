@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -37,7 +35,7 @@ func (h *Handler) MindBadBlock(ctx context.Context) error {
 	h.logKeeping(folder.ErrBadBlock, refusal)
 	h.damaged.Store(true)
 	go func() {
-		if _, err := h.retire(ctx, folder.ErrBadBlock); err == nil {
+		if _, err := h.retire(ctx, folder.ErrBadBlock, h.AskToRetire); err == nil {
 			h.Fail(folder.ErrBadBlock)
 		}
 	}()
@@ -54,13 +52,10 @@ func (h *Handler) GiveUpData(ctx context.Context, cause error) error {
 	var given meta.Result
 	var err error
 	if id := h.cfg.Folder.Identity(); id.Node != 0 || id.Token == "" { // a store that has yet to join holds nothing
-		given, err = h.retire(ctx, cause)
+		given, err = h.retireAsWitness(ctx, cause)
 	}
 	if err != nil {
 		return err
-	}
-	if h.cfg.Folder.IsPreserved() {
-		h.cfg.Logger.Error("this node's data may have acknowledged writes that the cluster lacks, so it is kept until you delete it: 'tidemark ranges rescue' reads its rows", "under", h.cfg.Folder.Dir())
 	}
 	if given.Removed {
 		h.quitRemoved()
@@ -71,9 +66,9 @@ func (h *Handler) GiveUpData(ctx context.Context, cause error) error {
 }
 
 // retire asks until the cluster has given this store up, or ctx ends.
-func (h *Handler) retire(ctx context.Context, cause error) (meta.Result, error) {
+func (h *Handler) retire(ctx context.Context, cause error, ask func(context.Context) (meta.Result, error)) (meta.Result, error) {
 	for {
-		result, err := h.AskToRetire(ctx)
+		result, err := ask(ctx)
 		if err == nil || ctx.Err() != nil {
 			return result, err
 		}
@@ -102,33 +97,8 @@ func (h *Handler) retireVia(ctx context.Context, via peers.Sponsor) (meta.Result
 		return meta.Result{}, errUnreached
 	}
 	id := h.cfg.Folder.Identity()
-	if err := h.preserveIfAwaited(via, id.Node); err != nil {
-		return meta.Result{}, err
-	}
 	resp, err := h.cfg.Peers.AskVia(ctx, via, &control.Request{Retire: &control.Retirement{Node: id.Node, Token: id.Token, Addr: h.cfg.Addr, Running: h.cfg.Log() != nil, Readable: h.cfg.Folder.HasBadBlock()}})
-	if err == nil { // a store that has lost its identity learns its node only now
-		err = h.preserveIfAwaited(via, resp.Result.Node)
-	}
-	if err == nil && resp.Result.Node == 0 && slices.ContainsFunc(h.risked(via), func(w identity.Waiver) bool { return len(w.Unheard) > 0 }) {
-		err = h.cfg.Folder.Preserve() // it may have been any of those
-	}
 	return resp.Result, err
-}
-
-// risked returns a sponsor's waivers. A storage node leaves out those of ordinary restarts, after which it will need the room.
-func (h *Handler) risked(via peers.Sponsor) identity.Waivers {
-	if h.cfg.Folder.Role() == meta.ExportNode {
-		return via.Waivers
-	}
-	return via.Waivers.Of(identity.Vouched, identity.Refuted)
-}
-
-// preserveIfAwaited keeps the data of a node that has not shown that the cluster has all of its writes.
-func (h *Handler) preserveIfAwaited(via peers.Sponsor, node base.NodeID) error {
-	if !h.risked(via).Awaits(node) {
-		return nil
-	}
-	return h.cfg.Folder.Preserve()
 }
 
 // AskAboutDismissal returns an error if the cluster has given this store up, or now does. A decision only says whom to ask:

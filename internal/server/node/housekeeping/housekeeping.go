@@ -76,7 +76,7 @@ func (k *Keeper) Run(host *replica.Host, wasAlone bool) {
 
 // NoteReached saves how far the log has come, so that a start can tell if it has lost its end.
 func (k *Keeper) NoteReached() {
-	if err := k.cfg.Folder.Update(func(id *folder.Identity) { id.Reached = k.cfg.Log().Seq() }); err != nil {
+	if err := k.cfg.Folder.Update(func(id *folder.Identity) { id.Reached, id.Marks = k.cfg.Log().Seq(), k.cfg.Log().SeqsByRun() }); err != nil {
 		k.cfg.Logger.Warn("could not record how far the log has come", "error", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -12,14 +13,29 @@ import (
 
 // sweep deletes the data that was set aside and is spent. That of a node which missed a recovery never is.
 func (k *Keeper) sweep(view *meta.View) error {
-	kept, err := k.cfg.Folder.PreserveSetAside(view.RecoveredWithout)
+	return k.sweepBy(func(node base.NodeID, dir string) identity.Fate {
+		switch {
+		case view.RecoveredWithout(node):
+			return identity.Keep
+		case k.isSpent(view, node):
+			return k.hearOut(k.life, node, dir)
+		}
+		return identity.Undecided
+	})
+}
+
+func (k *Keeper) sweepBy(judge func(base.NodeID, string) identity.Fate) error {
+	kept, err := k.cfg.Folder.Sweep(judge)
 	for _, path := range kept {
-		k.cfg.Logger.Error("a range was recovered without this node's earlier data, so that is kept until you delete it: 'tidemark ranges rescue' reads its rows", "folder", path)
+		k.cfg.Logger.Error("a range may have gone on without this node's earlier data, so that is kept until you delete it: 'tidemark ranges rescue' reads its rows", "folder", path)
 	}
-	if err != nil {
-		return err
-	}
-	return k.cfg.Folder.Sweep(func(node base.NodeID) bool { return k.isSpent(view, node) })
+	return err
+}
+
+func (k *Keeper) hearOut(ctx context.Context, node base.NodeID, dir string) identity.Fate {
+	store := k.cfg.Folder.Remains(dir)
+	store.Node = node
+	return k.cfg.Peers.HearOut(ctx, store)
 }
 
 // isSpent reports whether the data that was set aside for a node may go. It stays until all that it held has been rebuilt,
@@ -56,13 +72,15 @@ func (k *Keeper) MakeRoomToJoin(ctx context.Context, hasRoom func() (bool, error
 		if err != nil || enough {
 			return err
 		}
-		kept := false
-		err = k.cfg.Folder.Sweep(func(node base.NodeID) bool {
-			spent := k.canSpareAsGuest(ctx, node)
-			kept = kept || !spent
-			return spent
+		waiting := false
+		err = k.sweepBy(func(node base.NodeID, dir string) (fate identity.Fate) {
+			if k.canSpareAsGuest(ctx, node) {
+				fate = k.hearOut(ctx, node, dir)
+			}
+			waiting = waiting || fate == identity.Undecided
+			return fate
 		})
-		if err != nil || !kept {
+		if err != nil || !waiting {
 			return err
 		}
 		if err := wait.For(ctx, peers.RefusalPause); err != nil {

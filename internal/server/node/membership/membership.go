@@ -42,7 +42,9 @@ type Config struct {
 type Guard struct {
 	cfg  Config
 	life context.Context
+
+	callsOwed int // counted by [Guard.AwaitStart], and then by [Guard.Watch]
 }
 
 // New returns a guard whose loops end with ctx.
-func New(ctx context.Context, cfg Config) *Guard { return &Guard{cfg, ctx} }
+func New(ctx context.Context, cfg Config) *Guard { return &Guard{cfg: cfg, life: ctx} }

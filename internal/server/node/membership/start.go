@@ -21,6 +21,8 @@ const (
 	explainEvery = 2 * peers.ListenTime
 	// runSpread keeps two clones of a folder whose clocks are behind from giving their runs one number. It is about a second of the clock's numbers.
 	runSpread = 1 << 20
+	// mostCallsOwed leaves a member that has only just started some rounds in which to call back.
+	mostCallsOwed = 5
 )
 
 // AwaitStart asks the peers until [identity.Start] lets the node run, and returns the number that the run must exceed, and whether a peer serves.
@@ -44,6 +46,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 			g.cfg.Peers.DialSelf(ctx, answers)
 		}
 		self.Listened, self.Copied = time.Since(began) >= peers.ListenTime, copied
+		self.Uncalled = g.isUncalled(self, answers)
 		v := identity.Start(self, answers)
 		g.recordFindings(v, answers)
 		moves = max(moves, v.Moves)
@@ -77,6 +80,14 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 			return 0, false, err
 		}
 	}
+}
+
+// isUncalled counts a round towards [identity.Self.Uncalled], and returns that.
+func (g *Guard) isUncalled(self identity.Self, answers identity.Answers) bool {
+	if identity.OwesCall(self, answers) {
+		g.callsOwed++
+	}
+	return self.Alone && g.callsOwed >= mostCallsOwed
 }
 
 // settleIn saves the address of a process that is about to run. If it is a new one, that is one more move than any known.

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-const watchEvery = time.Second
+const watchEvery, greetEvery = time.Second, 2 * time.Second
 
 // CallAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
 func (g *Guard) CallAbsent() {
@@ -24,6 +24,13 @@ func (g *Guard) CallAbsent() {
 				g.cfg.Transport.Probe(addr)
 			}
 		}
+	}
+}
+
+// GreetStrangers keeps calling [peers.Service.Greet].
+func (g *Guard) GreetStrangers() {
+	for wait.For(g.life, greetEvery) == nil {
+		g.cfg.Peers.Greet()
 	}
 }
 
@@ -41,6 +48,8 @@ func (g *Guard) Watch() {
 		switch {
 		case self.Role == meta.ExportNode && len(addrs) > 0: // it counts those that have gone back
 			addrs = g.cfg.Peers.Addresses(storage, addrs...)
+		case self.Alone && !self.Reached && len(self.Roster.Members) > 1:
+			addrs = g.cfg.Peers.Addresses(self.Roster.Members, addrs...)
 		case !self.Serving || !self.Reached && len(storage) > 1:
 			addrs = append(peers.Sample(addrs), peers.Sample(g.cfg.Peers.Addresses(storage))...)
 		case self.Alone:
@@ -52,6 +61,8 @@ func (g *Guard) Watch() {
 		answers := g.cfg.Peers.Ask(g.life, addrs)
 		now := g.cfg.Peers.Facts()
 		now.Marks = self.Marks // a later one could be beyond the Seq in an answer
+		now.Uncalled = g.isUncalled(now, answers)
+		g.cfg.Peers.NoteStrangers(identity.Strangers(now, answers))
 		v := identity.Watch(now, g.cfg.Transport.Run(self.Node), answers)
 		if leads = nil; v.Action == identity.Wait {
 			leads = slices.Collect(maps.Keys(answers))

@@ -154,12 +154,16 @@ func (z *news) Msgsize() (s int) {
 func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.News == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Greeting == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -212,6 +216,11 @@ func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Greeting"
+			o = append(o, 0xa8, 0x47, 0x72, 0x65, 0x65, 0x74, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Greeting)
 		}
 	}
 	return
@@ -329,6 +338,12 @@ func (z *question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Greeting":
+			z.Greeting, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Greeting")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -349,5 +364,6 @@ func (z *question) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.News.Token) + 8 + z.News.Waivers.Msgsize()
 	}
+	s += 9 + msgp.BoolSize
 	return
 }

@@ -52,15 +52,16 @@ type Config struct {
 
 // Service asks and answers for one process.
 type Service struct {
-	cfg     Config
-	life    context.Context
-	callers callers
-	movers  movers
-	waivers waivers
-	reached atomic.Bool                     // a peer has called it at its address
-	misled  atomic.Uint64                   // the last process whose address led to another when this node called it back
-	members atomic.Pointer[identity.Roster] // once it acts as one
-	unsaved chan struct{}                   // has a token if the roster or the runs have changed
+	cfg       Config
+	life      context.Context
+	callers   callers
+	strangers callers
+	movers    movers
+	waivers   waivers
+	reached   atomic.Bool                     // a peer has called it at its address
+	misled    atomic.Uint64                   // the last process whose address led to another when this node called it back
+	members   atomic.Pointer[identity.Roster] // once it acts as one
+	unsaved   chan struct{}                   // has a token if the roster or the runs have changed
 
 	shown, excused atomic.Uint64 // as in the folder's identity, if that could not be saved
 }

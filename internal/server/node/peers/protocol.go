@@ -18,6 +18,8 @@ type question struct {
 	CallBack bool
 	Echo     uint64 // a question that has one asks nothing
 	News     *news  `msg:",omitempty" since:"5"`
+	// Greeting asks nothing, but to be asked in turn by a node that is not connected to this one.
+	Greeting bool `msg:",omitempty" since:"5"`
 }
 
 // news is the asker's waivers, with what shows that it is a member.

@@ -79,6 +79,11 @@ func (s *Service) ServeReport(body []byte, reply func([]byte, error)) {
 		reply(s.hearEcho(asker.Echo), nil)
 		return
 	}
+	if err == nil && asker.Greeting {
+		s.hearGreeting(asker)
+		reply(nil, nil)
+		return
+	}
 	if err != nil || log == nil {
 		reply(nil, directory.ErrStarting)
 		return

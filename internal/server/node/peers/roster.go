@@ -51,12 +51,20 @@ func (s *Service) Members() ([]meta.Node, error) {
 func (s *Service) Moving(id base.NodeID) bool { return s.movers.addressOf(id) != "" }
 
 // Resume begins to act as a member, by the roster that the folder has.
-func (s *Service) Resume(saved identity.Roster) { s.members.Store(&saved) }
+func (s *Service) Resume(saved identity.Roster) { s.takeRoster(saved) }
 
 // SetRoster takes a later roster, and has it saved.
 func (s *Service) SetRoster(r identity.Roster) {
-	s.members.Store(&r)
+	s.takeRoster(r)
 	s.SaveSoon()
+}
+
+func (s *Service) takeRoster(r identity.Roster) {
+	id := s.cfg.Folder.Identity()
+	for _, m := range r.Members {
+		s.cfg.Log().NoteName(m.ID, identity.Name(id.LineageName, m.Token), len(id.Ancestors))
+	}
+	s.members.Store(&r)
 }
 
 // SaveSoon tells [Service.KeepRoster] that the members or their runs have changed.

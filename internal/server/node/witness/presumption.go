@@ -63,7 +63,7 @@ func (p *presumption) waive(tables bool) {
 	} else if tables {
 		unheard = append(unheard, p.silent(meta.StorageNode)...)
 	}
-	for _, m := range unheard {
+	for _, m := range append(unheard, p.departed()...) {
 		if m.ID <= p.lastMember { // any later one has joined this history
 			w.Unheard = append(w.Unheard, m.ID)
 		}

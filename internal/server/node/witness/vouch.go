@@ -104,6 +104,11 @@ func (q *Inquiry) tryVouch(host *replica.Host) bool {
 // waive tells the nodes that have answered whom this one goes on without, and reports whether all of them have heard.
 func (q *Inquiry) waive(self identity.Self, gaps base.Gaps, answers identity.Answers) bool {
 	w := identity.Waive(self, q.nextNumber(), gaps, answers)
+	for _, m := range q.departed() {
+		if !slices.Contains(w.Unheard, m.ID) {
+			w.Unheard = append(w.Unheard, m.ID)
+		}
+	}
 	if len(w.Unheard) == 0 {
 		return true
 	}

@@ -50,6 +50,8 @@ type Inquiry struct {
 	life  context.Context
 	began time.Time
 
+	atStart identity.Roster // the folder's, as [Inquiry.Run] began
+
 	wentBack     atomic.Bool
 	meta, tables atomic.Bool // enough nodes have answered for those ranges
 
@@ -135,12 +137,13 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 		}
 		return quorum.Silent
 	}
+	q.atStart = q.cfg.Folder.Identity().Roster()
 	q.Hear(nil)
 	go q.clearSurvivors(host)
 	if q.cfg.Folder.Role() == meta.StorageNode {
 		go q.honourVouches(host)
 	}
-	presumed := presumption{Inquiry: q, lastMember: q.cfg.Folder.Identity().Roster().With(nil).Last}
+	presumed := presumption{Inquiry: q, lastMember: q.atStart.With(nil).Last}
 	for pause := peers.RetryPause; q.cfg.Folder.Role() == meta.StorageNode; {
 		silent, group := q.silent(meta.StorageNode), host.Replica(base.MetaRange)
 		tables := q.tables.Load() || !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) })
@@ -172,6 +175,12 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 // silent returns the members of a role that have not answered, and are not lost.
 func (q *Inquiry) silent(role meta.NodeRole) []meta.Node {
 	return slices.DeleteFunc(role.Among(q.cfg.Peers.Roster().Members), func(o meta.Node) bool { return o.Lost || q.hasHeard(o.ID) })
+}
+
+// departed returns the nodes that have been removed or given up since the start, and were never heard. A waiver awaits them too.
+func (q *Inquiry) departed() []meta.Node {
+	roster := q.cfg.Peers.Roster()
+	return slices.DeleteFunc(slices.Clone(q.atStart.Members), func(o meta.Node) bool { return o.Lost || roster.Has(o.Token) || q.hasHeard(o.ID) })
 }
 
 // clearSurvivors lets replicas count beside expelled partners, once every storage node, even one that was down, has said that it saw nothing which the log lacks.

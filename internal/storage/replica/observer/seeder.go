@@ -2,7 +2,6 @@ package observer
 
 import (
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -81,11 +80,7 @@ func (s *seeder) start(d base.Descriptor, from base.NodeID) {
 	h := s.feed.host
 	s.underWay[from] = d.Span
 	h.Go(func() {
-		// A seed is durable before its answer comes, so the marks are fetched first.
-		_, err := h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Tail, &raftpb.Message{Index: math.MaxUint64, Reject: true}), fetchTime)
-		if err == nil {
-			_, err = h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Seed, &raftpb.Message{Reject: true}), seedTime)
-		}
+		_, err := h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Seed, &raftpb.Message{}), seedTime)
 		s.feed.steps.Push(func() {
 			if delete(s.underWay, from); err == nil {
 				s.seeded.Add(1)

@@ -1,0 +1,105 @@
+package identity
+
+import (
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// hearingCase is an export node's store, and a cluster that has restarted since that last ran, perhaps from old disks.
+type hearingCase struct {
+	alone, vouched, awaited, foreign bool
+	wentBack                         [2]bool
+	lostIdentity, lostMarks          bool
+}
+
+func (c hearingCase) lostWrites() bool {
+	return !c.foreign && c.wentBack[0] && (c.alone || c.wentBack[1])
+}
+
+func (c hearingCase) hear() (Fate, Waivers) {
+	roster, w := rosterOf(1, 2, 3, exporter), Waiver{Node: 1, Number: 21, Gaps: waivedGaps, With: []Fellow{{2, waivedGaps}}, Standing: Presumed}
+	if c.alone {
+		roster, w.With, w.Token = rosterOf(1, exporter), nil, memberOf(1).Token
+	} else if c.awaited {
+		w.Unheard = []base.NodeID{exporter}
+	}
+	if c.vouched {
+		w.Standing = Vouched
+	}
+	store := Remains{Self: selfOf(starting(exporter, roster)), Names: map[base.NodeID]uint64{}, Whole: !c.lostMarks}
+	if c.lostIdentity {
+		store.Report = Report{Role: store.Role}
+	}
+	store.MarksByRun = map[base.NodeID][]uint64{}
+	answers := Answers{}
+	for i, m := range roster.storage() {
+		p := serving(m.ID, roster)
+		p.Skipped.InQuorum, p.Waivers = waivedGaps, Waivers{w}
+		if c.foreign { // a clone, which has the same tokens
+			p.Lineage.Name = 7
+		}
+		if answers[m.Addr] = p; c.lostMarks {
+			continue
+		}
+		store.Names[m.ID], store.MarksByRun[m.ID] = Name(0, m.Token), []uint64{waivedGaps[0][0]}
+		if i < len(c.wentBack) && c.wentBack[i] {
+			store.MarksByRun[m.ID] = []uint64{forgotten}
+		}
+	}
+	return Hear(store, answers)
+}
+
+func TestAStoreIsSparedOnlyIfNothingWasLostAndStopsOnlyAClusterThatLostSomething(t *testing.T) {
+	for bits := range 1 << 8 {
+		has := func(bit int) bool { return bits>>bit&1 == 1 }
+		c := hearingCase{has(0), has(1), has(2), has(3), [2]bool{has(4), has(5)}, has(6), has(7)}
+		switch fate, refuted := c.hear(); {
+		case c.lostWrites() && fate != Keep:
+			t.Errorf("%+v: the only copy is not kept", c)
+		case len(refuted) > 0 != (c.lostWrites() && !c.vouched && !c.lostMarks):
+			t.Errorf("%+v: it refutes %v", c, refuted)
+		case !c.lostWrites() && !c.foreign && !c.lostMarks && !c.vouched && fate != Spare:
+			t.Errorf("%+v: a store that shows nothing to be lost is not spared", c)
+		}
+	}
+}
+
+func TestAnExportNodesStoreWaitsForTheDisksThatMayHaveGoneBack(t *testing.T) {
+	all := rosterOf(1, 2, 3, 4, 5, exporter)
+	store := Remains{Self: selfOf(starting(exporter, all)), Whole: true}
+	store.MarksByRun = map[base.NodeID][]uint64{4: {500}}
+	sound := []Report{serving(1, all), serving(2, all), serving(3, all)}
+	for name, c := range map[string]struct {
+		more []Report
+		want Fate
+	}{
+		"two are silent":               {nil, Undecided},
+		"one is, and one went back":    {[]Report{wentBack(serving(4, all))}, Undecided},
+		"one is, and the others whole": {[]Report{with(serving(4, all), func(r *Report) { r.Seq = 500 })}, Spare},
+	} {
+		fate, _ := Hear(store, answersOf(append(c.more, sound...)...))
+		must.Equal(t, name, fate, c.want)
+	}
+}
+
+func TestAStoreIsKeptIfAWaiverThatItMissedMayHaveBeenDropped(t *testing.T) {
+	peer, store := serving(1, three), Remains{Self: selfOf(starting(3, three)), Whole: true}
+	for n := uint64(keptWaivers); n > 0; n-- {
+		peer.Waivers = append(peer.Waivers, Waiver{Node: 2, Number: 10 * n, Gaps: base.Gaps{{10*n - 2, 10 * n}}, Standing: Presumed})
+	}
+	for seen, want := range map[uint64]Fate{5: Keep, 15: Spare} {
+		store.MarksByRun = map[base.NodeID][]uint64{2: {seen}}
+		fate, _ := Hear(store, answersOf(peer))
+		must.Equal(t, "its fate", fate, want)
+	}
+}
+
+func TestOnlyTheMembersOfAnotherHistoryAreStrangers(t *testing.T) {
+	fork := rosterOf(1, 2, 3)
+	fork.Members[2].Token, fork.Members[2].Addr = "stray", "stray3"
+	self := selfOf(serving(2, three))
+	must.Equal(t, "in a fork", Strangers(self, answersOf(serving(1, fork))), []string{"stray3"})
+	must.Equal(t, "in a later roster", len(Strangers(self, answersOf(serving(1, rosterOf(1, 2, 3, 4))))), 0)
+}

@@ -1,0 +1,66 @@
+package raftlog
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
+)
+
+// Remains is what a log that is not open has heard of its peers, as far as that can be read.
+type Remains struct {
+	SeqsByRun map[base.NodeID][]uint64 // as [Log.SeqsByRun]
+	Names     map[base.NodeID]uint64   // the latest that [Log.NoteName] was given
+	Seq       uint64
+	Whole     bool // no record is missing or damaged
+}
+
+// ReadRemains reads every intact record in a directory, whatever lies between them. It changes nothing.
+func ReadRemains(fs vfs.FS, dir string) Remains {
+	l := newLog(fs, dir, maxRecordSize)
+	defer l.files.close()    //nolint:errcheck // nothing was written
+	names, _ := fs.List(dir) // a log that cannot be listed has no remains
+	ids := segmentsAmong(names)
+	if len(ids) == 0 {
+		return Remains{}
+	}
+	var img image
+	_, err := l.replay(ids, &img)
+	if err == nil {
+		_, err = l.files.findTornTail(img.data, l.Seq())
+	}
+	if err != nil {
+		for _, id := range ids {
+			l.gleanMarks(id, &img)
+		}
+	}
+	r := Remains{SeqsByRun: l.SeqsByRun(), Names: map[base.NodeID]uint64{}, Seq: l.Seq(), Whole: err == nil}
+	for _, m := range l.marks.all() {
+		if m.node&nameMark == nameMark {
+			r.Names[m.node&^nameMark] = l.HighestMark(m.node).Run
+		}
+	}
+	return r
+}
+
+// gleanMarks takes in those of a segment's intact records. If its header is damaged, the first record may still have the salt.
+func (l *Log) gleanMarks(id segmentID, img *image) {
+	img.data = nil
+	if s, err := img.load(l.files, id); err == nil {
+		_ = s.close() // it was only read
+	} else if !errors.Is(err, ErrCorrupt) {
+		return
+	}
+	if len(img.data) < segmentHeaderSize+recordHeaderSize {
+		return
+	}
+	for _, s := range slices.Compact([]salt{salt(img.data[saltOffset:]), salt(img.data[segmentHeaderSize:])}) {
+		for offset := range s.headersFrom(img.data, segmentHeaderSize) {
+			if payload, intact := s.payload(img.data[offset:]); intact && l.record.decode(payload, place{}) == nil {
+				l.marks.saved(l.record.marks)
+			}
+		}
+	}
+}

@@ -1,0 +1,53 @@
+# A witness that could not run was never heard, and its data was deleted
+
+**Found by** a model's reading of [the rule for late witnesses](../late-witnesses.md).
+
+## A store that will never run again
+
+**How it showed.** The storage nodes were rolled back while the only witness was off. That then started without its `identity.json`, or with a bad log. It was given up, the cluster served on without five acknowledged writes, and beside a lone voter their last copy was swept.
+A node that had been removed before the rollback exited without asking anybody. One that was given up afterwards, and could start, was already heard.
+
+**Cause.** Only a process that had opened its log compared its marks. Any other guessed from the waivers that awaited it, and a lone voter's await nobody.
+
+**Fix.** **A store is heard before it is set aside, before its process ends, and again before it is deleted** (`identity.Hear`). It asks every storage node, and refutes what it can.
+It is deleted only if it disproves no waiver, and could have done so if one were wrong. A waiver now also awaits the members that have left since its node started.
+
+- The marks are read from every intact record of the log, past any damage. `identity.json` has a second copy, from the last minute or the last stop.
+- The log keeps a hash of each member's token and lineage. Without that, a store that has lost its identity could stop any cluster that its `--join` names, since all have the same ids. Release 0.4 carries these as marks that it never reads.
+- An export node's store also waits while two storage nodes are silent, or one is and another has gone back, since their ranges have yet to make their waivers.
+
+**Cost.** A store whose log is damaged is kept as `outgrown-*` if two voters restarted without it, although they have most likely lost nothing. If its rebuilding needs that room, an operator must delete it.
+A silent storage node delays a rebuilding by two seconds.
+
+**Tests.** Those of `whole/hearings_test.go`. `identity.TestAStoreIsSparedOnlyIfNothingWasLostAndStopsOnlyAClusterThatLostSomething` tries all 256 combinations of eight facts.
+`whole.TestAnExportNodeThatHasLostItsIdentityKeepsWhatARollbackHasUndone` required the cluster to go on without a vouch, which was this bug. Its successor requires the wait, and then the same kept rows.
+
+## Strays whose founder is down
+
+**How it showed.** Nodes joined an old copy of a lone voter, which then went down. They served on, although their `--join` named a running node of the real cluster.
+
+**Cause.** A node dialled its `--join` only while it started or looked for the meta leader, and for 30 s after that.
+
+**Fix.** Every 2 s a node greets the addresses in its `--join` that are no member's, and the members of any other history that has answered it. A node of the same cluster asks a stranger that greets it, and so refutes its waiver.
+
+**A wrong guess.** We took the two `e2e.TestStraysStopWhileTheFounderIsDown…` of release 0.3 to show this. Restored, they passed without the fix, since they end within those 30 s. `whole.TestStraysAreHeardOutWhereverTheyReachTheOtherHistory` waits five minutes, and failed in 3 runs of 3.
+The restored tests now vouch for the two sound nodes, which restart without their third, and let each stray be confirmed before the next restarts.
+
+## What no rule can tell
+
+Each proof assumes only that a node acts on the bits that it holds and the messages that it gets, and that a cluster which has lost no write must outlast one dead node.
+
+**Strays that have no address of the other history.** The founder F is imaged while it is alone. In one history it is switched off then, and later starts, takes in two nodes, and dies.
+In the other it first takes in two others and acknowledges writes, those stop, and it goes on from the image in the same way. The strays have the same bits in both. The real nodes were off for as long as F ran beside the strays, so no bit of either side depends on where the other is.
+The sides may be on networks that meet only at F. So the strays get the same messages in both, and must serve in the first. They stop once any node of the real cluster runs at F's address. `e2e.TestStraysStopWhileTheFounderIsDown` marks the time until then.
+
+**A witness that is silent, or whose evidence is destroyed.** In one history all power fails at the moment of the images, and the witness dies or loses its disk. In the other the cluster first takes writes and is put back. Every bit that is left is the same, and the first must serve.
+
+## What is left
+
+These are not forced. In each, the data is kept and the node says so, but the cluster is not stopped.
+
+- A store has its rows, and has lost both its log and its identity, or its log within a minute of the image and without an orderly stop. Its rows could be compared with the cluster's, which was not built.
+- A store has lost its identity, and its log was last written by release 0.4.
+- A removed node asks once and exits. If the cluster is down then, it is heard only when it is started again.
+- A node keeps 128 waivers that await no member. A former member that returns after more restarts than that has nothing to refute.
