@@ -16,6 +16,6 @@ That needs no new record, since a start finds the deletions in the store's files
 
 **Cost.** In such a table, a flush and a compaction for each replica that is removed or replaced by a snapshot, however small it is.
 
-**Not covered.** Old versions that were held for a snapshot or an export are filed apart from the rows. Their deletions are still compacted only if that frees enough.
+**Not covered.** Old versions that were held for a snapshot or an export are filed apart from the rows. They were [covered later](dropped-values-stay-in-history.md).
 
 **Tests.** That one, and `store.TestASmallDeletionLeavesTheDiskWhereDeletionsAreShredded`.

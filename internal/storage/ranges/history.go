@@ -3,6 +3,7 @@ package ranges
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -73,6 +74,35 @@ func (b Bucket) prefix() string {
 
 // Within returns the part of the store that has the bucket's versions of some keys.
 func (b Bucket) Within(span base.Span) statemachine.Interval { return within(b.prefix(), span) }
+
+// Versions bounds the rows, current or replaced, that a part of the store can have.
+type Versions struct {
+	FirstTable, LastTable base.TableID
+	Oldest, Newest        base.Timestamp // of their bucket, or zero unless they are all in one
+}
+
+// VersionsIn describes an interval. It reports false if that is not in a space that has rows.
+func VersionsIn(in statemachine.Interval) (Versions, bool) {
+	v := Versions{LastTable: math.MaxUint32}
+	prefix, shelved := statemachine.BucketOf(in.Start)
+	switch {
+	case strings.HasPrefix(in.Start, statemachine.RowSpace):
+		prefix = statemachine.RowSpace
+	case shelved && strings.HasPrefix(in.End, prefix):
+		name := []byte(prefix[len(statemachine.CommonShelf):])
+		v.Newest, v.Oldest = base.Timestamp(binary.BigEndian.Uint64(name)), base.Timestamp(binary.BigEndian.Uint64(name[8:]))
+	default:
+		return v, strings.HasPrefix(in.Start, statemachine.HistorySpace)
+	}
+	padding := base.RowKey(0, nil) // a bound may be shorter than a table's id
+	v.FirstTable = (base.Key(in.Start[len(prefix):]) + padding).Table()
+	if end, ok := strings.CutPrefix(in.End, prefix); ok {
+		if v.LastTable = (base.Key(end) + padding).Table(); base.Key(end) <= base.TableSpan(v.LastTable).Start {
+			v.LastTable--
+		}
+	}
+	return v, true
+}
 
 func (b Bucket) seenAt(ts base.Timestamp) bool { return b.Oldest <= ts && ts <= b.Newest }
 

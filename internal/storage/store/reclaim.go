@@ -59,7 +59,7 @@ type reclaimer struct {
 	taken  []deletion // by the loop, which is gathering or freeing them
 	left   []deletion // not worth freeing when the loop last looked
 
-	sensitive atomic.Pointer[[]statemachine.Interval] // see [Store.ShredDeletionsIn]
+	sensitive atomic.Pointer[func(statemachine.Interval) bool] // see [Store.ShredDeletionsIf]
 
 	waiting []statemachine.Interval // deleted, and not yet worth compacting; the loop's own
 	owed    []shred                 // the shreds among those

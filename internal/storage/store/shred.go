@@ -47,30 +47,44 @@ func (s *Store) markedShreds() (shreds []shred) {
 // TakeShredded reports whether any records have been shredded since it was last called.
 func (s *Store) TakeShredded() bool { return s.reclaimer.shredded.Swap(false) }
 
-// ShredDeletionsIn has each range deletion that overlaps one of some intervals compacted, however little that frees, whether it
-// came earlier or comes later. The intervals replace those of the last call, and are forgotten at a restart.
-func (s *Store) ShredDeletionsIn(intervals []statemachine.Interval) {
-	if !s.cfg.Damaged {
-		s.reclaimer.sensitive.Store(&intervals)
+// ShredDeletionsIf has each range deletion that passes a test compacted, however little that frees, whether it
+// came earlier or comes later. The test replaces that of the last call, and is forgotten at a restart.
+func (s *Store) ShredDeletionsIf(sensitive func(statemachine.Interval) bool) {
+	if s.cfg.Damaged {
+		return
+	}
+	s.reclaimer.sensitive.Store(&sensitive)
+	if slices.ContainsFunc(slices.Concat(s.reclaimer.outstanding()), func(d deletion) bool { return sensitive(d.Interval) }) {
 		s.reclaimer.nudge()
 	}
 }
 
 func (r *reclaimer) isSensitive(deleted statemachine.Interval) bool {
-	all := r.sensitive.Load()
-	return all != nil && slices.ContainsFunc(*all, func(in statemachine.Interval) bool { return overlap(in, deleted) })
+	sensitive := r.sensitive.Load()
+	return sensitive != nil && (*sensitive)(deleted)
+}
+
+// ShredStates has the earlier copies of the replicas' states compacted away. They have the rows of the transactions that were then prepared.
+// It is forgotten at a restart.
+func (s *Store) ShredStates() {
+	if !s.cfg.Damaged {
+		s.reclaimer.owe(shred{Interval: spaceOf(statemachine.StateSpace[0])}, shred{Interval: spaceOf(statemachine.SpareSpace[0])})
+	}
 }
 
 func (r *reclaimer) shred(shreds []shred) {
-	if len(shreds) == 0 {
-		return
+	if len(shreds) > 0 {
+		r.owe(shreds...)
+		r.shredded.Store(true)
 	}
+}
+
+func (r *reclaimer) owe(shreds ...shred) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, in := range shreds {
 		r.fresh, r.shreds = append(r.fresh, in.Interval), append(r.shreds, in)
 	}
-	r.shredded.Store(true)
 	r.nudge()
 }
 
@@ -82,4 +96,7 @@ func (r *reclaimer) forgetShreds(s stretch) {
 		}
 	}
 	r.owed = slices.DeleteFunc(r.owed, s.covers)
+	if !isHeld(s.Start) && slices.ContainsFunc(s.deleted, r.isSensitive) {
+		r.store.ShredStates() // for that of the replica whose rows these were
+	}
 }

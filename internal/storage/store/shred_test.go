@@ -66,9 +66,9 @@ func TestASmallDeletionLeavesTheDiskWhereDeletionsAreShredded(t *testing.T) {
 			defer func() { must.Do(s.Close()) }()
 			storeRecords(t, s)
 			const few = records / 200
-			all, want := []statemachine.Interval{spaceOf('h')}, s.DiskBytes('h')-few*recordBytes/2
+			all, want := func(in statemachine.Interval) bool { return isHeld(in.Start) }, s.DiskBytes('h')-few*recordBytes/2
 			if when == "before the deletion" {
-				s.ShredDeletionsIn(all)
+				s.ShredDeletionsIf(all)
 			}
 			b := s.NewBuffer()
 			b.DeleteRange(recordKey(1), recordKey(1+few))
@@ -77,7 +77,7 @@ func TestASmallDeletionLeavesTheDiskWhereDeletionsAreShredded(t *testing.T) {
 				s.Flush()
 				must.Do(s.Close())
 				s = must.Get(Open(cfg))
-				s.ShredDeletionsIn(all)
+				s.ShredDeletionsIf(all)
 			}
 			for deadline := time.Now().Add(40 * time.Second); s.DiskBytes('h') > want; time.Sleep(20 * time.Millisecond) {
 				if time.Now().After(deadline) {

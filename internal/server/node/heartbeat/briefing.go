@@ -8,8 +8,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/storage/ranges"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func (s *Sender) absorb(b *control.Briefing) {
@@ -53,6 +51,7 @@ func (s *Sender) absorb(b *control.Briefing) {
 	old := s.cfg.Directory.Last()
 	s.cfg.Directory.Publish(view)
 	s.cfg.Exports.Prune(view)
+	s.cfg.Host.Store.ShredDeletionsIf(mustShred(view))
 	if before := cmp.Or(old, s.atStart); before != nil {
 		s.logEndings(before, view)
 	}
@@ -64,7 +63,6 @@ func (s *Sender) absorb(b *control.Briefing) {
 		s.cfg.Keeper.Nudge()
 		if dropsColumn(old, view) {
 			s.cfg.Host.WipeLog() // it may have the values even if no replica here does
-			s.cfg.Host.Store.ShredDeletionsIn(rowsWithDrops(view))
 		}
 	}
 }
@@ -78,16 +76,6 @@ func dropsColumn(old, view *meta.View) bool {
 		}
 		return t.Revision() > known && view.TableByID(t.ID).Schema.LastDrop(t.Revision()) > known
 	})
-}
-
-// rowsWithDrops returns where the rows are of the tables that have ever dropped a column. A replica that was removed or replaced may have left its values there.
-func rowsWithDrops(view *meta.View) (rows []statemachine.Interval) {
-	for _, t := range view.Tables {
-		if t.Revision() > 0 && view.TableByID(t.ID).Schema.LastDrop(t.Revision()) > 0 {
-			rows = append(rows, ranges.RowsOf(base.TableSpan(t.ID)))
-		}
-	}
-	return rows
 }
 
 // pollMetaGroup tells the node's reads which of the meta group's voters to hear from.

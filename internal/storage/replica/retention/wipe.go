@@ -18,7 +18,7 @@ type wiper struct {
 }
 
 // Wipe has every entry that is applied by now leave the log's files within a few minutes. So does the store's shredding of any records.
-// What a live member lacks stays until it has that, and what an absent one lacks is spilled.
+// What a live member lacks stays until it has that, and what an absent one lacks is spilled. The rows in earlier saved states go too.
 func (k *Keeper) Wipe() { k.wiper.wanted.Store(true) }
 
 // tendWipe takes the next step of a wipe.
@@ -43,6 +43,7 @@ func (k *Keeper) tendWipe() {
 		var begun atomic.Bool
 		through := k.host.SaveDue() // a checkpoint would also save history that has no room
 		k.store.Flush()
+		k.store.ShredStates()
 		k.host.Cut(func() error {
 			err := k.log.BeginWipe()
 			begun.Store(err == nil)
