@@ -64,6 +64,9 @@ type call struct {
 	doubt          *doubt        // set for a commit
 	ops            []Op          // likewise
 	settled        bool          // an answer has given that commit's outcome
+	lastCall       time.Time     // see [lastCall]
+	unheard        []unheard
+	metBacklog     bool          // an attempt has been refused as too many, or has found a stream full or silent
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one
 	async          bool          // it creates exports, and can wait while they are preparing
@@ -178,11 +181,17 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 	}
 	defer resp.Body.Close()
 	c.clock.note(resp)
+	return c.takeAnswer(n, call, resp)
+}
+
+// takeAnswer reads a node's answer to a call.
+func (c *Client) takeAnswer(n *node, call *call, resp *http.Response) ([]byte, *failure) {
 	if _, forwarded := resp.Header["Tidemark-Leader"]; forwarded {
 		call.table.refreshSoon()
 	}
 	if resp.StatusCode/100 != 2 {
-		if f = refusal(n, resp); f.code == NotFound && call.path == metaRecoveryPath {
+		f := refusal(n, resp)
+		if f.code == NotFound && call.path == metaRecoveryPath {
 			f.err = fmt.Errorf("%s cannot recover the meta group, so upgrade that node first: %w", n.url, f.err)
 		}
 		return nil, f

@@ -79,6 +79,12 @@ func (call *call) tooLate() bool {
 	return (d.reached || d.flying > 0) && boottime.Now()-d.since > call.repeatFor
 }
 
+func (d *doubt) isReached() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.reached
+}
+
 // send notes that an attempt begins.
 func (d *doubt) send() {
 	d.mu.Lock()

@@ -50,6 +50,7 @@ type ticket struct {
 	among   *places
 	ranges  []rangeName
 	against rangeName     // zero if none is known, and it then needs only a free place
+	crowded bool          // more than a few places were in use when it came
 	began   time.Time     // its commit, and not this attempt
 	queued  *list.Element // nil once it has been given
 	given   chan struct{} // nil if it did not have to wait
@@ -78,7 +79,7 @@ func (p *places) ask(began time.Time, ranges func() []rangeName) *ticket {
 	if p.held == nil {
 		p.wanted, p.held, p.waiting = map[rangeName]int{}, map[rangeName]int{}, map[rangeName]*list.List{}
 	}
-	if p.used >= p.few() {
+	if me.crowded = p.used >= p.few(); me.crowded {
 		p.mu.Unlock()
 		me.ranges = ranges()
 		p.mu.Lock()
@@ -180,24 +181,34 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 		return c.attempt(ctx, n, call, retry)
 	}
 	taken := n.room.enter(ctx, c.useStreams && n.own.Load(), func() []rangeName { return c.rangesOf(call.ops) }, retry.since, retry.since.Add(c.retryFor))
-	if taken == nil {
+	if taken != nil {
+		defer taken.leave()
+	}
+	if body, f := c.hearLate(call); call.settled {
+		return body, f
+	}
+	if taken == nil || (taken.crowded || call.metBacklog) && call.isWithdrawn() {
 		return nil, &failure{code: Busy, err: &Error{Code: Busy, Message: fmt.Sprintf("too many of this client's transactions are waiting for %s", n.url.Host)}}
 	}
-	defer taken.leave()
 	if taken.given != nil && !n.up.Load() && c.nodes.hasOther([]*node{n}) {
 		return nil, unsent(n, "stopped answering while the transaction waited for it")
 	}
 	if call.tooLate() {
 		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: errTooLate}
 	}
-	began := time.Now()
+	began, givenUp := time.Now(), len(call.unheard)
 	call.stalled = n.room.stalledSince(retry.since)
 	call.doubt.send()
 	body, f := c.attempt(ctx, n, call, retry)
-	call.settled = f == nil || f.settles
-	call.doubt.land(call.settled || f.uncertain)
-	if f == nil {
+	call.metBacklog = call.metBacklog || f != nil && f.code == Busy || len(call.unheard) > 0
+	if len(call.unheard) > givenUp {
+		f.uncertain = false // see [Client.doCommit]
+		return nil, f
+	}
+	if call.land(f); f == nil {
 		n.room.noteCommit(began)
+	} else if f.code == Busy && call.isWithdrawn() {
+		f.transient = false
 	}
 	return body, f
 }

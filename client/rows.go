@@ -130,7 +130,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		ts, ok = timestampIn(answer, "ts")
 		return ok
 	}
-	if _, err = c.do(ctx, &commit); err != nil {
+	if err = c.doCommit(ctx, &commit); err != nil {
 		return 0, leave(err)
 	}
 	return ts, leave(nil)

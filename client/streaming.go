@@ -134,6 +134,7 @@ func (c *Client) awaitRoom(ctx context.Context, n *node, call *call, limit <-cha
 		case detours <- struct{}{}:
 			return true, nil
 		case <-limit:
+			call.metBacklog = true
 			return false, unsent(n, "has left too many of this client's calls unanswered")
 		case <-ctx.Done():
 			return false, unsent(n, "had no room for the call in time")
@@ -181,8 +182,13 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 	}
 	patience := retry.patience(n, call)
 	w.timer.Reset(patience)
+	var withdraw <-chan time.Time
 	for committed := n.committed.Load(); ; {
 		select {
+		case <-withdraw:
+			if call.isWithdrawn() {
+				go s.send(stream.Frame{Kind: stream.Cancel, ID: id})
+			}
 		case answer := <-w.done:
 			w.timer.Stop()
 			streamWaiters.Put(w)
@@ -197,6 +203,9 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 			if call.effect == pointRead {
 				return nil, errSilent
 			}
+			if withdraw == nil && !call.lastCall.IsZero() {
+				withdraw = time.After(time.Until(call.lastCall))
+			}
 			if latest := n.committed.Load(); latest != committed && time.Since(retry.picked) < busyLimit {
 				committed = latest
 				w.timer.Reset(patience)
@@ -209,6 +218,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 		case <-ctx.Done():
 			if call.frame.Kind == stream.Commit {
 				go s.send(stream.Frame{Kind: stream.Cancel, ID: id})
+				call.unheard = append(call.unheard, unheard{n, w.done})
 			}
 			return nil, context.Cause(ctx)
 		}
