@@ -27,6 +27,8 @@ type KeySpan struct {
 // LostRange is some keys whose last writes may be lost.
 type LostRange struct {
 	KeySpan
+	// Replaced says that the range has rows which a load has replaced. It is needed only for the outcomes of their transactions.
+	Replaced bool `json:"replaced,omitempty"`
 	// Sources are the nodes whose replicas it is rebuilt from, the best first.
 	Sources []uint32 `json:"sources"`
 	// Empty has the keys of which no replica is left.

@@ -198,6 +198,11 @@ type Status struct {
 	Snapshots           int      `json:"snapshots"`
 	HistoryBytes        int64    `json:"history_bytes"`
 	CacheBytes          int64    `json:"cache_bytes"`
+
+	// LostRows names the tables that have rows in a bad block on every replica.
+	LostRows []string `json:"lost_rows,omitempty"`
+	// LostOutcomes names those that refuse transactions with an id in some keys, since a range of the table that they have replaced is lost.
+	LostOutcomes []string `json:"lost_outcomes,omitempty"`
 }
 
 // Repair is what the cluster has yet to copy, to replace the replicas of nodes that are dead or being removed.

@@ -1444,6 +1444,7 @@ components:
       properties:
         from: {type: object, description: The first key. It is absent at the table's start.}
         before: {type: object, description: The first key after the range. It is absent at the table's end.}
+        replaced: {type: boolean, description: Present if a load has replaced these rows. The range is needed only for the outcomes of their transactions.}
         sources: {type: array, items: {type: integer}, description: "The nodes whose replicas it is rebuilt from, the best first."}
         empty: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys of which no replica is left.}
         unreadable: {type: array, items: {$ref: "#/components/schemas/KeySpan"}, description: Keys that a bad block hides. Any row there may be missing or out of date.}
@@ -1815,6 +1816,8 @@ components:
         meta_under_replicated: {type: boolean}
         unavailable: {type: integer, description: "The ranges that cannot serve, plus one if the meta group cannot."}
         outages: {$ref: "#/components/schemas/Outages"}
+        lost_rows: {type: array, items: {type: string}, description: The tables that have rows in a bad block on every replica.}
+        lost_outcomes: {type: array, items: {type: string}, description: "The tables that refuse transactions with an id in some keys, since a range of the table that they have replaced is lost."}
         repair:
           type: object
           description: What has yet to be copied, to replace the replicas of nodes that are dead or being removed.

@@ -23,6 +23,7 @@ It does not show if the transaction has an id or begins at K, since K's range is
 | Option | Against |
 |---|---|
 | Mark each key that a guess still locks as unsure | It leaves out rows whose every write has a verdict, and cures only the first cause. |
+| Use mending's trace | It passes over a prepare in doubt, and needs a later copy to make its rows again. A recovery has none, and must hand the waiting writes on. |
 | Let a commit pass a prepare that is in doubt | That prepare may have committed earlier, with its verdict only in the meta group. |
 
 **What the random histories found** in the first draft: a refused prepare that was sent again to the right half of a split was held twice, and a held prepare kept a pin from being ready, so that a split was refused.

@@ -15,17 +15,21 @@ type abandoned map[base.RangeID]*remains
 type remains struct {
 	pinned  bool
 	keepers []base.Replica // if it is pinned, its voters that are up or may return
+	askedBy string         // the table whose transactions still ask it for their outcomes, if any
 }
 
 func (l *Leader) abandonedRanges(s situation) abandoned {
 	hopeful, found := l.mayAnswer(s.members), abandoned{}
 	l.inspect(func(m *meta.Machine) {
 		for _, t := range m.Catalog.Closing {
-			pinned := m.Catalog.IsPinned(t.ID)
+			pinned, askedBy := m.Catalog.IsPinned(t.ID), ""
+			if m.Now < t.Until {
+				askedBy = t.Definition.Name
+			}
 			useless := func(r base.Replica) bool { return !pinned || r.Learner || !hopeful[r.ID.Node()] }
 			for _, r := range m.Ranges.Overlapping(base.TableSpan(t.ID)) {
 				if d := r.Descriptor; !mayServeAgain(d, hopeful) {
-					found[d.ID] = &remains{pinned, slices.DeleteFunc(slices.Clone(d.Replicas), useless)}
+					found[d.ID] = &remains{pinned, slices.DeleteFunc(slices.Clone(d.Replicas), useless), askedBy}
 				}
 			}
 		}
@@ -44,4 +48,15 @@ func (a abandoned) missed(out []base.Descriptor, live placement.Liveness) (misse
 		missed = append(missed, d)
 	}
 	return missed
+}
+
+// askedBy returns in order the tables whose transactions need one of the ranges.
+func (a abandoned) askedBy() (tables []string) {
+	for _, left := range a {
+		if left.askedBy != "" {
+			tables = append(tables, left.askedBy)
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
 }

@@ -122,6 +122,27 @@ func summarize(out []base.Descriptor, live placement.Liveness, tables []TableNam
 	return all
 }
 
+// tablesWithLostRows returns in order those that have a range whose voters have all failed to mend some of its rows. The caller holds l.mu.
+func (l *Leader) tablesWithLostRows(s situation) (names []string) {
+	lost := map[base.TableID]bool{}
+	for _, r := range s.ranges[1:] {
+		mayRead := func(m base.Replica) bool {
+			report := l.nodes[m.ID.Node()]
+			return !m.Learner && (report == nil || !slices.Contains(report.load.Unmended, r.Descriptor.ID))
+		}
+		if r.Descriptor.Voters() > 0 && !slices.ContainsFunc(r.Descriptor.Replicas, mayRead) {
+			lost[r.Descriptor.Span.Start.Table()] = true
+		}
+	}
+	for _, t := range s.tables {
+		if lost[t.ID] {
+			names = append(names, t.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func tableNames(c *meta.Catalog) (names []TableName) {
 	for _, t := range c.Tables {
 		names = append(names, TableName{t.ID, t.Definition.Name})

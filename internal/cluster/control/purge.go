@@ -49,7 +49,7 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	var open []base.Span
 	hopeful := p.mayAnswer(p.members())
 	for _, r := range ranges {
-		if mayServeAgain(r.Descriptor, hopeful) && !finished[r.Descriptor.Span] {
+		if mayServeAgain(r.Descriptor, hopeful) && !finished[r.Descriptor.Span] && !p.isStoppedByDamage(r, hopeful) {
 			open = append(open, r.Descriptor.Span)
 		}
 	}
@@ -57,6 +57,21 @@ func (p *purger) close(ranges meta.RangeMap, finished map[base.Span]bool) bool {
 	defer cancel()
 	_ = txn.Close(ctx, p.Cluster, open, func(s base.Span) { finished[s] = true }) // the next round asks the rest
 	return !slices.ContainsFunc(open, func(s base.Span) bool { return !finished[s] })
+}
+
+// isStoppedByDamage reports whether a range has had no leader for a while, and bad blocks have left some nodes no sound voter of it, or no majority with a state.
+// Only a recovery may bring it back, and none covers a table that is no longer needed.
+func (l *Leader) isStoppedByDamage(r meta.Range, nodes map[base.NodeID]bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	running, sound := map[base.NodeID]bool{}, map[base.NodeID]bool{}
+	for _, member := range r.Descriptor.Replicas {
+		id := member.ID.Node()
+		report := l.nodes[id]
+		running[id] = nodes[id] && (report == nil || !slices.Contains(report.load.Stateless, r.Descriptor.ID))
+		sound[id] = running[id] && (report == nil || !report.load.Damaged)
+	}
+	return (votersOn(r.Descriptor, sound) == 0 || !mayServeAgain(r.Descriptor, running)) && l.isUnled(r)
 }
 
 // mayServeAgain reports whether some nodes have all that a range has decided: they are a majority, or one of a pair.

@@ -144,22 +144,53 @@ func (l *Leader) lostRanges(table base.TableID) (plan, *base.Error) {
 	}
 	select {
 	case <-s.done:
-		if l.surveys.CompareAndDelete(table, s); time.Since(s.ended) < surveyLife && s.of.IsLike(l.tableSituation(table)) {
-			return plan{slices.Clone(s.plan.recoveries), s.plan.accounts}, s.refusal
+		if time.Since(s.ended) < surveyLife && s.of.IsLike(l.tableSituation(table)) {
+			return s.plan, s.refusal
 		}
+		l.surveys.CompareAndDelete(table, s)
 	case <-time.After(surveyWait):
 	}
 	return plan{}, &base.Error{Code: base.Busy, Message: "the nodes are still reading their replicas of the ranges that may be lost", RetryAfter: time.Second}
 }
 
+// predecessors returns the replaced tables that a recovery of a table covers too.
+func (l *Leader) predecessors(table base.TableID) (ids []base.TableID) {
+	l.inspect(func(m *meta.Machine) { ids = m.RecoverablePredecessors(table) })
+	return ids
+}
+
+// lostWithPredecessors surveys the tables at once. A predecessor that waits for a node holds up no other table.
+func (l *Leader) lostWithPredecessors(table base.TableID) (all plan, _ *base.Error) {
+	tables := append([]base.TableID{table}, l.predecessors(table)...)
+	plans, refusals := make([]plan, len(tables)), make([]*base.Error, len(tables))
+	var surveys sync.WaitGroup
+	for i, id := range tables {
+		surveys.Go(func() { plans[i], refusals[i] = l.lostRanges(id) })
+	}
+	surveys.Wait()
+	if i := slices.IndexFunc(refusals, func(e *base.Error) bool { return e != nil && e.Code == base.Busy }); i >= 0 {
+		return plan{}, refusals[i]
+	}
+	for i, p := range plans {
+		l.surveys.Delete(tables[i])
+		all = plan{append(all.recoveries, p.recoveries...), append(all.accounts, p.accounts...)}
+	}
+	return all, refusals[0]
+}
+
 // recover describes a table's recoveries. First it begins those that it needs, if they are the ones that the request agrees to.
 func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, meta.Result, error) {
 	report := &recovery.Report{}
+	defer func() {
+		if l.Book.Transport.Version() < recovery.DoubtsSince {
+			report.Accounts = nil
+		}
+	}()
 	report.Begun, report.Accounts = l.begunRecoveries(req.Table)
 	if req.Plan != "" && slices.ContainsFunc(report.Begun, func(r meta.Recovery) bool { return r.Plan == req.Plan }) {
 		return report, meta.Result{}, nil
 	}
-	planned, refusal := l.lostRanges(req.Table)
+	planned, refusal := l.lostWithPredecessors(req.Table)
 	if refusal != nil {
 		return nil, meta.Result{Err: refusal}, nil //nolint:nilerr // a refusal is an answer, and an error would mean that the term is over
 	}
@@ -196,6 +227,9 @@ func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, m
 
 func (l *Leader) begunRecoveries(table base.TableID) (begun []meta.Recovery, accounts []meta.Account) {
 	begun = l.tableSituation(table).Begun
+	for _, id := range l.predecessors(table) {
+		begun = append(begun, l.tableSituation(id).Begun...)
+	}
 	for _, r := range begun {
 		accounts = append(accounts, l.filedAccount(r))
 	}

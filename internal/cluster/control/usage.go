@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
 )
 
@@ -25,6 +26,9 @@ func (l *Leader) usage() *meta.Usage {
 		unavailable[d.ID] = true
 	}
 	u.Outages = summarize(abandoned.missed(out, live), live, s.tables)
+	if u.ClusterVersion >= recovery.DoubtsSince {
+		u.LostRows, u.LostOutcomes = l.tablesWithLostRows(s), abandoned.askedBy()
+	}
 	for _, n := range s.members {
 		r := l.nodes[n.ID]
 		sound[n.ID] = l.up(n) && r != nil && !r.load.Damaged // a replica there may be stalled, though it has the whole log

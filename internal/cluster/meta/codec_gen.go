@@ -10383,8 +10383,8 @@ func (z *LeaseID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
@@ -10409,6 +10409,10 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Stateless == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Unmended == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -10543,6 +10547,18 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Stateless[za0001].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Stateless", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "Unmended"
+			o = append(o, 0xa8, 0x55, 0x6e, 0x6d, 0x65, 0x6e, 0x64, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unmended)))
+			for za0002 := range z.Unmended {
+				o, err = z.Unmended[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unmended", za0002)
 					return
 				}
 			}
@@ -10826,6 +10842,25 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unmended":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unmended")
+				return
+			}
+			if cap(z.Unmended) >= int(zb0005) {
+				z.Unmended = (z.Unmended)[:zb0005]
+			} else {
+				z.Unmended = make([]base.RangeID, zb0005)
+			}
+			for za0002 := range z.Unmended {
+				bts, err = z.Unmended[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unmended", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10843,6 +10878,10 @@ func (z *Load) Msgsize() (s int) {
 	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Stateless {
 		s += z.Stateless[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unmended {
+		s += z.Unmended[za0002].Msgsize()
 	}
 	return
 }
@@ -17589,88 +17628,121 @@ func (z *Trail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
-	// string "ClusterVersion"
-	o = append(o, 0x8d, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.ClusterVersion.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ClusterVersion")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
+	_ = zb0001Mask
+	if z.LostRows == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
-	// string "Now"
-	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
-	o, err = z.Now.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Now")
-		return
+	if z.LostOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
-	// string "Walls"
-	o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
-	o, err = z.Walls.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Walls")
-		return
-	}
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o, err = z.Nodes[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.ClusterVersion.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0001)
+			err = msgp.WrapError(err, "ClusterVersion")
 			return
 		}
-	}
-	// string "Exports"
-	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0002 := range z.Exports {
-		o, err = z.Exports[za0002].MarshalMsg(o)
+		// string "Now"
+		o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+		o, err = z.Now.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0002)
+			err = msgp.WrapError(err, "Now")
 			return
 		}
-	}
-	// string "Ranges"
-	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
-	o = msgp.AppendInt(o, z.Ranges)
-	// string "UnderReplicated"
-	o = append(o, 0xaf, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.UnderReplicated)
-	// string "MetaUnderReplicated"
-	o = append(o, 0xb3, 0x4d, 0x65, 0x74, 0x61, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.MetaUnderReplicated)
-	// string "Outages"
-	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
-	for za0003 := range z.Outages {
-		o, err = z.Outages[za0003].MarshalMsg(o)
+		// string "Walls"
+		o = append(o, 0xa5, 0x57, 0x61, 0x6c, 0x6c, 0x73)
+		o, err = z.Walls.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0003)
+			err = msgp.WrapError(err, "Walls")
 			return
 		}
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0001 := range z.Nodes {
+			o, err = z.Nodes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0001)
+				return
+			}
+		}
+		// string "Exports"
+		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+		for za0002 := range z.Exports {
+			o, err = z.Exports[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports", za0002)
+				return
+			}
+		}
+		// string "Ranges"
+		o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+		o = msgp.AppendInt(o, z.Ranges)
+		// string "UnderReplicated"
+		o = append(o, 0xaf, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.UnderReplicated)
+		// string "MetaUnderReplicated"
+		o = append(o, 0xb3, 0x4d, 0x65, 0x74, 0x61, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.MetaUnderReplicated)
+		// string "Outages"
+		o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
+		for za0003 := range z.Outages {
+			o, err = z.Outages[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Outages", za0003)
+				return
+			}
+		}
+		// string "Repair"
+		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
+		// map header, size 3
+		// string "Replicas"
+		o = append(o, 0x83, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+		o = msgp.AppendInt(o, z.Repair.Replicas)
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Repair.Bytes)
+		// string "Rate"
+		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+		o = msgp.AppendInt64(o, z.Repair.Rate)
+		// string "Pins"
+		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+		o = msgp.AppendInt(o, z.Pins)
+		// string "HistoryBytes"
+		o = append(o, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.HistoryBytes)
+		// string "CacheBytes"
+		o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CacheBytes)
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "LostRows"
+			o = append(o, 0xa8, 0x4c, 0x6f, 0x73, 0x74, 0x52, 0x6f, 0x77, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostRows)))
+			for za0004 := range z.LostRows {
+				o = msgp.AppendString(o, z.LostRows[za0004])
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "LostOutcomes"
+			o = append(o, 0xac, 0x4c, 0x6f, 0x73, 0x74, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostOutcomes)))
+			for za0005 := range z.LostOutcomes {
+				o = msgp.AppendString(o, z.LostOutcomes[za0005])
+			}
+		}
 	}
-	// string "Repair"
-	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
-	// map header, size 3
-	// string "Replicas"
-	o = append(o, 0x83, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
-	o = msgp.AppendInt(o, z.Repair.Replicas)
-	// string "Bytes"
-	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Repair.Bytes)
-	// string "Rate"
-	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-	o = msgp.AppendInt64(o, z.Repair.Rate)
-	// string "Pins"
-	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
-	o = msgp.AppendInt(o, z.Pins)
-	// string "HistoryBytes"
-	o = append(o, 0xac, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.HistoryBytes)
-	// string "CacheBytes"
-	o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.CacheBytes)
 	return
 }
 
@@ -17844,6 +17916,44 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CacheBytes")
 				return
 			}
+		case "LostRows":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostRows")
+				return
+			}
+			if cap(z.LostRows) >= int(zb0006) {
+				z.LostRows = (z.LostRows)[:zb0006]
+			} else {
+				z.LostRows = make([]string, zb0006)
+			}
+			for za0004 := range z.LostRows {
+				z.LostRows[za0004], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRows", za0004)
+					return
+				}
+			}
+		case "LostOutcomes":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostOutcomes")
+				return
+			}
+			if cap(z.LostOutcomes) >= int(zb0007) {
+				z.LostOutcomes = (z.LostOutcomes)[:zb0007]
+			} else {
+				z.LostOutcomes = make([]string, zb0007)
+			}
+			for za0005 := range z.LostOutcomes {
+				z.LostOutcomes[za0005], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostOutcomes", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17870,7 +17980,14 @@ func (z *Usage) Msgsize() (s int) {
 	for za0003 := range z.Outages {
 		s += z.Outages[za0003].Msgsize()
 	}
-	s += 7 + 1 + 9 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size
+	s += 7 + 1 + 9 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.IntSize + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.LostRows {
+		s += msgp.StringPrefixSize + len(z.LostRows[za0004])
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0005 := range z.LostOutcomes {
+		s += msgp.StringPrefixSize + len(z.LostOutcomes[za0005])
+	}
 	return
 }
 

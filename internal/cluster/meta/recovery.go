@@ -121,10 +121,26 @@ func (c *Catalog) EndedBy(plan []Recovery) (exports []ExportID, snapshots []stri
 	return exports, snapshots
 }
 
+// mayRecover reports whether a closing table's lost ranges can be recovered, for the sake of their outcomes. That would end its pins.
+func (m *Machine) mayRecover(closing Table) bool {
+	return m.Format >= 5 && m.Now < closing.Until && !m.Catalog.IsPinned(closing.ID)
+}
+
+// RecoverablePredecessors returns the tables that one has replaced, and whose ranges its transactions still ask for their outcomes.
+func (m *Machine) RecoverablePredecessors(table base.TableID) (ids []base.TableID) {
+	successor := find(m.Catalog.Tables, hasID(table))
+	for _, t := range m.Catalog.Closing {
+		if successor != nil && t.Definition.Name == successor.Definition.Name && m.mayRecover(t) {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}
+
 func (m *Machine) beginRecoveries(term uint64, plan []Recovery) Result {
 	var news []Range
 	for _, r := range plan {
-		if m.Catalog.Deleted(r.Table()) {
+		if closing := find(m.Catalog.Closing, hasID(r.Table())); m.Catalog.Deleted(r.Table()) && (closing == nil || !m.mayRecover(*closing)) {
 			return failure(base.TableNotFound, "the table has just been deleted")
 		}
 		if slices.ContainsFunc(m.Ranges.Overlapping(r.Range.Span), func(old Range) bool { return old.Descriptor.Era() >= r.Range.Era() }) {

@@ -21,6 +21,9 @@ type Usage struct {
 	Pins                int
 	HistoryBytes        int64
 	CacheBytes          int64
+	// These name, in order, the tables that serve in part, and need a recovery: for rows that no voter can read, or for a lost range of a table that they have replaced.
+	LostRows     []string `msg:",omitempty" since:"5"`
+	LostOutcomes []string `msg:",omitempty" since:"5"`
 }
 
 // Backlog is what repair has yet to copy.
@@ -119,6 +122,8 @@ type Load struct {
 	DiskOwed int64 `msg:",omitempty"`
 	// Stateless has the ranges whose saved state it has lost to a bad block, and cannot get from a peer.
 	Stateless []base.RangeID `msg:",omitempty"`
+	// Unmended has the ranges of which it has rows in bad blocks, and has failed to get those from its peers.
+	Unmended []base.RangeID `msg:",omitempty" since:"5"`
 }
 
 // SecretIDs name the secret that a node uses, and any other that it accepts.

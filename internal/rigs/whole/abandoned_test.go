@@ -2,6 +2,7 @@ package whole
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,4 +63,48 @@ func TestTheLastReplicaOfAReplacedTableIsNeededForAsLongAsItsSnapshot(t *testing
 		c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, "/v1/snapshots/kept", "", nil) })
 		return serves(last, counterRow)
 	})(), nil)
+}
+
+func TestALostRangeOfAReplacedTableShowsInTheStatusAndIsRecoveredWithItsOutcomes(t *testing.T) {
+	must.Equal(t, "the failure", shownBy(t, Options{Storage: 5}, func(c *Cluster) error {
+		first, err := commitOnce(c.Storage, "before", addOne("counter"))
+		c.check(err)
+		last := c.replaceLostCounter()
+		must.Equal(t, "the tables that lack outcomes", c.Status().LostOutcomes, []string{"counter"})
+		lost := c.recoverTable("counter", func() {})
+		must.Equal(t, "whether just the replaced range was lost", len(lost) == 1 && lost[0].Replaced, true)
+		var again string
+		c.Must(func(*Machine) (err error) {
+			again, err = commitOnce(c.Storage, "before", addOne("counter"))
+			return err
+		})
+		_, err = commitOnce(c.Storage, "after", addOne("counter"))
+		c.check(err)
+		must.Equal(t, "the retry's timestamp, and those tables", []any{again, c.Status().LostOutcomes}, []any{first, []string(nil)})
+		c.check(c.WholeWithin(HealTime))
+		return serves(last, counterRow)
+	})(), nil)
+}
+
+func TestRowsThatNoReplicaCanReadShowInTheStatusAndGoWithTheirTable(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		table := newMemos(c, 30)
+		for _, m := range c.Storage {
+			m.Stop()
+		}
+		for _, m := range c.Storage {
+			table.spoil(m, 15)
+			m.EditDisk(markBadBlock)
+			m.Start()
+		}
+		if !Await(HealTime, func() bool { return slices.Equal(c.Status().LostRows, []string{"memos"}) }) {
+			c.Fatalf("the status is %+v", c.Status())
+		}
+		if table.put(c.Storage[0], 15) == nil {
+			c.Fatalf("a write to the row has not stalled its range")
+		}
+		c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, "/v1/tables/memos", "", nil) })
+		c.AwaitWhole()
+	})
 }

@@ -57,27 +57,32 @@ func (c *Cluster) recoverAll(begun func()) []client.LostRange {
 func (c *Cluster) recoverTables(begun func()) (lost []client.LostRange) {
 	defer c.Clients.Recovering()()
 	for _, table := range c.lastingTables() {
-		path := "/v1/tables/" + table + "/recovery"
-		c.Must(func(m *Machine) error {
-			var state client.Recovery
-			if err := m.Call(http.MethodGet, path, "", &state); err != nil && strings.Contains(err.Error(), "table_not_found") {
-				return nil
-			} else if err != nil {
+		lost = append(lost, c.recoverTable(table, begun)...)
+	}
+	return lost
+}
+
+func (c *Cluster) recoverTable(table string, begun func()) (lost []client.LostRange) {
+	path := "/v1/tables/" + table + "/recovery"
+	c.Must(func(m *Machine) error {
+		var state client.Recovery
+		if err := m.Call(http.MethodGet, path, "", &state); err != nil && strings.Contains(err.Error(), "table_not_found") {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if state.Plan != "" {
+			if err := m.Change(http.MethodPost, path, fmt.Sprintf(`{"plan":%q}`, state.Plan), nil); err != nil {
 				return err
 			}
-			if state.Plan != "" {
-				if err := m.Change(http.MethodPost, path, fmt.Sprintf(`{"plan":%q}`, state.Plan), nil); err != nil {
-					return err
-				}
-				lost = append(lost, state.Lost...)
-				begun()
-			}
-			if state.Plan != "" || slices.ContainsFunc(state.Recovered, func(r client.LostRange) bool { return !r.Done }) {
-				return fmt.Errorf("%s is not yet recovered: %+v", table, state)
-			}
-			return nil
-		})
-	}
+			lost = append(lost, state.Lost...)
+			begun()
+		}
+		if state.Plan != "" || slices.ContainsFunc(state.Recovered, func(r client.LostRange) bool { return !r.Done }) {
+			return fmt.Errorf("%s is not yet recovered: %+v", table, state)
+		}
+		return nil
+	})
 	return lost
 }
 

@@ -73,7 +73,7 @@ func (s *server) beginRecovery(c *call) error {
 
 func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery {
 	key := func(k base.Key) json.RawMessage {
-		if table := base.TableSpan(t.ID); k <= table.Start || k == table.End {
+		if k == "" || k == base.TableSpan(k.Table()).Start { // a table ends at the next one's start
 			return nil
 		}
 		text, _ := t.Schema.AppendKeyJSON(nil, k.PrimaryKey()) // it is that of a row, or one at which the table was split
@@ -89,6 +89,7 @@ func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery
 		lost := client.LostRange{
 			KeySpan: span(r.Range.Span), Sources: mapped(r.Sources, func(id base.NodeID) uint32 { return uint32(id) }),
 			Empty: mapped(r.Loss.Empty, span), Unreadable: mapped(r.Loss.Unreadable, span), Plan: r.Plan, Done: r.Done,
+			Replaced: r.Table() != t.ID,
 			Torn: mapped(a.Torn, func(ts base.Timestamp) client.NamedTransaction {
 				return client.NamedTransaction{TS: ts}
 			}),

@@ -72,7 +72,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
 		Forked: n.damage.NoteFork, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
-		LooksUp: ranges.Recalls, Gate: machines.Gate(n.Release, n.transport.Version),
+		LooksUp: ranges.Recalls, Version: n.transport.Version, Gate: machines.Gate(n.Release, n.transport.Version),
 		Restart: n.damage.RestartForBadBlock,
 		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
 	})

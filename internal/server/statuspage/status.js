@@ -8,7 +8,7 @@
  *   release_version?: number, certificate_expires_at?: string}} ClusterNode
  * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean, lost_state?: number[], went_back?: number[]}} Outage
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
- *   unavailable: number, outages: Outage[], snapshots: number, history_bytes: number, cache_bytes: number,
+ *   unavailable: number, outages: Outage[], lost_rows?: string[], lost_outcomes?: string[], snapshots: number, history_bytes: number, cache_bytes: number,
  *   cluster_version: number, repair: {replicas: number, bytes: number, left_s?: number}}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
@@ -146,8 +146,12 @@ function showStatus(status) {
   const degraded = down > 0 || status.under_replicated > 0 || up.some((n) => n.disk_pressure > 0);
   const health = degraded ? badge("warn", "degraded") : badge("good", "healthy");
   byId("health").replaceChildren(status.unavailable > 0 ? badge("bad", "partly unavailable") : health);
-  byId("outages").hidden = status.unavailable === 0;
-  byId("outages").replaceChildren(...status.outages.map(outageItem));
+  const losses = [
+    ...(status.lost_rows ?? []).map((table) => `Some rows of the table ${table} are in a bad block on every replica`),
+    ...(status.lost_outcomes ?? []).map((table) => `The table ${table} refuses transactions with an id, since a range of the rows that it has replaced is lost`),
+  ].map((text) => element("li", "", `${text}: see 'tidemark ranges recover'.`));
+  byId("outages").hidden = status.unavailable + losses.length === 0;
+  byId("outages").replaceChildren(...status.outages.map(outageItem), ...losses);
   byId("totals").replaceChildren(...totals.map(([name, value, bad]) =>
     element("div", "", element("dt", "", name), element("dd", bad ? "bad" : "", value))));
   byId("upkeep").replaceChildren(...upkeepBadges(status).flatMap((b) => [b, " "]));

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 )
 
 // saturatedCore is how much of each second a core is busy, on a node that can do no more.
@@ -17,7 +18,9 @@ const saturatedCore = 800 * time.Millisecond
 func (k *Keeper) Load() meta.Load {
 	load := k.diskLoad()
 	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), k.ProcessCPU()
-	load.Stateless = k.Host.Stateless()
+	if load.Stateless = k.Host.Stateless(); k.Transport.Version() >= recovery.DoubtsSince {
+		load.Unmended = k.Host.Unmended()
+	}
 	return load
 }
 

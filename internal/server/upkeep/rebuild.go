@@ -33,7 +33,9 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 		return answer, err
 	}
 	f := founder{Keeper: k, plan: plan, state: ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes)}
-	f.state.Owe(owed)
+	if f.state.Owe(owed); view.Deleted(plan.Table()) {
+		f.state.Close()
+	}
 	if err := f.gather(ctx, view); err != nil {
 		return answer, err
 	}

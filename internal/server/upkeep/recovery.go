@@ -116,7 +116,7 @@ func (k *Keeper) ServeRecovery(ctx context.Context, body []byte) ([]byte, error)
 		return nil, err
 	}
 	answer, err := k.answer(ctx, &q)
-	return statemachine.Encode(nil, &answer), err
+	return statemachine.Encode(nil, new(answer.At(k.Transport.Version()))), err
 }
 
 func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recovery.Answer, err error) {

@@ -93,6 +93,9 @@ func (b *Rebuild) Inherit(encoded []byte, best, source func(base.Key) bool) erro
 	return nil
 }
 
+// Close has the range take no transaction, since its table has been deleted or replaced.
+func (b *Rebuild) Close() { b.state.Closed = true }
+
 // Owe has the range commit some of its prepared attempts, whose verdicts the meta group may have forgotten.
 func (b *Rebuild) Owe(commits []Verdict) { b.owed = append(b.owed, commits...) }
 

@@ -97,6 +97,8 @@ type Config struct {
 	Peers []base.NodeID
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
+	// Version returns the cluster's.
+	Version func() base.Version
 	// Gate, if set, says why a command may not be proposed, if it may not.
 	Gate func(base.RangeID, []byte) error
 	// LooksUp, if set, returns the keys that a command of a table's range looks up although they seldom have a record.
@@ -142,9 +144,10 @@ type Host struct {
 	backlogTurns    chan struct{}                      // one is held while applying a follower's backlog
 	hugeTurns       chan struct{}                      // likewise, while applying a huge command
 	mendTurn        chan struct{}                      // held while a patch is in memory
-	mendedAt        record.Indexes                     // the entry to which each range was last mended; guarded by mendTurn
-	mendingSoon     sync.Map                           // the ranges for which [Replica.mendSoon] is at work
-	repairsUnderWay atomic.Int32                       // snapshots for those, at either end
+	unmended        atomic.Pointer[[]base.RangeID]
+	mendedAt        record.Indexes // the entry to which each range was last mended; guarded by mendTurn
+	mendingSoon     sync.Map       // the ranges for which [Replica.mendSoon] is at work
+	repairsUnderWay atomic.Int32   // snapshots for those, at either end
 	sent            sentSnapshots
 	stateBytes      atomic.Uint64                    // saved since the start
 	seeding         sync.Mutex                       // held while sending an observer its snapshot

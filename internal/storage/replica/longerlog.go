@@ -13,9 +13,12 @@ import (
 // That member must not give it, since its last entries may have been committed after the change ended. So the survivor copies them first.
 // A log that is replaced by one which Raft would prefer loses no committed entry. Package quorum has the model.
 
+// longerLogSince is the first version that has [wire.LongerLog].
+const longerLogSince = 5
+
 // askForLongerLog is called at each tick of a replica that does not lead.
 func (g *group) askForLongerLog() {
-	if g.stepper.ticks%electionTicks != 0 || !g.needsLongerLog() {
+	if g.stepper.ticks%electionTicks != 0 || !g.needsLongerLog() || g.host.Version() < longerLogSince {
 		return
 	}
 	last := g.LastEntry()

@@ -108,6 +108,28 @@ func (h *Host) MendWithin(intervals []statemachine.Interval) {
 	}
 }
 
+// NoteUnmended records all the intervals that bad blocks still hide after a try at mending.
+func (h *Host) NoteUnmended(hidden []statemachine.Interval) {
+	var ids []base.RangeID
+	for _, r := range h.Replicas() {
+		span := r.Descriptor().Span
+		if slices.ContainsFunc(hidden, func(in statemachine.Interval) bool {
+			return in.Start < statemachine.RowSpace+string(span.End) && statemachine.RowSpace+string(span.Start) < in.End
+		}) && r.rangeID != base.MetaRange {
+			ids = append(ids, r.rangeID)
+		}
+	}
+	h.unmended.Store(&ids)
+}
+
+// Unmended returns the ranges that have rows in those.
+func (h *Host) Unmended() []base.RangeID {
+	if ids := h.unmended.Load(); ids != nil {
+		return *ids
+	}
+	return nil
+}
+
 func (r *Replica) mendFromAnyMember() error {
 	h := r.host
 	select {

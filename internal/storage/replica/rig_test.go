@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -155,13 +156,14 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 // rig is some hosts on disks that can crash, joined by a network that can lose chosen messages.
 // It runs on synctest's clock, so time passes only when nothing is left to do, however busy the machine.
 type rig struct {
-	t          *testing.T
-	disks      map[base.NodeID]*vfs.MemFS
-	began      time.Time
-	logBytes   int64
-	spillBytes int64         // the budget of the nodes that start from now on
-	damaged    []base.NodeID // which start as such
-	version    base.Version  // of the stores, which keep no spares before 5
+	t              *testing.T
+	disks          map[base.NodeID]*vfs.MemFS
+	began          time.Time
+	logBytes       int64
+	spillBytes     int64         // the budget of the nodes that start from now on
+	damaged        []base.NodeID // which start as such
+	version        base.Version  // of the stores, which keep no spares before 5
+	clusterVersion atomic.Uint32 // zero is the latest
 	// Unless noCatalog is set, a node hears at its start who is expelled.
 	expelled       []base.Expulsion
 	noCatalog      bool
@@ -246,7 +248,7 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	h, err := Start(Config{
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
 		LogBytes: r.logBytes, TrustDisks: r.trusted, InheritedTrust: r.inheritedTrust, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
-		LooksUp: lookedUpFirst, Restart: func() { r.restartsAsked.Add(1) },
+		LooksUp: lookedUpFirst, Version: func() base.Version { return cmp.Or(base.Version(r.clusterVersion.Load()), base.LatestVersion) }, Restart: func() { r.restartsAsked.Add(1) },
 	})
 	r.check(err)
 	h.SetSpillBudget(r.spillBytes)

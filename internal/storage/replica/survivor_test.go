@@ -139,6 +139,12 @@ func TestTheSurvivorOfAPairEndsAPromotion(t *testing.T) {
 }
 
 func TestTheSurvivorOfAPairEndsAPromotionThoughTheNewcomersLogIsLonger(t *testing.T) {
+	surviveBesideALongerLog(t, base.LatestVersion)
+}
+
+func TestASurvivorAsksForALongerLogOnlyFromVersion5(t *testing.T) { surviveBesideALongerLog(t, 4) }
+
+func surviveBesideALongerLog(t *testing.T, version base.Version) {
 	withDemotedVoter(t, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
 		r.start(3)
@@ -150,7 +156,11 @@ func TestTheSurvivorOfAPairEndsAPromotionThoughTheNewcomersLogIsLonger(t *testin
 		time.Sleep(tick)
 		r.crash(1)
 		r.heal()
-		r.expel(1, 2, 3)
+		r.clusterVersion.Store(uint32(version))
+		if r.expel(1, 2, 3); version < longerLogSince {
+			r.servesNothing(2, 3)
+			r.clusterVersion.Store(longerLogSince)
+		}
 		r.await("a write", func() bool { return propose(r.leader("k", 2, 3), "k 3") == nil })
 		r.awaitValue(2, "k", "123")
 		r.awaitValue(3, "k", "123")

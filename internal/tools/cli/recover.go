@@ -133,6 +133,10 @@ func printLosses(w io.Writer, lost []client.LostRange) error {
 		rows = append(rows, []string{cmp.Or(string(s.From), "the start"), cmp.Or(string(s.Before), "the end"), left})
 	}
 	for _, r := range lost {
+		if r.Replaced {
+			add(r.KeySpan, "rows from before a replacement: a retry of a write to those is applied again if its outcome is lost")
+			continue
+		}
 		if len(r.Sources) > 0 {
 			add(r.KeySpan, fmt.Sprint("the replica on node ", r.Sources[0]))
 		}

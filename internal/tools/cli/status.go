@@ -53,6 +53,12 @@ func outageLines(status client.Status) (lines [][]string) {
 	for _, o := range status.Outages {
 		lines = append(lines, []string{"Unavailable", describeOutageAmong(o, status.Nodes)})
 	}
+	for _, table := range status.LostRows {
+		lines = append(lines, []string{"Unavailable", "some rows of table " + table + ", which are in a bad block on every replica: see 'tidemark ranges recover'"})
+	}
+	for _, table := range status.LostOutcomes {
+		lines = append(lines, []string{"Unavailable", "transactions with an id in table " + table + ", since a range of the rows that it has replaced is lost: see 'tidemark ranges recover'"})
+	}
 	for _, n := range status.Nodes {
 		if n.Waiting != "" {
 			lines = append(lines, []string{fmt.Sprintf("Node %d waits", n.ID), n.Waiting})

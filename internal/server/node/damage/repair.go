@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -49,11 +50,13 @@ func (h *Handler) Repair(host *replica.Host) {
 			bad, err = h.findBadTables(host.Store)
 			searched = err == nil
 		}
+		var hidden []statemachine.Interval
 		bad = slices.DeleteFunc(bad, func(table store.TableFile) bool {
-			failure := dropBadBlocks(host, table)
-			err = cmp.Or(err, failure)
+			needed, failure := dropBadBlocks(host, table)
+			hidden, err = append(hidden, needed...), cmp.Or(err, failure)
 			return failure == nil
 		})
+		host.NoteUnmended(hidden)
 		if _, complete = h.outlook(); err == nil && complete && completeFor > patience {
 			if err = h.cfg.Folder.ClearBadBlock(); err == nil {
 				h.cfg.Logger.Info("the store has no bad block any more, so the node starts again")
@@ -90,14 +93,14 @@ func (h *Handler) findBadTables(db *store.Store) (bad []store.TableFile, _ error
 	return bad, nil
 }
 
-func dropBadBlocks(host *replica.Host, table store.TableFile) error {
+func dropBadBlocks(host *replica.Host, table store.TableFile) (needed []statemachine.Interval, _ error) {
 	doubts, err := host.Store.Rewrite(table)
 	if len(doubts) > 0 {
 		host.MendWithin(host.DeleteUnowned(doubts))
 		doubts, err = host.Store.Rewrite(table)
 	}
 	if len(doubts) > 0 {
-		return fmt.Errorf("%w. The first is at the key %q", errStillNeeded, doubts[0].Start)
+		return doubts, fmt.Errorf("%w. The first is at the key %q", errStillNeeded, doubts[0].Start)
 	}
-	return err
+	return nil, err
 }

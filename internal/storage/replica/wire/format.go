@@ -25,8 +25,7 @@
 //   - 24: For no range: the node From is running, and has no trouble to report. It goes every 100 ms to each node To that shares a
 //     range which is awake.
 //   - 26: From the survivor of a pair in a joint change: Index and LogTerm name its last entry, and Commit its last committed one.
-//     In answer: Entries follow the one that Index and LogTerm name. It is sent at any version, since the range may be the meta
-//     group. An earlier release gives it to Raft, which refuses it.
+//     In answer: Entries follow the one that Index and LogTerm name. It is sent from cluster version 5.
 //
 // A run is a random number, never zero, that names one start of a node. It travels in fields that Raft leaves unused.
 //

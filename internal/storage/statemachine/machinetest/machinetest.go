@@ -55,7 +55,8 @@ func (nobody) Alive(base.NodeID) bool { return true }
 func LoneHost(t testing.TB, open func(base.RangeID, []byte, statemachine.Store) (statemachine.Machine, error)) *replica.Host {
 	log := must.Get(raftlog.Open(vfs.NewMem(), "log", 1<<20))
 	host := must.Get(replica.Start(replica.Config{
-		Node: 1, Log: log, Store: NewStore(t), Network: nobody{}, Logger: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
+		Version: func() base.Version { return base.LatestVersion },
+		Node:    1, Log: log, Store: NewStore(t), Network: nobody{}, Logger: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
 		Clock: boottime.Now, Open: open, Changed: func() {}, Fail: func(err error) { panic(err) },
 	}))
 	t.Cleanup(func() {
