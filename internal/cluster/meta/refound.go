@@ -27,6 +27,11 @@ type Evidence struct {
 	// Catalogs are committed ones: those that the nodes have cached, and those of their replicas of the meta group.
 	Catalogs []Catalog
 	Replicas []Sighting
+	// Overtaken says that a leader has committed entries in a later term than the replica's last. The end of the replica's log may then be another history.
+	Overtaken bool
+	// LastSure is the last table that the replica is known to have made by a committed entry. Another history may have used the later ids.
+	LastSure base.TableID
+	Now      base.Time // the latest that a node was told
 }
 
 // Sighting is one replica of a table's range.
@@ -38,14 +43,21 @@ type Sighting struct {
 // Refound makes the machine that of a new group with one member. It returns what it has done to the tables.
 func (m *Machine) Refound(d base.Descriptor, e Evidence) []TableFate {
 	reached := m.Catalog.Version
+	if e.Overtaken { // whatever of the log was committed is in that leader's catalogs
+		reached = 0
+	}
 	m.abandonPins()
 	m.endSnapshots(base.EndRecovered, func(Snapshot) bool { return true })
 	m.endExports(base.EndRecovered, func(Export) bool { return true })
 	m.State.Descriptor, m.GapTerm, m.DoubtTerm, m.Sent = d, 0, 0, nil
+	own := m.Catalog.Stored()
 	m.takeCatalog(e.Catalogs, reached)
 	m.takeMembers(e)
 	m.passTimestamps(e)
+	m.takeEndings(e.Catalogs)
+	m.takeUnseenDrops(own)
 	fates := m.takeTables(e)
+	m.doubtUnseenTables(own)
 	m.LastNode, m.LastKey, m.Catalog.LastTable = m.LastNode+nodeLeap, m.LastKey+idLeap, m.Catalog.LastTable+idLeap
 	m.Catalog.Version += versionLeap
 	m.Catalog.Era = Era{m.Catalog.Era.Number + eraLeap, m.Now}
@@ -72,9 +84,29 @@ func (m *Machine) takeCatalog(catalogs []Catalog, reached CatalogVersion) {
 	}
 }
 
+// takeEndings ends the exports and snapshots that only some catalogs have, so that each is refused for ever like any that has ended.
+func (m *Machine) takeEndings(catalogs []Catalog) {
+	for _, c := range slices.SortedFunc(slices.Values(catalogs), func(a, b Catalog) int { return cmp.Compare(b.Version, a.Version) }) {
+		for _, s := range c.Snapshots {
+			if m.store.Get(endedSnapshotSpace+s.Name) == nil {
+				m.recordEnd(s, base.EndRecovered)
+			}
+		}
+		for _, e := range c.Exports {
+			if _, known := m.Export(e.ID); !known {
+				reason := cmp.Or(e.Ended, base.EndRecovered)
+				e.Ended = ""
+				m.Catalog.Exports = append(m.Catalog.Exports, e)
+				m.endExports(reason, func(Export) bool { return true })
+			}
+		}
+	}
+}
+
 // takeMembers adds the nodes that have joined unseen, and gives up all that are not running.
 func (m *Machine) takeMembers(e Evidence) {
 	for _, n := range e.Running {
+		m.Catalog.Nodes = slices.DeleteFunc(m.Catalog.Nodes, func(known Node) bool { return (known.ID == n.ID) != (known.Token == n.Token) }) // a join that never committed
 		if !slices.ContainsFunc(m.Catalog.Nodes, func(known Node) bool { return known.ID == n.ID }) {
 			m.Catalog.Nodes = append(m.Catalog.Nodes, n)
 		}
@@ -98,6 +130,10 @@ func (m *Machine) passTimestamps(e Evidence) {
 	for _, s := range e.Replicas {
 		m.Catalog.Ceiling, m.Now = max(m.Catalog.Ceiling, s.Highest), max(m.Now, s.Now)
 	}
+	for _, t := range m.Catalog.Stored() {
+		m.Now = max(m.Now, t.Created, t.Succeeded)
+	}
+	m.Now = max(m.Now, e.Now)
 	m.Catalog.Ceiling += ceilingLeap
 	if m.Verdicts.Highest = m.Catalog.Ceiling; m.Trail != nil {
 		m.Trail.Untraced = m.Catalog.Ceiling

@@ -43,7 +43,10 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 		deleted[id] = s.Closed || slices.ContainsFunc(e.Catalogs, func(c Catalog) bool { return c.Deleted(id) })
 	}
 	for _, t := range slices.Clone(m.Catalog.Tables) {
-		if seen[t.ID].Closed {
+		if s, has := seen[t.ID]; has && t.ID > e.LastSure && !sameEncoding(new(t.First()), &s.Table) { // its creation never committed, and another table got its id
+			m.unname(t)
+			m.Catalog.Loads = append(m.Catalog.Loads, HiddenTable{Table: t}) // so the id does not count as deleted
+		} else if s.Closed {
 			m.unname(t)
 			m.Catalog.Closing, fates = append(m.Catalog.Closing, t), append(fates, TableFate{t.Definition.Name, TableDeleted})
 		}
@@ -109,9 +112,9 @@ func (m *Machine) setAside(t Table) TableFate {
 
 // undoUnconfirmed takes back the changes of columns that only the end of the group's log had. They may never have committed, and a drop would erase values.
 func (t *Table) undoUnconfirmed(committed []Catalog, replicated []schema.Change) (undone bool) {
-	var known *Table
+	known := &Table{Definition: t.First()}
 	for _, c := range committed {
-		if other := find(c.Tables, hasID(t.ID)); other != nil && (known == nil || other.Revision() > known.Revision()) {
+		if other := find(c.Tables, hasID(t.ID)); other != nil && other.Revision() > known.Revision() {
 			known = other
 		}
 	}
@@ -121,7 +124,7 @@ func (t *Table) undoUnconfirmed(committed []Catalog, replicated []schema.Change)
 			return bytes.Equal(statemachine.Encode(nil, &a), statemachine.Encode(nil, &b))
 		})
 	}
-	if known == nil || confirms(known.changes()) || confirms(replicated) {
+	if confirms(known.changes()) || confirms(replicated) {
 		return false
 	}
 	name := t.Definition.Name // which is new if it has been set aside
@@ -160,8 +163,39 @@ func (m *Machine) takeColumns(t Table, s ranges.Summary) (changed bool) {
 	return changed
 }
 
+// takeUnseenDrops records the drops of columns that the catalog shows, and that the machine's own tables did not.
+func (m *Machine) takeUnseenDrops(own []Table) {
+	for _, t := range slices.Concat(m.Catalog.Closing, m.Catalog.Tables) {
+		var had []schema.Change
+		if same := find(own, t.isSameAs); same != nil {
+			had = same.changes()
+		}
+		for i, change := range t.changes() {
+			if i < len(had) && sameEncoding(&had[i], &change) {
+				continue
+			}
+			for _, column := range change.Drop {
+				m.takeDrops([]Drop{{t.Definition.Name, column, DropID(t.Evolution.Ceilings[i])}})
+			}
+		}
+	}
+}
+
+// doubtUnseenTables has every earlier backup ask before it revives a column, wherever a table has come or gone unseen. Nothing lists what that name's tables dropped meanwhile.
+func (m *Machine) doubtUnseenTables(own []Table) {
+	now := m.Catalog.Stored()
+	for _, t := range slices.Concat(own, now) {
+		if !slices.ContainsFunc(own, t.isSameAs) || !slices.ContainsFunc(now, t.isSameAs) {
+			m.takeDrops([]Drop{{t.Definition.Name, unlisted, DropID(m.Catalog.Ceiling)}})
+		}
+	}
+}
+
+func (t *Table) isSameAs(other Table) bool { return t.ID == other.ID && t.Created == other.Created }
+
 // takeRanges enters the replicas in the map. Keys that have none are put on a node that never comes, so their range is lost like any other.
 func (m *Machine) takeRanges(e Evidence) {
+	m.Ranges = slices.DeleteFunc(m.Ranges, func(r Range) bool { return r.Descriptor.Span.Start.Table() > e.LastSure })
 	var seen RangeMap
 	for _, s := range slices.SortedFunc(slices.Values(e.Replicas), func(a, b Sighting) int {
 		return cmp.Compare(a.Range.Descriptor.Generation, b.Range.Descriptor.Generation)

@@ -2061,9 +2061,9 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 9
 	// string "Self"
-	o = append(o, 0x87, 0xa4, 0x53, 0x65, 0x6c, 0x66)
+	o = append(o, 0x89, 0xa4, 0x53, 0x65, 0x6c, 0x66)
 	o, err = z.Self.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Self")
@@ -2122,6 +2122,16 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Replicas", za0004)
 			return
 		}
+	}
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Now"
+	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+	o, err = z.Now.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
 	}
 	return
 }
@@ -2238,6 +2248,18 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Now":
+			bts, err = z.Now.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Now")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2268,6 +2290,7 @@ func (z *Testimony) Msgsize() (s int) {
 	for za0004 := range z.Replicas {
 		s += z.Replicas[za0004].Msgsize()
 	}
+	s += 5 + msgp.Uint64Size + 4 + z.Now.Msgsize()
 	return
 }
 

@@ -38,11 +38,17 @@ func GroupFounder(all []Testimony) base.NodeID {
 func Refound(m *meta.Machine, founder base.NodeID, all []Testimony) GroupReport {
 	var e meta.Evidence
 	var era base.Era
+	own := all[slices.IndexFunc(all, func(t Testimony) bool { return t.Self.ID == founder })]
+	e.LastSure = slices.MinFunc(own.Catalogs, byVersion).LastTable
 	for _, t := range all {
+		e.Overtaken, e.Now = e.Overtaken || t.Term > own.Meta.Term && t.isOfEra(own), max(e.Now, t.Now)
 		e.Running, e.Catalogs, e.Replicas = append(e.Running, t.Self), append(e.Catalogs, t.Catalogs...), append(e.Replicas, t.Replicas...)
 		e.LastNode, era = max(e.LastNode, t.LastNode), max(era, t.Meta.Descriptor.Era())
 	}
-	report, latest := GroupReport{Source: founder}, slices.MaxFunc(append(slices.Clone(e.Catalogs), m.Catalog), func(a, b meta.Catalog) int { return cmp.Compare(a.Version, b.Version) })
+	report, latest := GroupReport{Source: founder}, slices.MaxFunc(e.Catalogs, byVersion)
+	if !e.Overtaken && m.Catalog.Version > latest.Version {
+		latest = m.Catalog
+	}
 	for _, export := range latest.Exports {
 		if export.Ended == "" {
 			report.Exports = append(report.Exports, export.ID)
@@ -73,6 +79,14 @@ func Refound(m *meta.Machine, founder base.NodeID, all []Testimony) GroupReport 
 	_, _ = fmt.Fprintf(name, "%d %d %d %q %q", generation, founder, report.Gone, report.Tables, report.Fates)
 	report.Plan = fmt.Sprintf("%.12x", name.Sum(nil))
 	return report
+}
+
+func byVersion(a, b meta.Catalog) int { return cmp.Compare(a.Version, b.Version) }
+
+// isOfEra reports whether a node's terms are of the founder's group, and not of one that an earlier recovery replaced. Its catalogs would then be far behind.
+func (t Testimony) isOfEra(founder Testimony) bool {
+	earliest := slices.MinFunc(founder.Catalogs, byVersion)
+	return slices.ContainsFunc(t.Catalogs, func(c meta.Catalog) bool { return c.Version >= earliest.Version })
 }
 
 // inDoubt returns the writes that are prepared and not decided. Their verdicts may be lost, or come from entries that were never committed.

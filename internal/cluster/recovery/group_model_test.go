@@ -101,7 +101,9 @@ func (m moment) after(change func(moment) bool) (moment, bool) {
 	clear(next.replicas)
 	for _, r := range next.Ranges {
 		id := r.Descriptor.Span.Start.Table()
-		s := ranges.Summary{Table: modelTable.Definition(), Changes: view.TableByID(id).Schema.History(), Closed: view.Deleted(id)}
+		first := modelTable.Definition()
+		first.Name = view.TableByID(id).Schema.Definition().Name
+		s := ranges.Summary{Table: first, Changes: view.TableByID(id).Schema.History(), Closed: view.Deleted(id)}
 		if view.Serves(id) {
 			s.Now = next.Now
 		}

@@ -126,6 +126,9 @@ type Testimony struct {
 	Meta     Replica
 	Catalogs []meta.Catalog
 	Replicas []meta.Sighting
+	// Term is the latest of the meta group's in which one of the catalogs was current.
+	Term uint64
+	Now  base.Time // the cluster's, as the node was last told
 }
 
 // GroupReport says what a recovery of the meta group does. It is empty if the group is not lost.

@@ -88,7 +88,7 @@ func (n *node) assembleMembership() {
 	})
 	n.operator = operator.New(n.life, operator.Config{
 		Started: n.started, TrustDisks: n.TrustDisks, Folder: n.folder, Transport: n.transport, Directory: n.directory, Catalog: n.catalog,
-		Ranges: &n.ranges, Peers: n.peers, Inquiry: n.inquiry, Logger: n.Logger, Host: n.host, Load: n.load,
+		Clock: n.clock, Ranges: &n.ranges, Peers: n.peers, Inquiry: n.inquiry, Logger: n.Logger, Host: n.host, Load: n.load,
 	})
 	n.damage = damage.New(n.life, damage.Config{
 		Addr: n.Addr, Join: n.Join, FS: n.FS, Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Governor: n.governor,

@@ -38,6 +38,7 @@ type Config struct {
 type Directory struct {
 	cfg     Config
 	view    atomic.Pointer[meta.View]
+	term    atomic.Uint64                 // of the meta leader that sent the view
 	goodTo  atomic.Int64                  // the [boottime.Now] until which the view may be acted on
 	full    atomic.Pointer[[]base.NodeID] // nodes with no disk left
 	refusal atomic.Pointer[base.Error]
@@ -59,6 +60,9 @@ func (d *Directory) Self() base.NodeID { return d.cfg.Member() }
 
 // Last returns the latest view, however old, or nil if there has been none.
 func (d *Directory) Last() *meta.View { return d.view.Load() }
+
+// Term returns that of a meta leader whose catalog is no later than what [Directory.Last] returns from now on.
+func (d *Directory) Term() uint64 { return d.term.Load() }
 
 // IsCurrent reports whether the view may be acted on.
 func (d *Directory) IsCurrent() bool { return d.IsCurrentAt(d.cfg.Clock.Now()) }

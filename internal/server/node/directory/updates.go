@@ -25,6 +25,9 @@ func (d *Directory) BeginHeartbeat() (answered func()) {
 // Publish replaces the view. That does not make it current.
 func (d *Directory) Publish(view *meta.View) { d.view.Store(view) }
 
+// SetTerm says in which term the meta leader sent the view that has just been published.
+func (d *Directory) SetTerm(term uint64) { d.term.Store(term) }
+
 // Renew keeps the view current for [control.ViewTime] from the [boottime.Now] at which an answered heartbeat was sent.
 func (d *Directory) Renew(sent time.Duration) { d.goodTo.Store(int64(sent + control.ViewTime)) }
 

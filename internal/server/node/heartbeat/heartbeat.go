@@ -169,6 +169,9 @@ func (s *Sender) heartbeat(activity []meta.Activity) outcome {
 	}
 	s.news.tell(s.cfg.Host.Replicas())
 	s.absorb(resp.Briefing)
+	if b := resp.Briefing; b.Catalog != nil && len(b.Ranges) > 0 {
+		s.cfg.Directory.SetTerm(b.Ranges[0].Term)
+	}
 	switch {
 	case resp.Briefing.Clock == 0:
 		return untimed

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
+	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
@@ -39,6 +40,7 @@ type Config struct {
 	Folder     *folder.Folder
 	Transport  *transport.Transport
 	Directory  *directory.Directory
+	Clock      *clustertime.Clock
 	Ranges     *route.Map
 	Catalog    *catalog.Client
 	Peers      *peers.Service

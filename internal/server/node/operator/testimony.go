@@ -25,14 +25,15 @@ func (s *Service) testify() (*recovery.Testimony, error) {
 		_, why := s.cfg.Directory.View()
 		return nil, errors.Join(errors.New("its replicas have not started"), why)
 	}
-	t := &recovery.Testimony{Self: roster.Members[self], Members: roster.Members, LastNode: roster.Last}
+	t := &recovery.Testimony{Self: roster.Members[self], Members: roster.Members, LastNode: roster.Last, Term: s.cfg.Directory.Term(), Now: s.cfg.Clock.Stamp(0)}
 	if view := s.cfg.Directory.Last(); view != nil {
 		t.Catalogs = append(t.Catalogs, view.Catalog)
 	}
 	for _, r := range host.Replicas() {
 		add := addRange
 		if r == host.Replica(base.MetaRange) {
-			add = addMeta
+			applied, _ := host.Log.Group(base.MetaRange).Term(r.Progress()) // zero if the log has lost it
+			add, t.Term = addMeta, max(t.Term, applied)
 		}
 		if err := add(t, r); err != nil {
 			return nil, err

@@ -1,0 +1,110 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// stories calls visit with each moment that up to some number of changes lead to.
+func stories(from moment, length int, told string, visit func(moment, string)) {
+	if visit(from, told); length == 0 {
+		return
+	}
+	changes := maps.Clone(groupChanges)
+	changes["create another"] = func(m moment) bool {
+		other := modelTable.Definition()
+		other.Name = "u"
+		return m.apply(meta.Command{CreateTable: &meta.CreateTable{Definition: other, Range: base.RangeID(m.Now) << 8, Nodes: []base.NodeID{1}}})
+	}
+	for _, name := range slices.Sorted(maps.Keys(changes)) {
+		if next, possible := from.after(changes[name]); possible {
+			stories(next, length-1, told+name+", ", visit)
+		}
+	}
+}
+
+// recovered founds the group from a log that reaches one moment, and is known to be committed up to another. A second node has what a later leader sent it, if anything.
+func recovered(log, applied, tables moment, cached ...moment) moment {
+	m := log.clone()
+	all := []Testimony{{
+		Self: m.Catalog.Nodes[0], Meta: Replica{Term: 1}, Term: 1, Catalogs: []meta.Catalog{applied.clone().Catalog}, Replicas: slices.Collect(maps.Values(tables.replicas)),
+	}}
+	for _, c := range cached {
+		all = append(all, Testimony{Self: meta.Node{ID: 2, Token: "z"}, Term: 2, Catalogs: []meta.Catalog{c.clone().Catalog}})
+	}
+	Refound(m.Machine, 1, all)
+	return m
+}
+
+func forkBreach(m, truth moment) string {
+	view := meta.NewView(m.Catalog)
+	for _, t := range truth.Catalog.Tables {
+		got := view.TableByID(t.ID)
+		if !view.Serves(t.ID) || !strings.HasPrefix(got.Schema.Definition().Name, t.Definition.Name) || got.Schema.Revision() != t.Revision() {
+			return "a table's rows are gone, or have another table's name or columns"
+		}
+		seen := truth.replicas[t.ID].Range.Descriptor
+		if r, _ := m.Ranges.Find(seen.Span.Start); r.Descriptor.ID != seen.ID {
+			return "the map has a range that was never made"
+		}
+	}
+	return ""
+}
+
+func TestNoUncommittedEndOfTheLogOutranksWhatWasCommitted(t *testing.T) {
+	recoveries := 0
+	stories(firstMoment(), 2, "", func(fork moment, common string) {
+		stories(fork, 2, "", func(dead moment, lost string) {
+			stories(fork, 2, "", func(truth moment, committed string) {
+				recoveries += 2
+				told := recovered(dead, fork, truth, truth)
+				breach := forkBreach(told, truth) + forkBreach(recovered(dead, fork, truth), truth)
+				if len(told.Catalog.Keys) != len(truth.Catalog.Keys) || len(told.Catalog.Nodes) != 2 || told.Catalog.Nodes[1].Token != "z" {
+					breach = "the keys or members are not those that a running node knows"
+				}
+				if breach != "" {
+					t.Fatalf("%s, after %q, if the replica logged %q and the others committed %q", breach, common, lost, committed)
+				}
+			})
+		})
+	})
+	t.Log(recoveries, "recoveries")
+}
+
+func TestARecoveredMetaGroupKnowsTheDropsAndTimesThatItsReplicaMissed(t *testing.T) {
+	before, _ := firstMoment().after(groupChanges["create"])
+	dropped, _ := before.after(groupChanges["alter"])
+	stories(dropped, 3, "", func(truth moment, story string) {
+		m := recovered(before, before, before, truth)
+		if len(m.DropsAt(m.Catalog.Ceiling).All) == 0 {
+			t.Errorf("a drop is forgotten after %q", story)
+		}
+		if slices.ContainsFunc(m.Catalog.Tables, func(table meta.Table) bool { return table.Succeeded > m.Now }) {
+			t.Errorf("a table is from the future after %q", story)
+		}
+	})
+	m := recovered(dropped, dropped, dropped, dropped)
+	must.Equal(t, "the drops of a replica that missed nothing are the same", slices.Equal(m.DropsAt(m.Catalog.Ceiling).All, dropped.DropsAt(m.Catalog.Ceiling).All), true)
+}
+
+func TestARecoveredMetaGroupEndsWhatOnlyACacheHas(t *testing.T) {
+	before, _ := firstMoment().after(groupChanges["create"])
+	cached := before.clone()
+	cached.Catalog.Version++
+	cached.Catalog.Snapshots = []meta.Snapshot{{Name: "night", Tables: []base.TableID{1}}}
+	cached.Catalog.Exports = []meta.Export{{ID: "e1", Table: 1}, {ID: "e2", Table: 1, Ended: base.EndLease}}
+	m := recovered(before, before, before, cached)
+	for id, reason := range map[meta.ExportID]base.EndReason{"e1": base.EndRecovered, "e2": base.EndLease} {
+		e, _ := m.Export(id)
+		must.Equal(t, "the end of "+string(id), e.Ended, reason)
+	}
+	must.Equal(t, "the snapshot's end is recorded", slices.ContainsFunc(slices.Collect(maps.Keys(m.records.values)), func(key string) bool {
+		return strings.HasSuffix(key, "night") && base.EndReason(m.records.values[key]) == base.EndRecovered
+	}), true)
+}
