@@ -91,7 +91,7 @@ The copy can lose the update, which costs one recount. Or it can pair the old su
 
 These sums only steer. The worst is a compaction at the wrong time, room that is freed late, or a wrong count of history: too low passes the budget, and too high can end an export for it. No read uses them, and the store looks for keys before it deletes an interval that an estimate chose.
 
-A lock of ours cannot keep the picker out. `SSTables` needs no cached sums, but visits every file at each call, and cleanup estimates thousands of intervals. So the call stays. The cure is for Pebble to keep pointers in that slice.
+A lock of ours cannot keep the picker out. `SSTables` needs no cached sums, but visits every file at each call, and cleanup estimates thousands of intervals. So the call stayed, until [we paid that price](bugs/estimate-race.md).
 
 ## Left
 

@@ -68,6 +68,7 @@ type Store struct {
 	unflushed unflushed
 	overshoot overshoot
 	quota     quota
+	estimates estimates
 	spares    spares
 	archive   sync.Mutex // held while that is open
 
@@ -160,18 +161,6 @@ func Open(cfg Config) (*Store, error) {
 
 // Written returns how many bytes buffers have committed since the store was opened.
 func (s *Store) Written() int64 { return s.written.Load() }
-
-// DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
-func (s *Store) DiskBytes(space byte) int64 { return s.estimate(spaceOf(space)) }
-
-// FileBytes is [Store.DiskBytes] for an interval.
-func (s *Store) FileBytes(in statemachine.Interval) int64 { return s.estimate(in) }
-
-func (s *Store) estimate(in statemachine.Interval) int64 {
-	bytes, err := s.db.EstimateDiskUsage([]byte(in.Start), []byte(in.End))
-	_ = s.onlyBadBlock(err) // a damaged store does without the figure
-	return int64(bytes)
-}
 
 // Footprint returns the folder that has the store, and the size of its tables.
 func (s *Store) Footprint() (parent string, bytes int64) {
