@@ -9,6 +9,6 @@
 **Fix.** A storage node holds ballast: half the size of its store, and at most 256 MiB, which is what its memtables can take, or a thirtieth of the disk. When a write finds no room it lets that go, and counts as full until it has it back. The files are unlinked at once, so none is left behind, copied or set aside with the data.
 Asking the system for the quota lost, since each file system has its own call, and some need root. A fixed size lost, since every small cluster would pay for it.
 
-**Cost.** That much disk. A file system that cannot reserve room, such as ext3, gets no ballast.
+**Cost.** That much disk. A file system that cannot reserve room, such as ext3, got no ballast [at first](ballast-gaps.md).
 
 **Test.** `e2e.TestDeletingATableEndsAnOutageAtAQuota`, in which a small mount beneath the folder stands for the quota.

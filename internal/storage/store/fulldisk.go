@@ -24,6 +24,7 @@ const (
 type shortage struct {
 	waiting atomic.Int32              // writes that wait for room
 	failed  atomic.Pointer[time.Time] // when a compaction last ran out of room
+	unseen  atomic.Bool               // the free space did not show why, and no compaction has written its files since
 }
 
 func (s *shortage) cramped() bool {
@@ -33,6 +34,11 @@ func (s *shortage) cramped() bool {
 
 // Full reports whether a flush, or a write to the manifest, is waiting for room.
 func (s *Store) Full() bool { return s.pacer.shortage.waiting.Load() > 0 }
+
+// CompactionsMeetQuota reports whether compactions fail for want of room although the disk seems to have it.
+func (s *Store) CompactionsMeetQuota() bool {
+	return s.pacer.shortage.unseen.Load() && s.pacer.shortage.cramped()
+}
 
 // patientFS waits for room when the disk is full. Pebble would otherwise spin on a failed flush, and end the process on a
 // failed write to its manifest. A compaction fails instead, since its output may be the very room that the others wait for.
@@ -62,6 +68,8 @@ func (fs patientFS) untilRoom(op func() error) error {
 func (fs patientFS) orGiveUp(op func() error) error {
 	err := op()
 	if host.DiskIsFull(err) {
+		disk, unmeasured := fs.GetDiskUsage(fs.dir)
+		fs.pacer.shortage.unseen.Store(unmeasured == nil && disk.AvailBytes > mostUnitBytes)
 		fs.pacer.shortage.failed.Store(new(time.Now()))
 	}
 	return pauseIfFull(err)

@@ -65,6 +65,23 @@ func TestDeletingATableFreesADiskThatHasNoRoomToCompact(t *testing.T) {
 	must.Equal(t, "records", countRecords(s), rounds*333+2)
 }
 
+func TestTheStoreTellsWhenOnlyItsCompactionsMeetAQuota(t *testing.T) {
+	t.Parallel()
+	for size, unseen := range map[int64]bool{32 << 20: false, 1 << 30: true} {
+		disk := noRoomToCompact{disktest.NewSmall(vfs.NewMem(), size, syscall.ENOSPC), new(atomic.Bool)}
+		s := open(t, disk)
+		disk.refuses.Store(true)
+		for round := range 2 * dueSublevels {
+			scatter(s, round)
+		}
+		eventually(t, "a compaction to give up", s.pacer.shortage.cramped)
+		must.Equal(t, "it is full, and at a quota", []bool{s.Full(), s.CompactionsMeetQuota()}, []bool{false, unseen})
+		disk.refuses.Store(false)
+		eventually(t, "compactions to resume", func() bool { return s.Metrics().Levels[0].Sublevels < dueSublevels })
+		must.Equal(t, "it is still at a quota", s.CompactionsMeetQuota(), false)
+	}
+}
+
 func TestACompactionThatDoesNotFitLeavesItsRoomToAFlush(t *testing.T) {
 	t.Parallel()
 	disk := disktest.NewSmall(vfs.NewMem(), 64<<20, syscall.ENOSPC)

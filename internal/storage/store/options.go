@@ -61,7 +61,9 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 			CompactionBegin: pacer.compactionGate.begin,
 			TableCreated:    pacer.compactionGate.noteFile,
 			CompactionEnd: func(info pebble.CompactionInfo) {
-				pacer.compactionGate.end(info)
+				if pacer.compactionGate.end(info); info.Err == nil && len(info.Output.Tables) > 0 {
+					pacer.shortage.unseen.Store(false)
+				}
 				cfg.checkJob(info.Err)
 				cfg.Logger.Debug("compacted", "what", info)
 			},
