@@ -7,7 +7,7 @@
 // Invariants:
 //   - Members admit each other only within one cluster and lineage, and only under the id and token that their rosters list.
 //   - A cluster whose storage nodes all start at new addresses takes a new lineage, so a clone never meets its original.
-//   - No report stops a serving storage node, unless it shows that a range may have gone on without writes: see [Waiver] and [Self.Alone].
+//   - No report stops a serving storage node, unless it shows that a range may have gone on without writes: see [Waiver], [Self.Alone] and [Survivors].
 //   - A node that saw writes which the cluster has passed over is never admitted by a node that went on without them.
 //   - Only such a finding is saved as an objection, and an operator's vouch ends it. Otherwise a node waits only for as long as the cause answers.
 package identity
@@ -134,6 +134,8 @@ type Self struct {
 	Shown bool
 	// Excused is the Seq up to which an operator has answered for whatever it forgot while it voted alone.
 	Excused uint64
+	// Survivors is the last [Decision.Survivors], unless an operator has vouched since.
+	Survivors []string
 	// Copied says that its files were copied since it last ran, as they are from a backup.
 	Copied bool
 	// Rules says that it runs as the meta group's only voter. It has then admitted every member itself.
@@ -194,6 +196,8 @@ type Decision struct {
 
 	// Shown, if it is set, is a Seq that this lone voter has forgotten. The node saves that.
 	Shown uint64
+	// Survivors is the result of [Survivors]. The node saves that.
+	Survivors []string
 	// Refuted are waivers that this node's marks show to be wrong. It tells the nodes that have them.
 	Refuted Waivers
 

@@ -37,6 +37,7 @@ func (r round) decide(rules ...func() *Decision) Decision {
 			break
 		}
 	}
+	v.Survivors = Survivors(r.Self, r.answers)
 	if v.Dismisser, v.Served = r.dismisser(), r.kin.any(isServing); v.Refuted == nil {
 		v.Refuted = r.refute(r.others.where(r.sharesLineage))
 	}
@@ -58,7 +59,7 @@ func (r round) decide(rules ...func() *Decision) Decision {
 // Start decides whether a member's process may begin a run. An ordinary restart needs no answer at all.
 func Start(self Self, answers Answers) Decision {
 	r := newRound(self, answers)
-	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToSurvivor, r.yieldToTwin, r.awaitCall, r.yieldToWaiver, r.awaitSoundLogs, r.heedWitness, r.awaitVouch, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
+	return r.decide(r.followMove, r.yieldToSuccessor, r.yieldToTwin, r.awaitCall, r.yieldToWaiver, r.awaitSoundLogs, r.heedWitness, r.awaitVouch, r.yieldToSurvivor, r.awaitWitness, r.awaitUpgrade, r.settleAddress, r.followRollback)
 }
 
 // roster returns the node's own, with the later members that it may take from its kin.
@@ -115,20 +116,6 @@ func (r round) yieldToSuccessor() *Decision {
 		}
 		if p.Lineage.Name == r.Lineage.Name && r.Roster.agreesWith(p.Roster) && p.Roster.leavesBehind(r.Report) && !r.Serving {
 			return movedTo(r.Node, p.Roster.entry(r.Token).Addr)
-		}
-	}
-	return nil
-}
-
-// yieldToSurvivor keeps nodes that were given up together, and are a majority of their old cluster, from serving beside the one that was recovered without them.
-// Once that one serves, it dismisses any of them that starts.
-func (r round) yieldToSurvivor() *Decision {
-	fellows := r.Roster.storage()
-	for _, p := range r.storage {
-		stays := func(m meta.Node) bool { there := p.Roster.entry(m.Token); return !there.Lost || there.Presumed }
-		gone := slices.DeleteFunc(slices.Clone(fellows), stays)
-		if (r.Running || !p.Serving) && r.Roster.agreesWith(p.Roster) && 2*len(gone) > len(fellows) && (Roster{Members: gone}).Has(r.Token) {
-			return wait("node %d has given this node up, with most of its cluster, and goes on without them", p.Node)
 		}
 	}
 	return nil

@@ -9,7 +9,8 @@ import (
 )
 
 // In this model, an operator has given some nodes up while they were off, and the others go on without them. The folders of the first do not show that.
-// Any node may start, stop, or hear any one other, and a side begins to serve whenever most of its voters run and have no objection.
+// Any node may start, stop, or hear any one other. Any that runs without an objection may serve, since it may be all of its meta group's voters.
+// In the other kind of world the cluster has been rolled back on purpose, and only its last node is left over from when the first few were given up.
 type stage uint8
 
 const (
@@ -21,18 +22,26 @@ const (
 )
 
 type partedWorld struct {
-	nodes, givenUp int // the first few are given up
-	stages         [5]stage
+	nodes, givenUp        int // the first few are given up
+	forgotten, rolledBack bool
+	stages                [4]stage
+	saved, told           [4]bool // it has saved the survivors, and it has heard one
+}
+
+func (w partedWorld) roster(later bool) (r Roster) {
+	for i := range w.nodes {
+		m := memberOf(base.NodeID(i + 1))
+		m.Lost = later && i < w.givenUp
+		r.Members = append(r.Members, m)
+	}
+	if w.forgotten {
+		return r.With(r.storage())
+	}
+	return r
 }
 
 func (w partedWorld) report(i int) Report {
-	var roster Roster
-	for other := range w.nodes {
-		m := memberOf(base.NodeID(other + 1))
-		m.Lost = other < w.givenUp && i >= w.givenUp
-		roster.Members = append(roster.Members, m)
-	}
-	r := starting(base.NodeID(i+1), roster)
+	r := starting(base.NodeID(i+1), w.roster(i >= w.givenUp && (!w.rolledBack || i == w.nodes-1)))
 	r.Running, r.Serving = w.stages[i] > booting, w.stages[i] == inService
 	return r
 }
@@ -43,51 +52,38 @@ func (w partedWorld) at(i int, s stage) partedWorld { w.stages[i] = s; return w 
 type survivorFlaw func(self, peer Report, v *Decision)
 
 func (w partedWorld) hear(i, other int, flaw survivorFlaw) partedWorld {
-	self, peer := w.report(i), w.report(other)
-	v := Start(selfOf(self), answersOf(peer))
-	if self.Running {
-		v = Watch(selfOf(self), base.Run{}, answersOf(peer))
+	self, peer := selfOf(w.report(i)), w.report(other)
+	if w.saved[i] {
+		self.Survivors = tokensOf(w.roster(true).storage())
 	}
-	switch flaw(self, peer, &v); {
-	case v.Dismisser != "":
-		return w.at(i, off)
-	case v.Action == Wait:
+	v := Start(self, answersOf(peer))
+	if self.Running {
+		v = Watch(self, base.Run{}, answersOf(peer))
+	}
+	flaw(self.Report, peer, &v)
+	w.saved[i], w.told[i] = len(v.Survivors) > 0, w.told[i] || !w.rolledBack && i < w.givenUp && other >= w.givenUp
+	if v.Action == Wait {
 		return w.at(i, min(w.stages[i], refusing))
 	}
 	return w.at(i, max(w.stages[i], inRun))
 }
 
-func (w partedWorld) hasQuorumWith(i int) bool {
-	from, to, voters, count := w.givenUp, w.nodes, w.nodes-w.givenUp, 0
-	if i < w.givenUp {
-		from, to, voters = 0, w.givenUp, w.nodes
-	}
-	for _, s := range w.stages[from:to] {
-		if s >= inRun {
-			count++
-		}
-	}
-	return 2*count > voters
-}
-
 func (w partedWorld) successors(flaw survivorFlaw) (all []partedWorld, fault string) {
 	for i := range w.nodes {
-		all = append(all, w.at(i, off), w.at(i, booting))
-		if w.stages[i] == inService {
-			all = append(all, w.at(i, inRun))
-		} else if w.stages[i] == inRun && w.hasQuorumWith(i) {
-			all = append(all, w.at(i, inService))
+		if all = append(all, w.at(i, off), w.at(i, booting)); w.stages[i] >= inRun {
+			all = append(all, w.at(i, inRun), w.at(i, inService))
 		}
 		for other := range w.nodes {
 			if other == i || w.stages[i] == off || w.stages[other] == off {
 				continue
 			}
 			next := w.hear(i, other, flaw)
+			isMember := i >= w.givenUp || w.rolledBack && w.givenUp <= other && other < w.nodes-1
 			switch all = append(all, next); {
-			case i >= w.givenUp && next.stages[i] < inRun:
-				fault = "a survivor is stopped"
-			case i < w.givenUp && other >= w.givenUp && next.stages[i] >= inRun && next.hasQuorumWith(i):
-				fault = "a node that has heard a survivor is in a quorum of its old cluster"
+			case isMember && next.saved[i]:
+				fault = "a member is stopped"
+			case next.told[i] && next.stages[i] >= inRun:
+				fault = "a node that has heard a survivor may serve"
 			}
 		}
 	}
@@ -96,9 +92,9 @@ func (w partedWorld) successors(flaw survivorFlaw) (all []partedWorld, fault str
 
 func searchPartings(flaw survivorFlaw) (fault string, states int) {
 	var queue []partedWorld
-	for nodes := 2; nodes <= 4 || nodes == 5 && longSearches; nodes++ {
-		for givenUp := range nodes {
-			queue = append(queue, partedWorld{nodes: nodes, givenUp: givenUp})
+	for nodes := 2; nodes <= 3 || nodes == 4 && longSearches; nodes++ {
+		for kind := range 4 * nodes {
+			queue = append(queue, partedWorld{nodes: nodes, givenUp: kind / 4, forgotten: kind&1 != 0, rolledBack: kind&2 != 0})
 		}
 	}
 	seen := map[partedWorld]bool{}
@@ -118,16 +114,20 @@ func TestNoNodeThatWasGivenUpServesOnceItHasHeardASurvivor(t *testing.T) {
 	fault, states := searchPartings(func(_, _ Report, _ *Decision) {})
 	must.Equal(t, "the fault", fault, "")
 	t.Log(states, "states")
-	for name, ignores := range map[string]func(self, peer Report) bool{
-		"only a survivor that serves is heeded": func(_, peer Report) bool { return !peer.Serving },
-		"only at a start":                       func(self, _ Report) bool { return self.Running },
-		"only until the node serves":            func(self, _ Report) bool { return self.Serving },
-	} {
-		fault, _ := searchPartings(func(self, peer Report, v *Decision) {
+	ignoring := func(ignores func(self, peer Report) bool) survivorFlaw {
+		return func(self, peer Report, v *Decision) {
 			if ignores(self, peer) {
-				v.Action = Run
+				*v = Decision{}
 			}
-		})
-		must.Equal(t, fmt.Sprint("the fault if ", name), fault, "a node that has heard a survivor is in a quorum of its old cluster")
+		}
+	}
+	for name, flaw := range map[string]survivorFlaw{
+		"only a survivor that serves is heeded": ignoring(func(_, peer Report) bool { return !peer.Serving }),
+		"only one that still lists the node":    ignoring(func(self, peer Report) bool { return !peer.Roster.entry(self.Token).Lost }),
+		"only until the node serves":            ignoring(func(self, _ Report) bool { return self.Serving }),
+		"nothing is saved":                      func(_, _ Report, v *Decision) { v.Survivors = nil },
+	} {
+		fault, _ := searchPartings(flaw)
+		must.Equal(t, fmt.Sprint("the fault if ", name), fault, "a node that has heard a survivor may serve")
 	}
 }

@@ -20,7 +20,7 @@ func Watch(self Self, run base.Run, answers Answers) Decision {
 		}
 		return nil
 	}
-	return r.decide(r.heedWitness, r.awaitVouch, r.yieldToSuccessor, r.yieldToSurvivor, r.yieldToWaiver, restartToMove, r.followRollback, func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.awaitLateCall, r.catchUp)
+	return r.decide(r.heedWitness, r.awaitVouch, r.yieldToSuccessor, r.yieldToWaiver, r.yieldToSurvivor, restartToMove, r.followRollback, func() *Decision { return r.yieldToLaterRun(run) }, r.yieldAddress, r.awaitLateCall, r.catchUp)
 }
 
 // yieldToLaterRun ends a run that the members refuse, since they know a later one. The next start finds out whether that one is still there.

@@ -70,6 +70,8 @@ type Identity struct {
 	Shown uint64 `json:"shown,omitempty"`
 	// Excused is that of an [identity.Self].
 	Excused uint64 `json:"excused,omitempty"`
+	// Survivors is that of an [identity.Self].
+	Survivors []string `json:"survivors,omitempty"`
 	// Waivers has the starts that went on without some members, this node's own and others'.
 	Waivers identity.Waivers `json:"waivers,omitempty"`
 	// OwesTails says that the node has passed a vouch that was made without it, and has yet to write out the tails of its logs.

@@ -128,7 +128,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	}
 	go m.footprint.Run(n.life)
 	go n.membership.CallAbsent()
-	go n.membership.GreetStrangers()
+	go n.membership.SeekOtherHistories()
 	go network.KeepTunnels(n.life, m.host)
 	go n.membership.Watch()
 	go n.inquiry.Run(m.host, &m.router.Outages)

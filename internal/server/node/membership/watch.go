@@ -11,25 +11,38 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/node/damage"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-const watchEvery, greetEvery = time.Second, 2 * time.Second
+const watchEvery, seekEvery = time.Second, 2 * time.Second
 
 // CallAbsent dials the storage nodes that are down. One that is starting on an old list of members then knows whom to ask.
 func (g *Guard) CallAbsent() {
 	for wait.For(g.life, watchEvery) == nil {
-		for _, m := range meta.StorageNode.Among(g.cfg.Peers.Roster().Members) {
-			if addr := g.cfg.Book.Addr(m.ID); addr != "" && !g.cfg.Book.Alive(m.ID) {
-				g.cfg.Transport.Probe(addr)
-			}
+		for _, addr := range g.absent() {
+			g.cfg.Transport.Probe(addr)
 		}
 	}
 }
 
-// GreetStrangers keeps calling [peers.Service.Greet].
-func (g *Guard) GreetStrangers() {
-	for wait.For(g.life, greetEvery) == nil {
+func (g *Guard) absent() (addrs []string) {
+	for _, m := range meta.StorageNode.Among(g.cfg.Peers.Roster().Members) {
+		if addr := g.cfg.Book.Addr(m.ID); addr != "" && !g.cfg.Book.Alive(m.ID) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// SeekOtherHistories greets strangers, and has [Guard.Watch] hear any absent member that goes on without this node. Neither would call by itself.
+func (g *Guard) SeekOtherHistories() {
+	for wait.For(g.life, seekEvery) == nil {
+		for addr, p := range g.cfg.Peers.Ask(g.life, peers.Sample(g.absent())) {
+			if len(identity.Survivors(g.cfg.Peers.Facts(), identity.Answers{addr: p})) > 0 {
+				g.cfg.Peers.NoteCaller(transport.Identity{Cluster: p.Cluster}, addr)
+			}
+		}
 		g.cfg.Peers.Greet()
 	}
 }
@@ -59,6 +72,9 @@ func (g *Guard) Watch() {
 			addrs = peers.Sample(addrs)
 		}
 		answers := g.cfg.Peers.Ask(g.life, addrs)
+		if len(identity.Survivors(self, answers)) > 0 { // any member may show otherwise
+			maps.Copy(answers, g.cfg.Peers.Ask(g.life, g.cfg.Peers.Addresses(storage)))
+		}
 		now := g.cfg.Peers.Facts()
 		now.Marks = self.Marks // a later one could be beyond the Seq in an answer
 		now.Uncalled = g.isUncalled(now, answers)
@@ -113,6 +129,7 @@ func (g *Guard) obey(v identity.Decision, answers identity.Answers, last *compla
 // recordFindings saves what a round has shown of this node's disk, and tells the members of any waiver that is refuted.
 func (g *Guard) recordFindings(v identity.Decision, answers identity.Answers) {
 	g.cfg.Peers.NoteShown(v.Shown)
+	g.cfg.Peers.NoteSurvivors(v.Survivors)
 	if len(v.Refuted) > 0 {
 		holders := slices.DeleteFunc(slices.Collect(maps.Keys(answers)), func(addr string) bool { return len(v.Refuted.Among(answers[addr].Waivers)) == 0 })
 		g.cfg.Peers.Tell(g.life, holders, v.Refuted)

@@ -1,11 +1,13 @@
 package peers
 
 import (
+	"slices"
+
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 )
 
-// Two findings keep a node from serving until an operator vouches, even once their witness has gone: that it went back as a lone voter, and a refuted waiver.
+// Three findings keep a node from serving until an operator vouches, even once their witness has gone: that it went back as a lone voter, that it was given up, and a refuted waiver.
 
 // NoteShown saves [identity.Decision.Shown].
 func (s *Service) NoteShown(seq uint64) {
@@ -17,12 +19,23 @@ func (s *Service) NoteShown(seq uint64) {
 	}
 }
 
+// NoteSurvivors saves [identity.Decision.Survivors].
+func (s *Service) NoteSurvivors(tokens []string) {
+	if slices.Equal(tokens, s.cfg.Folder.Identity().Survivors) {
+		return
+	}
+	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Survivors = tokens }); err != nil {
+		s.cfg.Logger.Warn("could not record whether this node was given up", "error", err)
+	}
+}
+
 // Excuse takes an operator's word for all that the cluster has gone on without so far, whether or not a witness has shown it yet.
 func (s *Service) Excuse() {
 	log, id := s.cfg.Log(), s.cfg.Folder.Identity()
 	if log == nil {
 		return
 	}
+	s.NoteSurvivors(nil)
 	s.TakeWaivers(s.Waivers().As(identity.Vouched))
 	shown := max(id.Shown, s.shown.Swap(0))
 	if shown == 0 && len(id.GapsAlone.Above(id.Excused)) == 0 {

@@ -49,6 +49,7 @@ func (s *Service) factsWith(log *raftlog.Log) identity.Self {
 	}
 	id := s.cfg.Folder.Identity()
 	self.Shown, self.Excused = id.Shown > s.excused.Load() || s.shown.Load() > 0, max(id.Excused, s.excused.Load())
+	self.Survivors = id.Survivors
 	self.Vouched, self.GivenUp = s.cfg.Orders()
 	if host := s.cfg.Host(); host != nil {
 		group := host.Replica(base.MetaRange)
