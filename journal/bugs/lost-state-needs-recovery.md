@@ -31,4 +31,8 @@ All that can be read is then the same in both, so a range that went on by itself
 
 That does not cover a range that had no such write. A rule could find that out from the meta group's verdicts and the logs, and recover it unasked. None was built, since it would also end the table's exports and snapshots.
 
-Another model found that the proof forces only the refusal of the row whose value was destroyed. It does not force the whole range to stop, so this stays open.
+Another model found that this proof forces only the refusal of the row whose value was destroyed. But the two histories may as well differ in the write's key, which was in the same places.
+So if a commit was still unapplied, then for each key of the range there is a history, with the same readable bytes, in which it wrote that key. No row can then be served.
+
+Nothing forces a range to stop if it had no such commit, so this stays open, and no fix was tried. One would need the entry that the rows are of, which only the state records, and the locks and floors of that moment, to apply the rest of the log.
+A recovery now at least [keeps those writes in a file](stateless-recovery-ignores-log.md).

@@ -35,3 +35,6 @@ A replica takes only what is certain. In these cases the disks may have enough, 
 - The entries in between cannot be traced: they erase a dropped column, split the range after sealing an instant, or are in no log any more.
 
 Where bad blocks of outcomes overlap on every replica, the range serves on. But a transaction whose lookup fails on the leader is refused, and the nodes stay damaged, until those outcomes expire, within 24 minutes under writes.
+
+No proof covers these cases, and no fix was tried. The first follows only from today's format: a hidden write of the same values changes nothing that can be read, so a rule that takes the row may give it a version that is not its own.
+A sum of the versions in each segment's totals would tell the two apart. Every write would have to keep it up, and every existing segment would have to be scanned for it once.

@@ -10,6 +10,6 @@
 and of each later command with a condition or an add that touches one of those keys. If the machine cannot apply an entry at all, the replay ends there, and names the keys of all later entries.
 Naming only the keys of commands with conditions would have been narrower, but a missing version or outcome can also change what becomes of a plain put. `ranges rescue` reads a log in the same way.
 
-**What is left.** A range whose saved state is lost on every node has no machine to apply its log to. It is recovered from its stored rows, and all of its keys are named.
+**What is left.** A range whose saved state is lost on every node has no machine to apply its log to. It is recovered from its stored rows, and all of its keys are named. Its log is [now compared with those](stateless-recovery-ignores-log.md).
 
 **The test** is `whole.TestARecoveryKeepsTheLoggedWritesThatFollowOneToABadBlock`.

@@ -2297,9 +2297,9 @@ func (z *Testimony) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Key"
-	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendString(o, z.Key)
 	// string "Versions"
 	o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
@@ -2310,6 +2310,9 @@ func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Index"
 	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.Index)
+	// string "Latest"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
+	o = msgp.AppendBytes(o, z.Latest)
 	return
 }
 
@@ -2362,6 +2365,12 @@ func (z *Unsure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Index")
 				return
 			}
+		case "Latest":
+			z.Latest, bts, err = msgp.ReadBytesBytes(bts, z.Latest)
+			if err != nil {
+				err = msgp.WrapError(err, "Latest")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2380,6 +2389,6 @@ func (z *Unsure) Msgsize() (s int) {
 	for za0001 := range z.Versions {
 		s += msgp.BytesPrefixSize + len(z.Versions[za0001])
 	}
-	s += 6 + msgp.Uint64Size
+	s += 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Latest)
 	return
 }

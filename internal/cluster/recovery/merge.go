@@ -53,12 +53,13 @@ func merge(read Reader, replicas []*Replica, start, end string, later func(a, th
 // If none can be certain, as without a state, the latest version stands, unless it is from a replica that lags or some replica doubts it.
 func choose(key string, replicas []*Replica, pages []Page, later func(a, than []byte) bool) choice {
 	var latest, guessed [][]byte // one at most of the first
-	var doubted, checked, unsure bool
+	var doubted, checked bool
+	var unsure []*Unsure
 	best := replicas[0]
 	for i, c := range replicas {
 		page := &pages[i]
 		if u := page.unsure(key); u != nil {
-			guessed, unsure = append(guessed, u.Versions...), true
+			guessed, unsure = append(guessed, u.Versions...), append(unsure, u)
 			continue
 		}
 		own, shadowed, certain := page.find(key)
@@ -76,9 +77,10 @@ func choose(key string, replicas []*Replica, pages []Page, later func(a, than []
 			break
 		}
 	}
-	c := choice{versions: latest, unknown: latest == nil || doubted || unsure || best.locks(key), from: best}
+	stands := func(u *Unsure) bool { return len(u.Latest) == 0 || later(u.Latest, latest[0]) }
+	c := choice{versions: latest, unknown: latest == nil || doubted || slices.ContainsFunc(unsure, stands) || best.locks(key), from: best}
 	for _, version := range guessed {
-		if !slices.ContainsFunc(c.versions, func(v []byte) bool { return slices.Equal(v, version) }) {
+		if c.unknown && !slices.ContainsFunc(c.versions, func(v []byte) bool { return slices.Equal(v, version) }) {
 			c.versions = append(c.versions, version)
 		}
 	}

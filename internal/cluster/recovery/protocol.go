@@ -87,6 +87,8 @@ type Unsure struct {
 	Key      string
 	Versions [][]byte // that it may have
 	Index    uint64   // of the last entry that asks to write it, or zero
+	// Latest, from a stateless replica, is a record without a row. No version that its log may have written is later.
+	Latest []byte
 }
 
 // Report says what has been recovered of a table, and what a recovery would do now.

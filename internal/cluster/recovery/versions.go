@@ -20,7 +20,7 @@ func (a Answer) At(version base.Version) Answer {
 	}
 	page := Page{Next: a.Page.Next}
 	for i, key := range a.Page.Keys {
-		if _, shadowed := slices.BinarySearch(a.Page.Shadowed, key); !shadowed {
+		if _, shadowed := slices.BinarySearch(a.Page.Shadowed, key); !shadowed && a.Page.unsure(key) == nil {
 			page.Keys, page.Values = append(page.Keys, key), append(page.Values, a.Page.Values[i])
 		}
 	}

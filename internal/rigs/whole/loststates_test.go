@@ -151,3 +151,35 @@ func TestStatesThatAreLostInTurnAreRecoveredWithTheirLatestRows(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryWithoutAStateServesNoRowThatItsLogHasChangedAndKeepsThoseWrites(t *testing.T) {
+	for _, flushed := range []bool{true, false} {
+		eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+			c.Clients.Rest(true)
+			only, mark, other := c.Storage[0], c.wideTable("wide"), c.wideTable("other")
+			c.commit(`{"op":"delete","table":"wide","key":{"id":0}}`)
+			var want [3]int
+			if flushed {
+				c.commit(putOp("wide", 0, 1), putOp("wide", 1, 1))
+				want[0] = 1
+			}
+			c.CutLogs(outageTime)
+			c.commit(putOp("wide", 1, 7001))
+			c.commit(putOp("wide", 2, 7002), putOp("other", 2, 1))
+			time.Sleep(500 * time.Millisecond) // for the commit to reach the log
+			only.Kill()
+			for _, b := range blocksOf(only) {
+				if slices.ContainsFunc(b.records, func(r storedRecord) bool { return strings.Contains(r.value, mark) && !strings.Contains(r.value, other) }) {
+					b.spoil()
+				}
+			}
+			only.Start()
+			time.Sleep(outageTime)
+			c.recoverAll(func() {})
+			kept := c.rescued(only, "wide")
+			if got := c.column("wide"); got != want || !strings.Contains(kept, `"n":7001`) || !strings.Contains(kept, `"n":7002`) {
+				c.Fatalf("the table has %v, and the files %d lines", got, strings.Count(kept, "\n"))
+			}
+		})
+	}
+}

@@ -47,6 +47,7 @@ type Keeper struct {
 	busy       sync.Map // the tasks under way
 	unpins     *rate.Limiter
 	replays    sync.Map      // the *replay.Result of each retired replica that has been read
+	unsaved    sync.Map      // the result of unsavedRows for each range that is being rebuilt
 	founding   chan struct{} // held while making a recovered range
 
 	replicas   map[*replica.Replica]*replicaStats

@@ -44,7 +44,7 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 			return answer, err
 		}
 	}
-	empty, err := ranges.Open(ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes).State(), nil)
+	empty, err := emptyRange(view, plan.Range)
 	if err != nil {
 		return answer, err
 	}
@@ -63,6 +63,15 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 	}
 	answer.Loss = new(recovery.LossOf(f.stretches))
 	return answer, err
+}
+
+// emptyRange returns one that knows only its table's columns.
+func emptyRange(view *meta.View, d base.Descriptor) (*ranges.Range, error) {
+	table := view.TableByID(d.Span.Start.Table())
+	if table == nil {
+		return nil, errUnheard
+	}
+	return ranges.Open(ranges.NewRebuild(d, table.Schema, view.SegmentBytes).State(), nil)
 }
 
 // founder is one try at making a recovered range.

@@ -96,6 +96,12 @@ func (k *Keeper) tidyRecoveries(view *meta.View) {
 		}
 		return true
 	})
+	k.unsaved.Range(func(id, _ any) bool {
+		if r := view.Recovery(id.(base.RangeID)); r == nil || r.Done {
+			k.unsaved.Delete(id)
+		}
+		return true
+	})
 	if len(view.Recoveries) == 0 {
 		return
 	}
@@ -206,39 +212,6 @@ func (k *Keeper) describe(ctx context.Context, m *replay.Result) (c recovery.Rep
 	return c, err
 }
 
-// addLeftovers adds a stateless replica of each span in which this node has rows that belong to no replica.
-func (k *Keeper) addLeftovers(answer *recovery.Answer, spans []base.Span) error {
-	for _, span := range spans {
-		held := slices.ContainsFunc(k.Host.Overlapping(span), func(r *replica.Replica) bool { return r.Descriptor().Span == span })
-		for in := filedUnder(statemachine.RowSpace, span); !held && in.Start < in.End; {
-			page, err := k.Host.ArchivePage(in)
-			if err != nil {
-				return err
-			}
-			if in.Start, held = page.Next, len(page.Keys) > 0; held {
-				answer.Replicas = append(answer.Replicas, recovery.Replica{
-					Node: k.Host.Node, Descriptor: base.Descriptor{Span: span}, Stateless: true, Stuck: true, Damaged: true, Doubtful: []base.Span{span},
-				})
-			}
-		}
-	}
-	return nil
-}
-
-// addLeftoverEpochs has the founder take the stateless replicas' outcomes too, or a repeat would be applied again.
-func (k *Keeper) addLeftoverEpochs(replicas []recovery.Replica) error {
-	i := slices.IndexFunc(replicas, func(c recovery.Replica) bool { return c.Stateless })
-	if i < 0 {
-		return nil
-	}
-	state, err := ranges.StateOfOutcomes(func(in statemachine.Interval) ([]string, string, error) {
-		page, err := k.Host.ArchivePage(in)
-		return page.Keys, page.Next, err
-	})
-	replicas[i].States = [][]byte{state}
-	return err
-}
-
 // doubtsOf returns the spans in which bad blocks hide a replica's rows. A block's bounds
 // are no keys that an operator could read, so each span is widened to the rows around it.
 func (k *Keeper) doubtsOf(ctx context.Context, m *replay.Result) (spans []base.Span, _ error) {
@@ -278,8 +251,7 @@ func filedUnder(prefix string, span base.Span) statemachine.Interval {
 func (k *Keeper) read(ctx context.Context, plan *meta.Recovery, retired []*replica.Replica, q *recovery.Read) (recovery.Page, error) {
 	in := statemachine.Interval{Start: q.Start, End: q.End}
 	if q.Range == 0 {
-		page, err := k.Host.ArchivePage(in)
-		return pageToSend(in, page, nil, nil), err
+		return k.readLeftovers(plan.Range, in)
 	}
 	for _, r := range retired {
 		whole := k.replayOf(plan, r)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -171,4 +172,23 @@ func TestARecoveredRowIsCurrentOrIsLeftOutAndNamed(t *testing.T) {
 func (d disk) reads(key string) bool {
 	_, err := d.NewBuffer().TryGet(key)
 	return err == nil
+}
+
+func TestARecoveryAppliesNoPutThatWasRefusedForTheSizeOfAnUnreadableRow(t *testing.T) {
+	known.Bug(t, "recovery-keeps-heavy-put", func() error {
+		h, record := newHistory(1), statemachine.RowSpace+string(counterKey(1))
+		put := func(n int, allowance int64) {
+			row, ts := must.Get(counters.ParseRow(nil, fmt.Appendf(nil, `{"id":1,"n":%d}`, n))), h.timestamp()
+			writes := []ranges.Write{{Key: counterKey(1), Replace: true, Row: row}}
+			h.send(ranges.Command{Key: counterKey(1), OnePhase: &ranges.OnePhase{TS: ts, Age: ranges.Age(ts), Writes: writes, Allowance: allowance}})
+		}
+		empty := h.run(0)
+		put(1, 0)
+		saved := h.run(0)
+		put(2, 1)
+		if made, _ := recovered(t, newDisk(t, empty, saved, []string{record}).replay(h.run(0))); made.store[record] != nil {
+			return known.Broken("the row has the refused put")
+		}
+		return nil
+	})
 }

@@ -85,6 +85,19 @@ func (d *doubts) Delete(record string) {
 	d.DamagedStore.Delete(record)
 }
 
+// suppose makes a row unsure, and notes the version that a write would give it.
+func (d *doubts) suppose(r *Range, w Write, current Version, ts base.Timestamp) *unsureRow {
+	u := d.rows[w.Key]
+	if u == nil {
+		u = &unsureRow{}
+		d.rows[w.Key] = u
+		u.add(current)
+	}
+	row, _ := r.evaluate(new(w.unconditional()), u.latest()) // an add that fails gives no version
+	u.add(Version{ts, row})
+	return u
+}
+
 // Unsure implements [statemachine.Guesser].
 func (d *doubts) Unsure() map[string][][]byte {
 	all := map[string][][]byte{}

@@ -258,16 +258,8 @@ func (g *guesser) mayHaveDeleted(writes []Write, ts base.Timestamp) {
 	}
 }
 
-// suppose makes a row unsure, and notes the version that a write would give it.
 func (g *guesser) suppose(w Write, ts base.Timestamp) *unsureRow {
-	if !g.isUnsure(w.Key) {
-		g.doubts.rows[w.Key] = &unsureRow{}
-		g.doubts.rows[w.Key].add(g.current(w.Key))
-	}
-	u := g.doubts.rows[w.Key]
-	row, _ := g.evaluate(new(w.unconditional()), u.latest()) // an add that fails gives no version
-	u.add(Version{ts, row})
-	return u
+	return g.doubts.suppose(g.Range, w, g.current(w.Key), ts)
 }
 
 // unconditional returns a write that does the same wherever this one passes.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/replay"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -30,12 +31,30 @@ func (r *Replica) ReplayAround(end uint64, guessing statemachine.Guessing) *repl
 		replayer.Tail = r.knownCommitted() + 1
 		replayer.SplitTail = func(child base.RangeID) uint64 { return r.host.Log.Group(child).HardState().Commit + 1 }
 	}
-	if log := r.host.Log.Group(r.rangeID); r.host.Damaged && !r.Observes() {
-		first, _ := log.FirstIndex()
-		term, _ := log.Term(first - 1) // without it, no entry follows
-		replayer.LogStart = raftlog.Position{Index: first - 1, Term: term}
+	if r.host.Damaged && !r.Observes() {
+		replayer.LogStart = r.host.logStart(r.rangeID)
 	}
 	return r.replayBy(func(rec record.Record) *replay.Result { return replayer.Around(rec, end, guessing) })
+}
+
+// logStart returns the entry after which a range's log begins.
+func (h *Host) logStart(id base.RangeID) raftlog.Position {
+	log := h.Log.Group(id)
+	first, _ := log.FirstIndex()
+	term, _ := log.Term(first - 1) // without it, no entry follows
+	return raftlog.Position{Index: first - 1, Term: term}
+}
+
+// StatelessLogs returns the commands in the log of each range that is [Host.Stateless].
+func (h *Host) StatelessLogs() (logs [][][]byte) {
+	for _, id := range h.Stateless() {
+		var commands [][]byte
+		for e := range h.logOf(id).EntriesAfter(record.Record{ID: h.Log.Group(id).Replica(), Applied: h.logStart(id)}) {
+			commands = append(commands, wire.Command(&e))
+		}
+		logs = append(logs, commands)
+	}
+	return logs
 }
 
 func (r *Replica) knownCommitted() uint64 {
