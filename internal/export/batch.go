@@ -57,7 +57,7 @@ func (d *download) sendCached(ctx context.Context, got cache.Obtained, textBytes
 	whole := got.Open()
 	if whole == nil {
 		err := abandonable(ctx, func() error {
-			b, err := d.file.pool().Get(ctx)
+			b, err := d.file.service.reading.Get(ctx)
 			if err == nil {
 				defer b.Release()
 				got.Check(ctx, b)

@@ -32,7 +32,7 @@ func (f *File) withConsumer(ctx context.Context) context.Context {
 	return pace.WithConsumer(f.withRank(ctx), consumer)
 }
 
-// withRank lets the work under ctx go ahead of that for longer files.
+// withRank lets the work under ctx go ahead of that for longer files. Slices are mostly shorter than a whole copy, so that is assured of its part.
 func (f *File) withRank(ctx context.Context) context.Context {
-	return wait.WithRank(ctx, wait.RankOf(f.rows.Totals.In[base.NDJSON].Bytes))
+	return wait.WithRank(wait.WithAssurance(ctx, f.id.Recipe == ""), wait.RankOf(f.rows.Totals.In[base.NDJSON].Bytes))
 }

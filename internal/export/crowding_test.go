@@ -1,7 +1,10 @@
 package export_test
 
 import (
+	"bytes"
+	"context"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,5 +59,39 @@ func TestSlicesThatWaitForALostBatchHoldNoMemoryForIt(t *testing.T) {
 		}
 		n.ScanDelay.Store(0)
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestAWholeCopyGoesOnWhileSlicesWaitForLostBatches(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, exporttest.Options{Nodes: 2, Replicas: 1, Rows: 100_000, RowsPerPiece: 1000, CacheBytes: 1 << 30})
+		slice, whole := prepare(t, c, share(0, 1)), c.Export(base.NDJSON, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		var partners sync.WaitGroup
+		for _, n := range c.Nodes {
+			n.DropCache()
+			n.ScanDelay.Store(int64(time.Second))
+		}
+		for i := range 400 {
+			f := open(t, c.Nodes[i%2], slice)
+			partners.Go(func() {
+				for ctx.Err() == nil && f.Send(ctx, new(eagerClient), 0, 1, false) != nil {
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		want := c.File(base.NDJSON)[:500_000]
+		for _, n := range c.Nodes {
+			if got, err := read(t, open(t, n, whole), 0, int64(len(want)), false); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("the whole copy got %d bytes and the error %v", len(got), err)
+			}
+		}
+		cancel()
+		partners.Wait()
+		for _, n := range c.Nodes {
+			n.ScanDelay.Store(0)
+		}
+		time.Sleep(10 * time.Second)
 	})
 }

@@ -112,7 +112,7 @@ type comparison struct {
 // attempt gathers what the reply needs, and then calls use. Only a few calls work on that at once.
 func (c comparison) attempt(ctx context.Context, round int, use func(comparison)) error {
 	f, s := c.file, c.file.service
-	b, err := f.pool().Get(ctx)
+	b, err := f.service.reading.Get(ctx)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,13 @@ func (s *Service) SetMaxWait(d time.Duration) { s.maxWait.Store(&d) }
 // SetReadingPieces shrinks the memory that clients share.
 func (s *Service) SetReadingPieces(n int64) { s.reading = piece.NewPool(n) }
 
+// TakeSharedPieces takes for good all the memory that large slices may have.
+func (s *Service) TakeSharedPieces() {
+	for taken := true; taken; {
+		taken = s.reading.TryGet() != nil
+	}
+}
+
 // SetAheadPieces shrinks the memory for reading ahead.
 func (s *Service) SetAheadPieces(n int64) { s.ahead = piece.NewPool(n) }
 

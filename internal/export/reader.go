@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -196,7 +195,7 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 			return attempt(0, spare)
 		}
 		return f.retry(ctx, func(round int) error {
-			b, err := f.pool().Get(ctx)
+			b, err := s.reading.Get(ctx)
 			if err != nil {
 				return err
 			}
@@ -207,14 +206,6 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 		close(result.done)
 	})
 	return result
-}
-
-// pool returns where the file's pieces get their buffers. A small slice does not wait behind the hundreds of pieces that large exports ask for at once.
-func (f *File) pool() *piece.Pool {
-	if f.id.Recipe != "" && cmp.Or(f.export.TextBytes, f.Size()) <= piece.MaxBytes {
-		return f.service.small
-	}
-	return f.service.reading
 }
 
 // makeRoom gives up the reader's pieces if it has held them for longer than [piece.Tenure] and others need the memory.

@@ -63,8 +63,7 @@ type Config struct {
 
 // How many pieces a node holds in memory for its clients.
 const (
-	readingPieces = 128 // being sent to clients
-	smallPieces   = 32  // the same, of small slices
+	readingPieces = 160 // being sent to clients
 	aheadPieces   = 64  // fetched before a client needs them
 )
 
@@ -92,14 +91,14 @@ type Service struct {
 	replies   *replies
 	partPages *lru.Cache[partPage, meta.Parts]
 
-	entitled              entitlements
-	activity              activity
-	downloads             sync.Map // has each *download that may be broken off
-	makingAhead           errgroup.Group
-	prefetcher            prefetcher
-	preparer              preparer
-	reading, small, ahead *piece.Pool
-	comparisons           *semaphore.Weighted // of a piece with a client's earlier copy
+	entitled       entitlements
+	activity       activity
+	downloads      sync.Map // has each *download that may be broken off
+	makingAhead    errgroup.Group
+	prefetcher     prefetcher
+	preparer       preparer
+	reading, ahead *piece.Pool
+	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
 	maxWait atomic.Pointer[time.Duration]
@@ -131,8 +130,7 @@ func New(cfg Config) (*Service, error) {
 		log:         cfg.Logger,
 		codec:       codec,
 		unpacker:    unpacker{codec: codec, memory: cfg.Memory},
-		reading:     piece.NewPool(cfg.Memory.Bytes(readingPieces)),
-		small:       piece.NewPool(cfg.Memory.Bytes(smallPieces)),
+		reading:     piece.NewSharedPool(cfg.Memory.Bytes(readingPieces)),
 		ahead:       piece.NewPool(cfg.Memory.Bytes(aheadPieces)),
 		views:       make(chan *meta.View, 1),
 		preparer:    preparer{changed: make(chan struct{}, 1)},

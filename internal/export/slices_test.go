@@ -234,7 +234,7 @@ func TestASectionOfManyPiecesIsListedByMeasuringItAgain(t *testing.T) {
 func TestASmallSliceDoesNotWaitForTheRoomOfLargeExports(t *testing.T) {
 	t.Parallel()
 	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
-	c.Nodes[0].SetReadingPieces(0) // as if they had it all
+	c.Nodes[0].TakeSharedPieces()
 	wantSlice(t, c, open(t, c.Nodes[0], prepare(t, c, share(3, 20))), share(3, 20))
 }
 

@@ -200,7 +200,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var lastTraffic time.Time
 	var givingWay bool
 	var diskReads int64
-	repairs := repairLimit{rate: repairRate}
+	repairs, standIns := repairLimit{rate: repairRate}, repairLimit{rate: repairRate}
 	for last, serial := time.Now(), 0; wait.For(ctx, period) == nil; serial++ {
 		now := time.Now()
 		if g.sawTraffic.Swap(false) {
@@ -235,10 +235,11 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		g.link.setShare(sendPace, burstAt(sendPace))
 		storePace := steering.storePace()
 		g.disk.setShare(storePace, burstAt(storePace))
-		limit := repairs.note(o.live && steering.io.slowed(Peer, o))
+		linkQueues := o.live && steering.io.slowed(Peer, o)
+		limit := repairs.note(linkQueues)
 		g.repairOut.SetLimit(limit)
 		g.repairIn.SetLimit(limit)
-		g.standIn.SetLimit(limit)
+		g.standIn.SetLimit(standIns.note(linkQueues || o.refusing))
 		g.limited.Store(o.live)
 		if g.writeBytes.Store(MaxWrite); pace != unlimited {
 			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))

@@ -27,7 +27,7 @@ func (g *Governor) Repair(ctx context.Context, sending bool, bytes int, cost tim
 }
 
 // StandIn is the consumer of the rows that a voter scans and sends in place of an observer. Every partner waits for those,
-// so they may go as fast as a repair, and give way as that does. They take nothing from the rate for repairs.
+// so they may go as fast as a repair. They give way as that does, and also while writes are refused. They take nothing from the rate for repairs.
 const StandIn Consumer = "stand-in"
 
 // standInCost is what scanning and sending a byte costs, so the full rate takes a quarter of a core.
@@ -64,8 +64,8 @@ type repairLimit struct {
 	queued int // periods in a row
 }
 
-func (l *repairLimit) note(linkQueues bool) rate.Limit {
-	if l.queued++; !linkQueues {
+func (l *repairLimit) note(harm bool) rate.Limit {
+	if l.queued++; !harm {
 		l.queued, l.rate = 0, min(l.rate*(1+(quickGrowth-1)*period.Seconds()), repairRate)
 	} else if l.queued%drainPeriods == 0 {
 		l.rate = max(backOff*l.rate, leastRepairRate)

@@ -58,3 +58,13 @@ func TestRowsInPlaceOfAnObserversGoAtTheRateOfARepair(t *testing.T) {
 		must.Equal(t, "the time", time.Since(began).Round(time.Second/10), 10*time.Second)
 	})
 }
+
+func TestRowsInPlaceOfAnObserversGiveWayWhileWritesAreRefused(t *testing.T) {
+	g := Start(t.Context(), Config{})
+	for began := time.Now(); g.standIn.Limit() > leastRepairRate; time.Sleep(period / 10) {
+		if g.Refused(); time.Since(began) > time.Minute {
+			t.Fatalf("they still go at %v bytes a second", g.standIn.Limit())
+		}
+	}
+	must.Equal(t, "the rate for repairs", g.repairOut.Limit(), repairRate)
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/system/memory"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // maxSpareBytes keeps the rare huge piece from pinning its memory for ever.
@@ -16,9 +15,9 @@ const maxSpareBytes = 8 << 20
 // Tenure is how long a reader may keep a piece while others are waiting for memory.
 const Tenure = time.Second
 
-// Pool lends a bounded number of buffers, as a [wait.Line] does.
+// Pool lends a bounded number of buffers, as its [Lanes] do.
 type Pool struct {
-	slots   *wait.Line
+	slots   Lanes
 	refused atomic.Pointer[time.Time] // when TryGet last failed
 }
 
@@ -33,11 +32,11 @@ type Buffer struct {
 }
 
 // NewPool returns a pool of so many buffers.
-func NewPool(buffers int64) *Pool { return &Pool{slots: wait.NewLine(buffers)} }
+func NewPool(buffers int64) *Pool { return &Pool{slots: NewLanes(buffers, 0, 0)} }
 
 // Get waits for a buffer.
 func (p *Pool) Get(ctx context.Context) (*Buffer, error) {
-	leave, err := p.slots.Enter(ctx)
+	leave, err := p.slots.For(ctx).Enter(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +45,7 @@ func (p *Pool) Get(ctx context.Context) (*Buffer, error) {
 
 // TryGet returns a buffer, or nil if none is free.
 func (p *Pool) TryGet() *Buffer {
-	leave := p.slots.TryEnter()
+	leave := p.slots.shared.TryEnter()
 	if leave == nil {
 		p.refused.Store(new(time.Now()))
 		return nil
@@ -57,7 +56,7 @@ func (p *Pool) TryGet() *Buffer {
 // Crowded reports whether someone is waiting for a buffer, or has just had to do without.
 func (p *Pool) Crowded() bool {
 	refused := p.refused.Load()
-	return p.slots.Waiting() > 0 || refused != nil && time.Since(*refused) < Tenure
+	return p.slots.shared.Waiting() > 0 || refused != nil && time.Since(*refused) < Tenure
 }
 
 // Crowded reports whether others are short of buffers like b.

@@ -96,7 +96,7 @@ func (s *Supplier) inTurnOfPart(ctx context.Context, req piece.Request, work fun
 func (s *Supplier) makePart(ctx context.Context, req piece.Request, whole *piece.Buffer) (piece.Encoded, error) {
 	var slot place
 	defer slot.leave()
-	if err := slot.enter(ctx, s.holding); err != nil {
+	if err := slot.enter(ctx, s.holding.For(ctx)); err != nil {
 		return piece.Encoded{}, err
 	}
 	maker := s.itself
@@ -136,7 +136,7 @@ func (s *Supplier) encode(ctx context.Context, req piece.Request, b *piece.Buffe
 	}
 	var slot place
 	defer slot.leave()
-	if err := slot.enter(ctx, s.encoding); err != nil {
+	if err := slot.enter(ctx, s.encoding.For(ctx)); err != nil {
 		return piece.Result{}, err
 	}
 	made, err := s.renderer.Encode(ctx, table, req, rows, b)

@@ -115,7 +115,7 @@ func (s *Supplier) renderGathered(ctx context.Context, req piece.Request, b *pie
 	var slot place
 	defer slot.leave()
 	if req.Want.Size.Bytes > fewRowBytes {
-		if err := slot.enter(ctx, s.sorting.gathering); err != nil {
+		if err := slot.enter(ctx, s.sorting.gathering.For(ctx)); err != nil {
 			return piece.Result{}, err
 		}
 	}

@@ -167,7 +167,7 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 			http.Error(w, "malformed request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		ctx, unfollow := s.pacer.Follow(wait.WithRank(r.Context(), wait.Rank(req.Rank)))
+		ctx, unfollow := s.pacer.Follow(wait.WithRank(wait.WithAssurance(r.Context(), req.Recipe == ""), wait.Rank(req.Rank)))
 		defer unfollow()
 		if req.StandIn {
 			ctx = pace.WithConsumer(ctx, governor.StandIn)

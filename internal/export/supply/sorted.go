@@ -19,8 +19,8 @@ import (
 // sortingLanes bound the batches that are being sorted, and so their memory. Those that wait for another node's rows do not keep the others from the cores.
 type sortingLanes struct {
 	own, fetched *wait.Line
-	most         int        // places in either
-	gathering    *wait.Line // for the long pieces that are being put together from sorted batches
+	most         int         // places in either
+	gathering    piece.Lanes // for the long pieces that are being put together from sorted batches
 }
 
 // A node with few cores has so many lanes for its own rows beyond its slots, and so many for voters, which each send slowly.
@@ -35,7 +35,7 @@ func newSortingLanes(scale memory.Scale) sortingLanes {
 	own, fetched := slots+max(slots/3, min(slots, spareLanes)), max(slots, int64(scale.Count(fetchingLanes)))
 	room := scale.Less(mostLanes, lostLanes)
 	own, fetched = min(own, room), min(fetched, room)
-	return sortingLanes{wait.NewLine(own), wait.NewLine(fetched), int(max(own, fetched)), wait.NewLine(scale.Less(mostGathering, lostGathering))}
+	return sortingLanes{wait.NewLine(own), wait.NewLine(fetched), int(max(own, fetched)), piece.NewLanes(scale.Less(mostGathering, lostGathering), 0, 1)}
 }
 
 // sharingSlices is about how many slices one sort serves. So it has the rank of that part of its table.

@@ -32,7 +32,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/system/memory"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Source is what a [Supplier] needs to know of the cluster.
@@ -72,8 +71,8 @@ type Config struct {
 // These say how many pieces a node holds in memory for its peers, by purpose. The holder of a buffer only ever waits for
 // one from further down this list, and never for a client's buffer. So nodes that fetch from each other cannot deadlock.
 const (
-	homePieces     = 48   // being sent to peers from their home
-	gatheredPieces = 48   // of measured exports, being made for their homes
+	homePieces     = 60   // being sent to peers from their home
+	gatheredPieces = 60   // of measured exports, being made for their homes
 	derivedParts   = 4096 // being taken from sorted batches for peers; these are empty until they have had a lane, so they do not shrink with the memory
 	renderPieces   = 16   // being rendered for peers
 )
@@ -102,7 +101,7 @@ type Supplier struct {
 	calls             callLimits
 	sortingAhead      sortingSections
 	sorting           sortingLanes
-	encoding, holding *wait.Line // of parts
+	encoding, holding piece.Lanes // of parts
 	descriptions      *lru.Cache[partID, piece.Encoded]
 	directories       *lru.Cache[sortedID, sorted.Directory]
 	places            *lru.Cache[pieceAt, rowNumbers]
@@ -140,7 +139,7 @@ func New(cfg Config) (*Supplier, error) {
 		return nil, err
 	}
 	s := &Supplier{
-		descriptions: descriptions, encoding: wait.NewLine(render.Slots(cfg.Memory)), holding: wait.NewLine(heldPerSlot * render.Slots(cfg.Memory)),
+		descriptions: descriptions, encoding: piece.LanesOf(render.Slots(cfg.Memory)), holding: piece.LanesOf(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
@@ -149,10 +148,10 @@ func New(cfg Config) (*Supplier, error) {
 	s.stuckLooks.Interval = keepAliveEvery
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
-	cfg.Mux.Handle("POST "+gatherPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(gatheredPieces)), s.renderGathered))
+	cfg.Mux.Handle("POST "+gatherPath, s.peerHandler(piece.NewSharedPool(cfg.Memory.Bytes(gatheredPieces)), s.renderGathered))
 	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))
 	cfg.Mux.Handle("POST "+encodePath, s.peerHandler(piece.NewPool(derivedParts), s.encode))
-	cfg.Mux.Handle("POST "+piecePath, s.unlessCramped(s.peerHandler(piece.NewPool(cfg.Memory.Bytes(homePieces)), s.servePiece)))
+	cfg.Mux.Handle("POST "+piecePath, s.unlessCramped(s.peerHandler(piece.NewSharedPool(cfg.Memory.Bytes(homePieces)), s.servePiece)))
 	cfg.Mux.Handle("POST "+readBackPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.readBack))
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil

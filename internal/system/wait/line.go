@@ -33,26 +33,54 @@ func RankIn(ctx context.Context) Rank {
 	return lastRank
 }
 
+type assuredKey struct{}
+
+// WithAssurance returns a context under which work is, or is not, assured of a part of every [Line], however much other work outranks it.
+func WithAssurance(ctx context.Context, assured bool) context.Context {
+	return context.WithValue(ctx, assuredKey{}, assured)
+}
+
+// IsAssured reports what [WithAssurance] last said of a context.
+func IsAssured(ctx context.Context) bool { return ctx.Value(assuredKey{}) == true }
+
 // One part in eldestPart of the slots' time goes to whoever has waited longest, so that no job ever stops.
-const eldestPart = 16
+// Hundreds may be waiting for that, so one in assuredPart goes likewise to the assured.
+const eldestPart, assuredPart = 16, 8
+
+// The claims of a line.
+const ofAll, ofAssured = 0, 1
+
+var claimedParts = [...]time.Duration{ofAll: eldestPart, ofAssured: assuredPart}
+
+// claim is the right of some waiters to a part of the time, whatever their ranks.
+type claim struct {
+	waiters list.List     // in the order of arrival
+	owed    time.Duration // to the first
+	paying  bool          // a slot has been lent for that
+}
 
 // Line lends a bounded number of slots: to the lowest [Rank] first, and within a rank in the order of arrival.
 type Line struct {
-	mu       sync.Mutex
-	free     int64
-	byRank   [lastRank + 1]list.List // of *waiter
-	arrivals uint64
-	waiting  int
-	owed     time.Duration // to the eldest
-	paying   bool          // a slot has been lent out of rank
-	shared   *Line         // see [Line.Widened]
+	mu     sync.Mutex
+	free   int64
+	byRank [lastRank + 1]list.List // of *waiter
+	claims [len(claimedParts)]claim
+	shared *Line // see [Line.Widened]
 }
 
 type waiter struct {
-	arrival uint64
-	rank    Rank
-	place   *list.Element // nil once it has left the line
-	granted chan func()
+	rank     Rank
+	inRank   *list.Element
+	inClaims [len(claimedParts)]*list.Element // nil for a claim that is not its
+	granted  chan func()
+}
+
+// first returns nil for an empty list.
+func first(waiters *list.List) *waiter {
+	if front := waiters.Front(); front != nil {
+		return front.Value.(*waiter)
+	}
+	return nil
 }
 
 // NewLine returns a line for so many slots.
@@ -89,9 +117,11 @@ func (l *Line) Enter(ctx context.Context) (leave func(), _ error) {
 func (l *Line) join(ctx context.Context) *waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := &waiter{arrival: l.arrivals, rank: RankIn(ctx), granted: make(chan func(), 1)}
-	w.place = l.byRank[w.rank].PushBack(w)
-	l.arrivals, l.waiting = l.arrivals+1, l.waiting+1
+	w := &waiter{rank: RankIn(ctx), granted: make(chan func(), 1)}
+	w.inRank, w.inClaims[ofAll] = l.byRank[w.rank].PushBack(w), l.claims[ofAll].waiters.PushBack(w)
+	if IsAssured(ctx) {
+		w.inClaims[ofAssured] = l.claims[ofAssured].waiters.PushBack(w)
+	}
 	l.lend()
 	return w
 }
@@ -106,10 +136,13 @@ func (l *Line) withdraw(w *waiter) {
 	}
 }
 
+// remove does nothing to a waiter that has left.
 func (l *Line) remove(w *waiter) {
-	if w.place != nil {
-		l.byRank[w.rank].Remove(w.place)
-		w.place, l.waiting = nil, l.waiting-1
+	l.byRank[w.rank].Remove(w.inRank)
+	for i, place := range w.inClaims {
+		if place != nil {
+			l.claims[i].waiters.Remove(place)
+		}
 	}
 }
 
@@ -131,7 +164,7 @@ func (l *Line) Waiting() int {
 	l = cmp.Or(l.shared, l) // where all of them are
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.waiting
+	return l.claims[ofAll].waiters.Len()
 }
 
 // Outranked reports whether someone waits whose rank is lower than that of the work under a context.
@@ -162,28 +195,34 @@ func (l *Line) take(account func(held time.Duration)) (leave func()) {
 
 // lend gives a free slot to the waiter whose turn it is.
 func (l *Line) lend() {
-	if l.free == 0 || l.waiting == 0 {
+	if l.free == 0 || l.claims[ofAll].waiters.Len() == 0 {
 		return
 	}
-	head := func(queue *list.List) *waiter { return queue.Front().Value.(*waiter) }
-	var next, eldest *list.List
-	for i := range l.byRank {
-		switch queue := &l.byRank[i]; {
-		case queue.Len() == 0:
-		case next == nil:
-			next, eldest = queue, queue
-		case head(queue).arrival < head(eldest).arrival:
-			eldest = queue
+	next, account := l.next()
+	next.granted <- l.take(account)
+	l.remove(next)
+}
+
+// next returns the waiter whose turn it is, and how the time that it holds its slot is to be counted.
+func (l *Line) next() (next *waiter, account func(held time.Duration)) {
+	for rank := 0; next == nil; rank++ {
+		next = first(&l.byRank[rank])
+	}
+	var passedOver [len(claimedParts)]bool
+	for i := range l.claims {
+		c := &l.claims[i]
+		eldest := first(&c.waiters)
+		if passedOver[i] = eldest != nil && eldest != next; passedOver[i] && c.owed > 0 && !c.paying {
+			c.paying = true
+			return eldest, func(held time.Duration) { c.owed, c.paying = c.owed-held, false }
 		}
 	}
-	account := func(held time.Duration) { l.owed += held / (eldestPart - 1) }
-	switch {
-	case next == eldest:
-		account = func(time.Duration) {}
-	case l.owed > 0 && !l.paying:
-		next, l.paying = eldest, true
-		account = func(held time.Duration) { l.owed, l.paying = l.owed-held, false }
+	passedOver[ofAssured] = passedOver[ofAssured] && next.inClaims[ofAssured] == nil // the assured keep their ranks among themselves
+	return next, func(held time.Duration) {
+		for i, part := range claimedParts {
+			if passedOver[i] {
+				l.claims[i].owed += held / (part - 1)
+			}
+		}
 	}
-	head(next).granted <- l.take(account)
-	l.remove(head(next))
 }

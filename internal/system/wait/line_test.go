@@ -105,3 +105,31 @@ func TestAWidenedLineLendsWhicheverSlotIsFreeFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestAssuredWorkKeepsItsPartHoweverManyOthersAreStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length, turn = 4 * time.Second, time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		defer cancel()
+		line, had := NewLine(1), map[Rank]time.Duration{}
+		var workers sync.WaitGroup
+		for rank, count := range []int{2, 500, 2} {
+			for range count {
+				workers.Go(func() {
+					for ctx := WithAssurance(WithRank(ctx, Rank(rank)), rank == 2); ; {
+						leave, err := line.Enter(ctx)
+						if err != nil {
+							return
+						}
+						time.Sleep(turn)
+						had[Rank(rank)] += turn
+						leave()
+					}
+				})
+			}
+		}
+		if workers.Wait(); had[2] < length/10 || had[0] < length*8/10 {
+			t.Errorf("the ranks had %v", had)
+		}
+	})
+}
