@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
@@ -29,10 +30,30 @@ func (f *File) withConsumer(ctx context.Context) context.Context {
 			}
 		}
 	}
-	return pace.WithConsumer(f.withRank(ctx), consumer)
+	yielding := consumer.Yielding()
+	return pace.WithConsumer(f.withRank(ctx), func() governor.Consumer {
+		if f.yields() {
+			return yielding
+		}
+		return consumer
+	})
 }
 
-// withRank lets the work under ctx go ahead of that for longer files. Slices are mostly shorter than a whole copy, so that is assured of its part.
+// withRank lets the work under ctx go ahead of that for longer files, unless the export yields. Slices are mostly shorter than a whole copy, so that is assured of its part.
 func (f *File) withRank(ctx context.Context) context.Context {
-	return wait.WithRank(wait.WithAssurance(ctx, f.id.Recipe == ""), wait.RankOf(f.rows.Totals.In[base.NDJSON].Bytes))
+	rank := wait.RankOf(f.rows.Totals.In[base.NDJSON].Bytes)
+	if f.yields() {
+		rank = wait.LastRank
+	}
+	return wait.WithRank(wait.WithAssurance(ctx, f.id.Recipe == ""), rank)
+}
+
+// SetYielding says which exports give way to the others, since not all can finish within their leases.
+func (s *Service) SetYielding(ids []meta.ExportID) {
+	s.yielding.Store(new(slices.Sorted(slices.Values(ids))))
+}
+
+func (f *File) yields() bool {
+	_, found := slices.BinarySearch(*f.service.yielding.Load(), f.export.ID)
+	return found
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
@@ -93,5 +94,21 @@ func TestAWholeCopyGoesOnWhileSlicesWaitForLostBatches(t *testing.T) {
 			n.ScanDelay.Store(0)
 		}
 		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestADownloadThatIsUnderWayBeginsAndCeasesToYield(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, standard)
+		e, n := c.Export(base.NDJSON, 1), c.Nodes[0]
+		consumerAfter := func(yielding ...meta.ExportID) governor.Consumer {
+			stalled, result := stall(t, open(t, n, e))
+			n.SetYielding(yielding)
+			close(stalled.resume)
+			must.Do(<-result)
+			return *n.Governor.Consumer.Load()
+		}
+		must.Equal(t, "its consumer", consumerAfter("z", e.ID), governor.Consumer(e.ID).Yielding())
+		must.Equal(t, "its consumer afterwards", consumerAfter("z"), governor.Consumer(e.ID))
 	})
 }

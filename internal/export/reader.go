@@ -160,7 +160,7 @@ func (r *reader) fetchAhead(ctx context.Context) {
 // and holds no buffer between attempts, so that a dead range does not keep memory from other readers.
 func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *fetch {
 	as, leaveCached := r.form, r.verbatim
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(r.file.withRank(ctx)) // which can change during a download
 	f, s := r.file, r.file.service
 	result := &fetch{cancel: cancel, done: make(chan struct{})}
 	if r.only != nil {

@@ -92,6 +92,7 @@ type Service struct {
 	partPages *lru.Cache[partPage, meta.Parts]
 
 	entitled       entitlements
+	yielding       atomic.Pointer[[]meta.ExportID] // sorted
 	activity       activity
 	downloads      sync.Map // has each *download that may be broken off
 	makingAhead    errgroup.Group
@@ -136,6 +137,7 @@ func New(cfg Config) (*Service, error) {
 		preparer:    preparer{changed: make(chan struct{}, 1)},
 	}
 	s.preparer.nextView.Store(new(make(chan struct{})))
+	s.SetYielding(nil)
 	s.makingAhead.SetLimit(mostPartsAhead)
 	s.maxWait.Store(new(24 * time.Second))
 	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)

@@ -1,5 +1,5 @@
 # Admitted exports expire when the cluster's pace falls
-Still open. A fix was made, and undone.
+Still open in part. A first fix was undone. With [the second](#the-second-fix) they no longer all expire together, but some must.
 
 **Found by** a one-off run, when [admission](../admission.md) was built. The pace fell by 60% as other jobs loaded the machine, and two of three admitted exports expired.
 
@@ -41,7 +41,7 @@ Take two downloads on a saturated cluster, and let the first have the earlier de
 The pace after that is not known, since it follows the live traffic. For some pace, equal shares finish the second just in time, and then it expires under the rule. Favouring the second instead loses the first if the pace recovers before its deadline.
 
 The one exception is downloads with the same deadline and the same cost, which lose nothing by going one after another. Real ones differ in both, and they wait for the same renderings, which serving them in turn would repeat.
-So any fix has to choose which exports to put at risk. We kept equal shares, and an operator who sees "will miss its lease" on the status page can make that choice by cancelling some.
+So any fix has to choose which exports to put at risk. At first we kept equal shares, and left that choice to the operator.
 
 **One cause of a falling pace is gone.** Other jobs on the machine [used to take nearly all of the work's time](starved-suite.md), far beyond their fair share. That may be what the first run met, but we did not repeat it.
 
@@ -62,4 +62,39 @@ Let the pace after D1 deliver exactly what equal shares would have left of the s
 If the deadlines are equal, take the first moment at which the rule has left one of two unequal downloads behind its equal share. If that is the shorter one, a pace that just finishes it under equal shares now needs the rule to favour it in turn, and the pace can stop before it has.
 If the rule only ever favours the one with less work left, it does lose nothing. But it must then know each one's remaining work, which depends on caches, formats and partners that pause. Guessing that is what made the fix above end an export that would have finished.
 
-So the first claim holds without condition: some admitted exports can expire under any rule. The second says only that saving more of them puts others at risk, and we leave that choice to the operator.
+So the first claim holds without condition: some admitted exports can expire under any rule. The second says only that saving more of them puts others at risk.
+
+## The second fix
+
+Losing a whole night is worse than that risk, so we tried again, without the first fix's two mistakes.
+
+- **Each download is judged by its own rate,** over 10 s in which none yields. So one whose bytes are cheap is not taken for late. Only those that would expire at 1.1 times that rate can be made to yield, and only if another of them is saved by it. Those that are nearest to finishing in time are saved.
+- **Yielding is a weight, and not a pause.** A download that yields has a sixteenth of another's share at the governor, and its pieces have the last rank. It takes whatever the others cannot use, so little is lost if all wait for the same rendering, or if the dip passes.
+
+The meta leader names those downloads in its briefings. A verdict lasts from 20 s to an eighth of the leases that it puts at risk, and then all are measured again. A new leader begins with none.
+
+| Pace, against that at admission | Of 8, finish | At best | Of 39, finish | At best |
+|--:|--:|--:|--:|--:|
+| 60% | 6 | 7 | 32 | 34 |
+| 50% | 5 | 6 | 25 | 28 |
+| 40% | 4 | 4 | 19 | 22 |
+| 30% | 2 | 3 | 13 | 17 |
+
+Those are from a model, in which none finishes with equal shares. In 1,000 nights at a steady pace, with mixed leases, links and costs of a byte, none expired that equal shares finished.
+Our first version lost one there. We then counted the downloads that end during a measurement, and added the factor of 1.1.
+
+Real nodes shared one core with a busy loop and live reads. Each copy had 100 MB and a lease of 120 s, and each figure is one run. One or two runs of `pull` beside the downloads always finished, though on three nodes they took 44 s, against 23 before.
+
+| Downloads by curl that finished | Before | After |
+|---|--:|--:|
+| 24, from one node | 3 | 17 |
+| 40, from one node | 0 | 7 |
+| 56, from three nodes with cold caches | 0 | 6 |
+
+With such short leases, a third of the time goes to measuring.
+
+**Cost.** If the pace recovers, a download that has yielded can expire where equal shares would have finished it: if its lease ends before the others', or its link is too slow to catch up. With a small cache, those that fall behind need their pieces rendered again.
+
+**What is left.** Those whose bytes no longer fit still expire. Nothing is saved when an export node's link is what is full, since the weight acts only on paced work, buffers and cores.
+
+**Tests.** `forecast.TestAdmittedDownloadsDoNotAllExpireWhenThePaceFalls`, `forecast.TestADipThatPassesCostsNoDownloadOfANight`, `forecast.TestAtASteadyPaceNoDownloadExpiresThatEqualSharesWouldFinish`, `control.TestOnlyALateDownloadThatWaitsForTheClusterYields` and `export.TestADownloadThatIsUnderWayBeginsAndCeasesToYield`.

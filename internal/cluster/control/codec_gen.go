@@ -14,8 +14,8 @@ import (
 func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Silences == nil {
 		zb0001Len--
@@ -28,6 +28,10 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Shared == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Yielding == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -195,6 +199,18 @@ func (z *Briefing) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Shared"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint32(o, z.Shared)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Yielding"
+			o = append(o, 0xa8, 0x59, 0x69, 0x65, 0x6c, 0x64, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Yielding)))
+			for za0007 := range z.Yielding {
+				o, err = z.Yielding[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Yielding", za0007)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -524,6 +540,25 @@ func (z *Briefing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shared")
 				return
 			}
+		case "Yielding":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Yielding")
+				return
+			}
+			if cap(z.Yielding) >= int(zb0011) {
+				z.Yielding = (z.Yielding)[:zb0011]
+			} else {
+				z.Yielding = make([]meta.ExportID, zb0011)
+			}
+			for za0007 := range z.Yielding {
+				bts, err = z.Yielding[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yielding", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -591,7 +626,10 @@ func (z *Briefing) Msgsize() (s int) {
 	for za0006 := range z.Marks {
 		s += z.Marks[za0006].Msgsize()
 	}
-	s += 7 + msgp.Uint32Size
+	s += 7 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
+	for za0007 := range z.Yielding {
+		s += z.Yielding[za0007].Msgsize()
+	}
 	return
 }
 

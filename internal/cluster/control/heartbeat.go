@@ -152,6 +152,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	l.record(hb)
 	l.news = append(l.news, news...)
 	l.tellTime(hb, b, catalog.Losses(), logged)
+	b.Yielding = l.yielding
 	if hb.Outages != l.outages.Hash {
 		b.Outages = new(l.outages)
 	}

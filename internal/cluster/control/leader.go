@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control/forecast"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -88,6 +89,8 @@ type Leader struct {
 	nodes     map[base.NodeID]*nodeReport
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport
+	yielding  []meta.ExportID                // replaced, and never changed
+	triage    forecast.Triage[meta.ExportID] // only [Leader.chooseYielding] uses it, and without mu
 	outages   OutageList
 	backlogs  backlogLog
 	news      []meta.Range // not yet in the replicated map

@@ -205,6 +205,8 @@ type Briefing struct {
 	Marks    []Mark
 	// Shared is the governor.Sharing of an export node.
 	Shared uint32 `msg:",omitempty"`
+	// Yielding has the exports that give way to others, since not all can finish within their leases.
+	Yielding []meta.ExportID `msg:",omitempty" since:"5"`
 }
 
 // OutageList has the ranges that cannot serve.

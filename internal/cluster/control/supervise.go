@@ -73,6 +73,9 @@ func (l *Leader) supervise() {
 			l.requestHeartbeats() // history grows until the ranges hear of it
 		}
 	}
+	if l.Book.Transport.Version() >= yieldingSince {
+		l.chooseYielding(active, l.now())
+	}
 	_ = l.logCounts(l.ctx, func() bool { return true }) // if this fails, the next round or the next leader does it
 }
 

@@ -3,6 +3,7 @@ package governor
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,14 @@ type Consumer string
 // Everyone is the consumer of work that is done once for all, such as rendering a piece.
 // All other consumers depend on that work, so its share is as large as all of theirs together.
 const Everyone Consumer = ""
+
+// YieldingPart is the part of another's share that a consumer gets while it yields, besides whatever the others cannot use.
+const YieldingPart = 16
+
+const yieldingPrefix = "yielding "
+
+// Yielding returns the consumer of that part of c's work which yields to other consumers.
+func (c Consumer) Yielding() Consumer { return yieldingPrefix + c }
 
 // mostOwed bounds the work that all consumers together may make up for after a late turn.
 const mostOwed = 4 * time.Millisecond
@@ -131,11 +140,14 @@ func (q *queue) grant() time.Duration {
 			delete(q.lines, consumer)
 			continue
 		}
-		w, weight := l.waiters[0], 1
+		w := l.waiters[0]
+		weighted := w.cost
 		if consumer == Everyone {
-			weight = len(q.lines)
+			weighted /= time.Duration(len(q.lines))
+		} else if strings.HasPrefix(string(consumer), yieldingPrefix) {
+			weighted *= YieldingPart
 		}
-		q.turn, l.served, l.waiters = l.served, l.served+w.cost/time.Duration(weight), l.waiters[1:]
+		q.turn, l.served, l.waiters = l.served, l.served+weighted, l.waiters[1:]
 		q.credit, q.used = q.credit-w.cost, q.used+w.cost
 		close(w.granted)
 	}

@@ -27,6 +27,8 @@ func TestConsumersTakeFairTurns(t *testing.T) {
 		"with no credit for being late": {
 			{"a", 2, 200 * us, 0, 0.5}, {"b", 2, 200 * us, time.Second, 0.5},
 		},
+		"but for one that yields":      {{"a", 2, 100 * us, 0, 16. / 17}, {Consumer("b").Yielding(), 8, 100 * us, 0, 1. / 17}},
+		"which has all if it is alone": {{Consumer("b").Yielding(), 2, 200 * us, 0, 1}},
 		"and shared work gets more": {
 			{Everyone, 8, 200 * us, 0, 3. / 5}, {"a", 8, 200 * us, 0, 1. / 5}, {"b", 8, 200 * us, 0, 1. / 5},
 		},

@@ -13,6 +13,8 @@ import (
 type Governor struct {
 	// Sends counts the writes that it has allowed.
 	Sends atomic.Int64
+	// Consumer is that of the last of those.
+	Consumer atomic.Pointer[governor.Consumer]
 	// NarrowLink makes those writes small.
 	NarrowLink atomic.Bool
 	// OwnCores says that the live traffic runs on others.
@@ -43,7 +45,8 @@ func (g *Governor) Store(ctx context.Context, consumer governor.Consumer, cost t
 }
 
 // Send implements [pace.Governor].
-func (g *Governor) Send(_ context.Context, _ governor.Consumer, bytes int64, write func(from, to int64) error) (err error) {
+func (g *Governor) Send(_ context.Context, consumer governor.Consumer, bytes int64, write func(from, to int64) error) (err error) {
+	g.Consumer.Store(&consumer)
 	for from, to := int64(0), int64(0); from < bytes && err == nil; from = to {
 		if to = min(from+governor.MaxWrite, bytes); g.NarrowLink.Load() {
 			to = min(from+8<<10, bytes)

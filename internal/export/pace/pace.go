@@ -99,8 +99,8 @@ func (p *Pacer) GiveWay() {
 
 type consumerKey struct{}
 
-// WithConsumer returns a context under which the work done for a client is charged to a consumer.
-func WithConsumer(ctx context.Context, consumer governor.Consumer) context.Context {
+// WithConsumer returns a context under which the work done for a client is charged to a consumer, which may change as the work goes on.
+func WithConsumer(ctx context.Context, consumer func() governor.Consumer) context.Context {
 	return context.WithValue(ctx, consumerKey{}, consumer)
 }
 
@@ -189,8 +189,10 @@ func (p *Pacer) Charge(ctx context.Context, w Work, bytes int64) error {
 
 // consumer returns the consumer that the work is charged to. That is the client's, unless the work serves all clients.
 func (w Work) consumer(ctx context.Context) governor.Consumer {
-	if consumer, known := ctx.Value(consumerKey{}).(governor.Consumer); known && (consumer == governor.StandIn || w == ToClient || w == Inspecting || w == Unpacking) {
-		return consumer
+	if now, known := ctx.Value(consumerKey{}).(func() governor.Consumer); known {
+		if consumer := now(); consumer == governor.StandIn || w == ToClient || w == Inspecting || w == Unpacking {
+			return consumer
+		}
 	}
 	return governor.Everyone
 }

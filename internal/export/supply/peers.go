@@ -170,7 +170,7 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 		ctx, unfollow := s.pacer.Follow(wait.WithRank(wait.WithAssurance(r.Context(), req.Recipe == ""), wait.Rank(req.Rank)))
 		defer unfollow()
 		if req.StandIn {
-			ctx = pace.WithConsumer(ctx, governor.StandIn)
+			ctx = pace.WithConsumer(ctx, func() governor.Consumer { return governor.StandIn })
 		}
 		out := peerWriter{w}
 

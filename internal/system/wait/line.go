@@ -12,17 +12,17 @@ import (
 // Rank says how long the whole job is that some work belongs to. It rises by one each time that the job doubles.
 type Rank uint8
 
-// lastRank is that of work whose job is not known.
-const lastRank Rank = 32
+// LastRank is that of work whose job is not known.
+const LastRank Rank = 32
 
 // RankOf returns the rank of a job of so many bytes. All jobs of under a mebibyte have the first.
-func RankOf(bytes int64) Rank { return min(Rank(bits.Len64(uint64(bytes>>20))), lastRank) }
+func RankOf(bytes int64) Rank { return min(Rank(bits.Len64(uint64(bytes>>20))), LastRank) }
 
 type rankKey struct{}
 
 // WithRank returns a context under which work has a rank in every [Line].
 func WithRank(ctx context.Context, rank Rank) context.Context {
-	return context.WithValue(ctx, rankKey{}, min(rank, lastRank))
+	return context.WithValue(ctx, rankKey{}, min(rank, LastRank))
 }
 
 // RankIn returns the rank of the work under a context.
@@ -30,7 +30,7 @@ func RankIn(ctx context.Context) Rank {
 	if rank, ok := ctx.Value(rankKey{}).(Rank); ok {
 		return rank
 	}
-	return lastRank
+	return LastRank
 }
 
 type assuredKey struct{}
@@ -63,7 +63,7 @@ type claim struct {
 type Line struct {
 	mu     sync.Mutex
 	free   int64
-	byRank [lastRank + 1]list.List // of *waiter
+	byRank [LastRank + 1]list.List // of *waiter
 	claims [len(claimedParts)]claim
 	shared *Line // see [Line.Widened]
 }

@@ -1,8 +1,6 @@
 package forecast
 
 import (
-	"math"
-	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/known"
@@ -10,18 +8,12 @@ import (
 )
 
 func TestAdmittedDownloadsFinishThoughThePaceFalls(t *testing.T) {
-	f, newcomer := Forecast{Capacity: 1}, Download{100, 1200, unlimited}
-	for f.WaitFor(newcomer) == 0 {
-		f = f.with(newcomer)
-	}
-	expired := func() int {
-		return len(slices.DeleteFunc(f.Finishes(), func(finish float64) bool { return !math.IsInf(finish, 1) }))
-	}
-	must.Equal(t, "downloads that expire at a steady pace", expired(), 0)
-	f.Capacity /= 2
+	partners := admitted(Download{100, 1200, unlimited})
+	expired := func(pace float64) int { return len(partners) - len(night(partners, yieldingShare, steady(pace))) }
+	must.Equal(t, "downloads that expire at a steady pace", expired(1), 0)
 	known.Bug(t, "admitted-exports-expire", func() error {
-		if n := expired(); n > 0 {
-			return known.Broken("at half the pace, %d of %d admitted downloads expire", n, len(f.Downloads))
+		if n := expired(0.5); n > 0 {
+			return known.Broken("at half the pace, %d of %d admitted downloads expire", n, len(partners))
 		}
 		return nil
 	})

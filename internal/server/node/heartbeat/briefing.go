@@ -28,6 +28,7 @@ func (s *Sender) absorb(b *control.Briefing) {
 	}
 	s.cfg.Directory.SetFull(b.Full)
 	s.cfg.Keeper.NoteFull(b.Full)
+	s.cfg.Exports.SetYielding(b.Yielding)
 	s.cfg.Governor.Share(governor.Sharing(b.Shared))
 	for _, mark := range b.Marks {
 		s.cfg.Host.Log.Learn(mark.Node, base.Mark{Run: mark.Run, Seq: mark.Seq}, mark.MadeUp)
