@@ -152,6 +152,8 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 
 ## Where this is less available than plain Raft
 
+[A later entry](bugs/waits-for-operator.md) narrows the first case, and says how far each is forced.
+
 | Case | It ends when |
 |---|---|
 | A voter restarts while another is down and not yet demoted, or in the moment in which that demotion or a swap is still joint | The other returns, or an operator vouches. |

@@ -1,21 +1,46 @@
-# Two waits for an operator that safety did not need
+# Ranges waited for an operator where plain Raft would serve
 
-**Found by** a model-run tester, and a model's reading of the code. In both, all three nodes had restarted and were up, one disk had gone back, and everything answered 503.
+**Found by** model-run testers, as [a move that was given up](aborted-move-locks-original.md), and as a reboot just after a third node of five had died.
 
-| Case | Cause | Fix |
-|---|---|---|
-| One node's log file was cut short | That counted as damage, so the node did not vote, and the other two could not confirm each other. | The node records that it has gone back, fills the file up, and starts as any with a short log does. It is doubted, so two such logs stop a range. A lone voter still stops with its file as it was. |
-| An old image, both of whose peers had been replaced since | It took new members only from a node that served, and none could without it. | It takes them from a running storage node too, if none of its own is a member any more. |
+**How it showed.** One node's process was killed. Within 15 s another was stopped in order and started again, and every table answered 503 until a vouch.
 
-**Cost.** A cut file gains some zeros before the cluster has spared its node. In a cluster that serves, the node is rebuilt as before.
+**Cause.** The dead voter had not been demoted yet, so the two that ran could not confirm each other.
 
-**Tests.** `whole.TestALogThatIsCutShortInAFullRestartNeedsNoOperator` and `whole.TestAnOldImageWhosePeersWereAllReplacedNeedsNoOperator`.
+**Fix.** **A node that stops in order first has the crashed voters demoted that its restart would need.** A node has crashed if its machine refuses connections, and it has not told its peers that it was stopping.
+Only the time of a demotion changes, which the model of the quorums already leaves free.
+
+| Option | Against |
+|---|---|
+| Trust a disk that shows an orderly stop | A restarts from it and goes on with C, is put back to it, and goes on with B. |
+| Also demote a node that is merely silent | It may be paused. It would return confirmed, and serve beside the third, where a pair waits for the node that has stopped. |
+| Also demote one that has stopped in order | Every shutdown of a cluster would change all of its ranges, and leave some joint. |
+
+**Cost.** Such a stop takes up to 3 s, and ranges that are not done by then wait as before. If the stopped node never returns, a cluster of three needs `nodes give-up` where it needed a vouch. Any stop takes up to a second longer beside a peer that has just hung.
+
+**Tests.** Those of `whole/crashes_test.go`.
+
+## Which waits must stay
+
+The numbers are the rows of [the table of waits](../confirmed-replicas.md#where-this-is-less-available-than-plain-raft). Each proof gives a second history, in which the running nodes have the same bits and messages as in the harmless one, and serving would lose a write.
+They assume the fault model, that no clock bounds a pause, and that two voters of three commit without the third, as they must if one may fail.
+
+| Rows | The second history |
+|---|---|
+| 1, 4, 7, 8 | B is imaged where it would have stopped. It runs on, and commits a write with C, while every other node hears nothing. C falls silent, and B starts on the image. In a group of five, B commits with the two that are down. |
+| 2, 3, 5, 6 | The same, if the third voter has not learnt since B's start how far C's log goes. |
+| 9 | A and B are a pair that is cut in two, and each takes the other for dead. The learner lets A go on, is put back, and lets B go on. So at most one of the two, named beforehand, could outlast the other unattended. |
+| 10 | The survivor is imaged where it would have stopped, commits a write with its partner, and starts on the image once that is lost. |
+| 11 | The survivor is imaged, takes a node that is now silent as its partner, commits a write with it, and starts on the image. |
+| 13 | The two commit one more write, of which no other node hears, before they are put back. |
+| 14 | None is needed. This wait takes no operator, and ends before any node could serve. |
 
 ## What is left
 
-[The other cases](../confirmed-replicas.md#where-this-is-less-available-than-plain-raft) stand.
+These waits have no proof, and no fix was built. Most need a new step in the protocol, and in its model.
 
-- After a crash beside a dead voter, [the proof](old-disk.md) applies.
-- A clean restart beside one is not covered by it. The node could leave its last Seq with a running voter, and take its confirmations back from there. That was not built.
-- An empty or otherwise damaged disk still does not vote. If another had been rolled back, it might hold the only copy of a write.
-- In a cluster of five whose meta group already serves, a node with a cut log asks to be rebuilt. A range whose other two voters have just restarted then still needs a vouch.
+- In row 1, the 15 s before a demotion are our choice, as is the second option above. Only the time that a demotion takes is forced.
+- In rows 1 to 3, a confirmed voter that holds an entry which was committed after B's start, or after C was given up, has every write.
+- In rows 5 and 6, a voter that is slow or full could say where its log ends without writing. Row 5 takes no operator.
+- In row 9, the meta group's pair could name one member that may go on alone.
+- In row 11, a silent node that could not have been the new partner need not be waited for.
+- In row 12, the confirmed survivor and the newcomer have every write between them.

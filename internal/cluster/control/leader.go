@@ -37,6 +37,8 @@ type Config struct {
 
 	// Occupant returns the token of the store that answers at an address, or "".
 	Occupant func(ctx context.Context, addr string) string
+	// Crashed returns those of some members whose processes are known to have died.
+	Crashed func(context.Context, []meta.Node) []base.NodeID
 
 	MaxExports  int
 	MemoryLimit int64         // of this node, in bytes
@@ -60,6 +62,7 @@ type Leader struct {
 	beganOnHost time.Duration                 // the same moment as began, on the host's clock
 	looked      atomic.Pointer[time.Duration] // the last reading of that clock to be believed
 	inherited   map[base.NodeID]time.Duration // the silences by then
+	crashed     []base.NodeID                 // see [Leader.noteCrashes]
 
 	losing *semaphore.Weighted // held from finding that a member can be spared until it is marked as lost
 	trials *trials

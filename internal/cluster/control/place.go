@@ -120,9 +120,9 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 		exports = exports || r.load.ExportRate > 0 && l.presence.now().Sub(r.heard) < downAfter
 	}
 	for _, n := range members {
-		r := l.nodes[n.ID]
+		r, crashed := l.nodes[n.ID], slices.Contains(l.crashed, n.ID)
 		nodes = append(nodes, placement.Node{
-			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n), Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
+			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n) && !crashed, Crashed: crashed, Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
 			Yields: n.Yield() != "", Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
@@ -131,6 +131,7 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 
 // place enters what leaders have reported in the range map, and starts the moves that follow from it.
 func (l *Leader) place() {
+	l.noteCrashes()
 	l.mu.Lock()
 	news := l.news
 	if l.news = nil; len(news) > 0 {

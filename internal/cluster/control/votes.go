@@ -22,6 +22,21 @@ func (l *Leader) isSilent(n meta.Node) bool {
 	return n.Lost || l.wholeSilence(n.ID) > min(silentAfter, max(l.DeadAfter/2, downAfter))
 }
 
+// noteCrashes finds the storage nodes that have crashed, while another is stopping. Their votes cannot wait for silentAfter then.
+func (l *Leader) noteCrashes() {
+	members := l.storageNodes()
+	l.mu.Lock()
+	stopping := slices.ContainsFunc(members, func(n meta.Node) bool { r := l.nodes[n.ID]; return r != nil && r.load.Stopping && l.up(n) })
+	l.mu.Unlock()
+	var crashed []base.NodeID
+	if stopping {
+		crashed = l.Crashed(l.ctx, members)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.crashed = crashed
+}
+
 // expel has the meta group rule on the pairs that have lost a member. The next plans replace those members.
 func (l *Leader) expel(rulings []placement.Ruling) {
 	for some := range slices.Chunk(rulings, MapPage) {

@@ -16,6 +16,7 @@ type Node struct {
 	ID      base.NodeID
 	Zone    string
 	Up      bool
+	Crashed bool // its process has died, and another node is stopping
 	Silent  bool // lost, or down for longer than a restart takes
 	Lost    bool
 	Removed bool // draining or lost
@@ -106,7 +107,9 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	handovers, mostHandovers := 0, max(leaderMoves, len(nodes)/2)
 	for _, n := range p.mostEndangeredFirst() {
 		r := ranges[n]
-		if voters := p.metaVoters(r); voters != nil {
+		if m, ok := p.demoteCrashed(r); ok {
+			p.start(n, m)
+		} else if voters := p.metaVoters(r); voters != nil {
 			if m, ok := p.moveTowards(r, voters); ok {
 				p.start(n, m)
 			} else if m, ok := p.unseat(r); ok && r.Moving == nil && !r.Demoting {

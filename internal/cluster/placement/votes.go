@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 )
 
 // A replica that has restarted counts only beside all of the other voters of three. So a voter that stays silent
@@ -16,8 +17,18 @@ const voteChanges = 64
 // demote returns the move that takes the vote from a silent node, if the range then keeps a quorum of two or more.
 // It need not wait for another move, which may take minutes.
 func (p *planner) demote(r Range) (Move, bool) {
+	return p.demoteOne(r, func(node base.NodeID) bool { return p.nodes[node].Silent })
+}
+
+// demoteCrashed is [planner.demote] for a range that a restart would otherwise stop. A crashed voter would return unconfirmed, so its vote is no loss.
+func (p *planner) demoteCrashed(r Range) (Move, bool) {
+	crashed := func(node base.NodeID) bool { return p.nodes[node].Crashed }
+	return p.demoteOne(r, func(node base.NodeID) bool { return crashed(node) && quorum.NeedsToRestart(r.Descriptor, crashed) })
+}
+
+func (p *planner) demoteOne(r Range, of func(base.NodeID) bool) (Move, bool) {
 	d := r.Descriptor
-	i := slices.IndexFunc(d.Replicas, func(m base.Replica) bool { return !m.Learner && p.nodes[m.ID.Node()].Silent })
+	i := slices.IndexFunc(d.Replicas, func(m base.Replica) bool { return !m.Learner && of(m.ID.Node()) })
 	if i < 0 || r.Demoting || r.DemotionFailed || p.voteChanges[r.Leader] >= voteChanges || d.Voters() <= 2 || d.IsJoint() || !p.live.Serves(d) {
 		return Move{}, false
 	}

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/api"
 	"github.com/quarrytide/tidemark/internal/server/node/carryover"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -47,10 +49,30 @@ func within(limit time.Duration, f func(context.Context)) {
 // withdraw hands over the node's leaderships, and then waits for the changes of voters that its ranges must finish before it may restart.
 func (n *node) withdraw(ctx context.Context, m *member) {
 	n.directory.RequestHeartbeat() // the meta leader must stop counting on this node, and may just have given another up
+	var farewell sync.WaitGroup
+	defer farewell.Wait()
+	farewell.Go(func() { n.peers.SayFarewell(ctx) })
 	m.host.Leave(ctx)
-	for slices.ContainsFunc(m.host.Replicas(), n.stillCountsLostNode) && wait.For(ctx, 20*time.Millisecond) == nil {
+	crashed := n.crashed(ctx, meta.StorageNode.Among(n.peers.Roster().Members))
+	unready := func(r *replica.Replica) bool { return n.stillCountsLostNode(r) || n.stillNeedsCrashedNode(r, crashed) }
+	for slices.ContainsFunc(m.host.Replicas(), unready) && wait.For(ctx, 20*time.Millisecond) == nil {
 		continue
 	}
+}
+
+// crashed is [peers.Service.Crashed], unless restarts need no confirmation.
+func (n *node) crashed(ctx context.Context, members []meta.Node) []base.NodeID {
+	if n.TrustDisks {
+		return nil
+	}
+	return n.peers.Crashed(ctx, members)
+}
+
+// stillNeedsCrashedNode reports whether a range can, and has yet to, demote a node without which it could not confirm this one again.
+func (n *node) stillNeedsCrashedNode(r *replica.Replica, crashed []base.NodeID) bool {
+	d := r.Descriptor()
+	return len(crashed) > 0 && !r.Observes() && n.directory.IsCurrent() && d.HasQuorum(n.book.Alive) &&
+		quorum.NeedsToRestart(d, func(node base.NodeID) bool { return slices.Contains(crashed, node) })
 }
 
 // stillCountsLostNode reports whether a range has yet to demote a node that was given up. Until then, no voter that restarts can be confirmed.

@@ -30,6 +30,16 @@ func Reached(d base.Descriptor, state func(base.NodeID) State) bool {
 	return isQuorum(d, votesBefore, state) && isQuorum(d, votesAfter, state)
 }
 
+// NeedsToRestart reports whether a range's voters could not confirm each other without some of them.
+func NeedsToRestart(d base.Descriptor, absent func(base.NodeID) bool) bool {
+	return !Reached(d, func(node base.NodeID) State {
+		if absent(node) {
+			return Silent
+		}
+		return Unconfirmed
+	})
+}
+
 // Pair is the two voters of a group, of which one has been expelled and will never count again.
 type Pair struct{ Survivor, Expelled base.NodeID }
 

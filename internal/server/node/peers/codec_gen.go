@@ -154,8 +154,8 @@ func (z *news) Msgsize() (s int) {
 func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.News == nil {
 		zb0001Len--
@@ -164,6 +164,10 @@ func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Greeting == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Farewell == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -221,6 +225,11 @@ func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Greeting"
 			o = append(o, 0xa8, 0x47, 0x72, 0x65, 0x65, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Greeting)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Farewell"
+			o = append(o, 0xa8, 0x46, 0x61, 0x72, 0x65, 0x77, 0x65, 0x6c, 0x6c)
+			o = msgp.AppendBool(o, z.Farewell)
 		}
 	}
 	return
@@ -344,6 +353,12 @@ func (z *question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Greeting")
 				return
 			}
+		case "Farewell":
+			z.Farewell, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Farewell")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -364,6 +379,6 @@ func (z *question) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.News.Token) + 8 + z.News.Waivers.Msgsize()
 	}
-	s += 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }

@@ -5,6 +5,7 @@ package peers
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type Service struct {
 	misled    atomic.Uint64                   // the last process whose address led to another when this node called it back
 	members   atomic.Pointer[identity.Roster] // once it acts as one
 	unsaved   chan struct{}                   // has a token if the roster or the runs have changed
+
+	farewells sync.Map // the last process of each node that has said so
 
 	shown, excused atomic.Uint64 // as in the folder's identity, if that could not be saved
 }

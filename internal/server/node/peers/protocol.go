@@ -20,6 +20,8 @@ type question struct {
 	News     *news  `msg:",omitempty" since:"5"`
 	// Greeting asks nothing, but to be asked in turn by a node that is not connected to this one.
 	Greeting bool `msg:",omitempty" since:"5"`
+	// Farewell asks nothing, and says that the process is stopping in order.
+	Farewell bool `msg:",omitempty" since:"5"`
 }
 
 // news is the asker's waivers, with what shows that it is a member.

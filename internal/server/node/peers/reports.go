@@ -85,6 +85,11 @@ func (s *Service) ServeReport(body []byte, reply func([]byte, error)) {
 		reply(nil, nil)
 		return
 	}
+	if err == nil && asker.Farewell {
+		s.farewells.Store(asker.Node, asker.Process)
+		reply(nil, nil)
+		return
+	}
 	if err != nil || log == nil {
 		reply(nil, directory.ErrStarting)
 		return

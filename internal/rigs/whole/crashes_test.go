@@ -1,0 +1,43 @@
+package whole
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T) {
+	needLongStories(t)
+	for leader := range 3 {
+		t.Run(fmt.Sprint("the meta leader ", []string{"crashes", "restarts", "stays"}[leader]), func(t *testing.T) {
+			Run(t, Options{Storage: 3}, func(c *Cluster) {
+				c.AwaitWhole()
+				oracle := c.Oracle()
+				order := append(Without(c.Storage, oracle), oracle)
+				order[leader], order[2] = order[2], order[leader]
+				order[0].Kill()
+				time.Sleep(3 * time.Second)
+				order[1].Stop()
+				order[2].Restart()
+				order[1].Start()
+				c.MustServe(20 * time.Second)
+			})
+		})
+	}
+}
+
+func TestAClusterThatIsStoppedNodeByNodeKeepsItsVoters(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.AwaitWhole()
+		for _, m := range c.Storage {
+			m.Stop()
+			time.Sleep(time.Second)
+		}
+		c.Storage[0].Start()
+		c.Storage[1].Start()
+		time.Sleep(3 * time.Second)
+		c.Vouch()
+		c.MustServe(20 * time.Second)
+	})
+}
