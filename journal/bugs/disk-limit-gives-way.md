@@ -14,6 +14,9 @@
 | Let only that replica stop applying | The entry that ends the instant comes later in its log, so it would never go on. |
 | Let the replica drop the instant's history by itself, and refuse to serve that | This would work. But the replica would differ from its peers until it applied the end, so it could give them no Raft snapshot and no blocks. An instant that all its replicas had dropped would also have to end. |
 
+A second look at the last option found more to do. The record that marks a replica as lacking history names a committed index, and here there is none yet. Splits, scans and cuts of the log all save a buffer without asking for room.
+An arriving replica can also bring the history of an instant that its node cannot yet name for ending. A mistake in any of these would turn a want of room into a wrong export.
+
 The guard for [a disk that fills](../../docs/sizing.md#when-a-disk-fills) does not depend on this limit.
 
 **Test.** `store.TestHistoryKeepsToItsLimitThoughNoInstantEnds`, which is marked as expected to fail.

@@ -25,17 +25,35 @@ A node's first heartbeat now starts its own exports' idle time again (`whole.Tes
 The first test had made its export at a node that was at times among those that restart, which must start the idle time again. It now uses an export node.
 The tester also found that each waiting request logged an entry of its own, so that slow disks gave 503s. They now share one (`control.TestRequestsForIdleExportsShareOneEntry`).
 
+## Nodes that keep failing
+
+Each failure of a node that the partner might be asking started the idle time again, so restarts every 12 s kept an export with a limit of 20 s for its whole lease.
+The leader now also adds up, and logs, the idle time that failures have forgiven since the last use. An export ends once its nodes have served for twice its limit without a request.
+The time from a node's last good heartbeat is left out, and a question about the export just before a failure counts as a use whose report was lost.
+
+**Cost.** A partner that finds its node down at two visits in a row, and never tries again in between, can lose its export.
+
+**Tests.** `whole.TestAnAbandonedExportEndsThoughItsOwnNodeKeepsRestarting` and `control.TestFailuresGiveAnUnusedExportOnlyOneMoreIdleLimit`.
+
+## The wait before a budget acted
+
+An export had to stay over its budget for 1.5 s, since its progress takes that long to show in the nodes' reports. It now ends at the first certain report, unless it has made progress in that time.
+The wait had also hidden that a range's last report can count a half that has just split off, so it stays for a table that has a new range or a new term too.
+
+**Tests.** `control.TestAnExportEndsAsSoonAsItIsOverItsBudget` and `control.TestAHalfThatItsParentStillCountsDoesNotEndAnExport`.
+
 ## What no rule can tell
 
-**An export while nodes keep failing.** A node that is down sees no request. So a partner that has gone looks the same as one that asked during each failure, and an export that is kept for the second is kept for the first, up to its lease.
+**An export whose node is down.** That node sees no request. So a partner that has gone looks the same as one that keeps asking, and an export that is kept for the second is kept for the first, up to its lease.
 
 ## What is left
 
-An export can hold more than its storage budget for the seconds that it takes to end it. We first took that to be forced, since two ranges that are written at once cannot know each other's share. A model-run check rejected the proof:
-a write in two rounds passes the meta leader anyway, which could count its history, and writes in one round are our choice.
+An export can hold more than its storage budget until the meta leader has heard of it. We first took that to be forced, since two ranges that are written at once cannot know each other's share. A model-run check rejected the proof.
+`whole.TestAnExportEndsWithTheWriteThatPassesItsBudget` is marked for it. Neither of these was built:
 
-So is the wait of 1.5 s before an export ends. A partner's progress frees history, and takes about that long to show, so without it we would end exports that are within their budgets. No fix has been built.
+| Option | Against |
+|---|---|
+| Count each write's history in its verdict | No write to the table could take one round, so any partner could slow the live service by setting a budget. |
+| Give each range a share of what is left | A write would wait for a pin whenever its range's share ran out. |
 
-A node's own limit could be firm too, and [is not yet](disk-limit-gives-way.md).
-
-Another model found that the argument about failing nodes covers only those that are really down. One that answers 503, or is cut off, sees the requests and could report them later. `whole.TestAnAbandonedExportEndsThoughItsOwnNodeKeepsRestarting` is marked for an export that such failures keep.
+The leader cannot tell a question about an export's state from one about its bytes. So an export that is unused, but whose state is read every second or two, can still outlast nodes that keep failing.

@@ -28,6 +28,7 @@ type nodeReport struct {
 	absent    time.Duration // of the leader's [presence], by then
 	madeUp    uint64        // see [Heartbeat]
 	refusing  time.Time     // since when it has said that it answers users with 503, or zero
+	served    time.Time     // when it last did not say that
 	wall      time.Time     // its time of day then
 	wallAt    time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
 	catalog   meta.CatalogVersion
@@ -210,7 +211,7 @@ func (l *Leader) record(hb *Heartbeat) {
 	l.presence.attend()
 	n.absent, n.madeUp = l.presence.absent, hb.MadeUp
 	if !hb.Refuses {
-		n.refusing = time.Time{}
+		n.refusing, n.served = time.Time{}, now
 	} else if n.refusing.IsZero() {
 		n.refusing = now
 	}

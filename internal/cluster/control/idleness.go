@@ -19,10 +19,44 @@ const (
 	idleSlack = 1500 * time.Millisecond
 	// idleStep is the most by which the logged time is rounded down.
 	idleStep = 10 * time.Second
+	// idleLimits is how many times its limit an export may go unused while its nodes serve, however often they fail in between.
+	// So a partner whose visit meets a failure still has a whole limit to come again.
+	idleLimits = 2
 )
 
 func (r *exportReport) idleTime(now time.Time) time.Duration {
 	return min(now.Sub(r.active), now.Sub(r.excused))
+}
+
+func (r *exportReport) isAbandoned(e *meta.Export, now time.Time) bool {
+	idle := r.idleTime(now) - idleSlack
+	return idle > e.Idle || idle > 0 && r.forgiven+idle > idleLimits*e.Idle
+}
+
+// excuse starts an export's idle time again, for a failure that may have begun so long ago.
+func (r *exportReport) excuse(e *meta.Export, now time.Time, failedFor time.Duration) {
+	if now.Sub(r.asked)-idleSlack <= failedFor {
+		r.forgiven = 0 // the report of a use may have been lost
+	} else if !r.active.IsZero() {
+		r.forgiven += min(max(r.idleTime(now)-failedFor, 0), e.Idle)
+	}
+	r.excused = now
+}
+
+// sinceServed returns for how long this leader has had no word that a node serves. The caller holds l.mu.
+func (l *Leader) sinceServed(id base.NodeID) time.Duration {
+	if n := l.nodes[id]; n != nil && !n.served.IsZero() {
+		return time.Since(n.served)
+	}
+	return time.Since(l.began)
+}
+
+// forgivenToLog is zero until the last node that asked about the export has had time to report a use, or to count as down.
+func (r *exportReport) forgivenToLog(now time.Time) time.Duration {
+	if now.Sub(r.asked) <= downAfter+idleSlack {
+		return 0
+	}
+	return r.forgiven
 }
 
 // idleToLog returns the idle time that a later leader can rely on.
@@ -60,7 +94,8 @@ func (l *Leader) excuseAt(node base.NodeID) (own []meta.ExportID) {
 		for i := range m.Catalog.Exports {
 			e := &m.Catalog.Exports[i]
 			if r := l.exports[e.ID]; r != nil && e.Ended == "" && r.isOwn(e, node) {
-				r.excused, own = l.presence.now(), append(own, e.ID)
+				r.excuse(e, l.presence.now(), l.sinceServed(node))
+				own = append(own, e.ID)
 			}
 		}
 	})
@@ -91,7 +126,7 @@ func (l *Leader) logCounts(ctx context.Context, needed func() bool) error {
 	defer l.mu.Unlock()
 	for _, count := range counts {
 		if r := l.exports[count.ID]; r != nil {
-			r.loggedIdle = count.Idle
+			r.loggedIdle, r.loggedForgiven = count.Idle, count.Forgiven > 0
 		}
 	}
 	return nil
@@ -104,10 +139,19 @@ func (l *Leader) logUse(ctx context.Context, ids ...meta.ExportID) error {
 		defer l.mu.Unlock()
 		for _, id := range ids {
 			if r := l.exports[id]; r != nil {
-				r.asked, outdated = l.presence.now(), outdated || r.loggedIdle > 0
+				r.asked, outdated = l.presence.now(), outdated || r.loggedIdle > 0 || r.loggedForgiven
 			}
 		}
 		return outdated
+	})
+}
+
+// logExcuses returns once the log has started the idle time of some exports again.
+func (l *Leader) logExcuses(ctx context.Context, ids []meta.ExportID) error {
+	return l.logCounts(ctx, func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return slices.ContainsFunc(ids, func(id meta.ExportID) bool { return l.exports[id] != nil && l.exports[id].loggedIdle > 0 })
 	})
 }
 
@@ -118,7 +162,9 @@ func (l *Leader) logHeartbeat(ctx context.Context, hb *Heartbeat) error {
 		used[i] = a.Export
 	}
 	if hb.Refuses {
-		used = append(used, l.excuseAt(hb.Node)...)
+		if err := l.logExcuses(ctx, l.excuseAt(hb.Node)); err != nil {
+			return err
+		}
 	}
 	if err := l.logUse(ctx, used...); err != nil {
 		return err

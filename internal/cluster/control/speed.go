@@ -86,7 +86,8 @@ func (l *Leader) carryOn(counts []meta.Sent) {
 	for _, count := range counts {
 		r := lookup(l.exports, count.ID)
 		r.speed.sent, r.speed.beganWith, r.via = count.Bytes, count.Bytes, slices.Clone(count.Via)
-		if r.loggedIdle = count.Idle; count.Idle > 0 {
+		r.forgiven, r.loggedForgiven = count.Forgiven, count.Forgiven > 0
+		if r.loggedIdle = count.Idle; count.Idle > 0 || r.loggedForgiven {
 			r.lived = l.presence.now()
 			r.active = r.lived.Add(-count.Idle)
 		}
@@ -102,9 +103,10 @@ func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent, version b
 		if r := l.exports[e.ID]; r != nil {
 			count := meta.Sent{ID: e.ID, Bytes: r.speed.beganWith, Via: slices.Clone(r.via)} // the bytes change only once a sample
 			if version >= idleSince {
-				count.Idle = r.idleToLog(&e, l.presence.now())
+				count.Idle, count.Forgiven = r.idleToLog(&e, l.presence.now()), r.forgivenToLog(l.presence.now())
 			}
-			if r.loggedIdle = max(r.loggedIdle, count.Idle); count.Bytes > 0 || count.Via != nil || r.loggedIdle > 0 {
+			r.loggedForgiven = r.loggedForgiven || count.Forgiven > 0
+			if r.loggedIdle = max(r.loggedIdle, count.Idle); count.Bytes > 0 || count.Via != nil || r.loggedIdle > 0 || r.loggedForgiven {
 				counts = append(counts, count)
 			}
 		}
@@ -116,7 +118,7 @@ func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent, version b
 		}
 	}
 	if slices.EqualFunc(counts, logged, func(a, b meta.Sent) bool {
-		return a.ID == b.ID && a.Bytes == b.Bytes && a.Idle == b.Idle && slices.Equal(a.Via, b.Via)
+		return a.ID == b.ID && a.Bytes == b.Bytes && a.Idle == b.Idle && a.Forgiven == b.Forgiven && slices.Equal(a.Via, b.Via)
 	}) {
 		return nil
 	}

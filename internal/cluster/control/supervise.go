@@ -11,8 +11,8 @@ import (
 
 const (
 	superviseEvery = 500 * time.Millisecond
-	// overBudgetFor is how long an export must stay over its budget before it ends.
-	// The nodes need that time to hear of progress, and to report what it has freed.
+	// overBudgetFor is the time that the nodes need to hear of progress or of a split, and to report what an export holds then.
+	// An export that is over its budget ends at once, unless one of those is so recent. It must then stay over for so long.
 	overBudgetFor = 1500 * time.Millisecond
 	// evictEvery gives the disks time to show what the last eviction freed.
 	evictEvery = 5 * time.Second
@@ -28,12 +28,16 @@ type exportReport struct {
 	excused time.Time     // from when it counts as idle, if a node that its client may be asking could not serve it
 	asked   time.Time     // when a node last asked about it, perhaps to serve it
 	// loggedIdle is the most idle time that the log has for it, or is about to have.
-	loggedIdle time.Duration
-	overSince  time.Time // zero while it is within its budget
-	lived      time.Time // when it was last seen not to have ended
-	held       holding   // as it was then
-	speed      speed
-	prepared   int // out of [meta.AllPrepared]
+	loggedIdle     time.Duration
+	forgiven       time.Duration // as in [meta.Sent]
+	loggedForgiven bool          // the log has some of that, or is about to
+	needs          [2]base.Key   // its progress at its instants
+	shifted        time.Time     // when that, or its table's ranges, last changed
+	overSince      time.Time     // zero while it is within its budget
+	lived          time.Time     // when it was last seen not to have ended
+	held           holding       // as it was then
+	speed          speed
+	prepared       int // out of [meta.AllPrepared]
 	// preparedBy is the last such figure from each node.
 	preparedBy map[base.NodeID]int
 }
@@ -50,7 +54,7 @@ func (r *exportReport) notePrepared(node base.NodeID, prepared int) {
 }
 
 func (r *exportReport) usedAt(node base.NodeID, now time.Time) {
-	if r.active = now; !slices.Contains(r.via, node) {
+	if r.active, r.forgiven = now, 0; !slices.Contains(r.via, node) {
 		r.via = append(r.via, node)
 	}
 }
@@ -96,8 +100,13 @@ func (l *Leader) overdue(active []meta.Export, members []meta.Node) (commands []
 		r := lookup(l.exports, e.ID)
 		r.lived, r.held = now, held[e.ID]
 		refused := e.CrossedGap && e.LapsesBy(l.lastTime, l.lastWalls)
-		if refused || slices.ContainsFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, &e, n) }) {
-			r.excused = now
+		if refused {
+			r.excuse(&e, now, downAfter)
+		} else if i := slices.IndexFunc(unable, func(n meta.Node) bool { return l.mayBeAsking(r, &e, n) }); i >= 0 {
+			r.excuse(&e, now, l.sinceServed(unable[i].ID))
+		}
+		if e.Budget > 0 && r.held.certain > e.Budget && l.hasNewRange(e.Table) {
+			r.shifted = now
 		}
 		if reason := r.judge(e, held[e.ID], now); reason != "" {
 			commands = append(commands, meta.Command{EndExport: &meta.EndExport{ID: e.ID, Reason: reason}})
@@ -133,21 +142,40 @@ func (r *nodeReport) evictions(sinceLast time.Duration) []base.Timestamp {
 // judge returns why an export must end, if it must.
 func (r *exportReport) judge(e meta.Export, held holding, now time.Time) base.EndReason {
 	if r.active.IsZero() || e.Preparing() {
-		r.active = now // the log had no idle time for it, and a client can do nothing while it is preparing
+		r.active, r.forgiven = now, 0 // the log had no idle time for it, and a client can do nothing while it is preparing
 	}
 	r.speed.sample(now, r.active)
 	switch {
-	case e.Budget == 0 || held.reported <= e.Budget:
-		r.overSince = time.Time{}
-	case r.overSince.IsZero():
-		r.overSince = now
-	case now.Sub(r.overSince) >= overBudgetFor && held.certain > e.Budget:
+	case r.isOverBudget(&e, held, now):
 		return base.EndBudget
-	}
-	if r.idleTime(now)-idleSlack > e.Idle {
+	case r.isAbandoned(&e, now):
 		return base.EndIdle
 	}
 	return ""
+}
+
+func (r *exportReport) isOverBudget(e *meta.Export, held holding, now time.Time) bool {
+	if needs := [2]base.Key{e.Needs, e.Since.Needs}; needs != r.needs {
+		r.needs, r.shifted = needs, now
+	}
+	if e.Budget == 0 || held.reported <= e.Budget {
+		r.overSince = time.Time{}
+		return false
+	}
+	if r.overSince.IsZero() {
+		r.overSince = now
+	}
+	return held.certain > e.Budget && max(now.Sub(r.shifted), now.Sub(r.overSince)) >= overBudgetFor
+}
+
+// hasNewRange reports whether a table has a range whose history the last report of its parent may count too. The caller holds l.mu.
+func (l *Leader) hasNewRange(table base.TableID) bool {
+	for _, r := range l.ranges {
+		if r.table == table && time.Since(r.termAt) < overBudgetFor {
+			return true
+		}
+	}
+	return false
 }
 
 // holding is the bytes of history that an export holds.

@@ -7,15 +7,14 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func TestABudgetActsOnlyOnceItHasStayedExceeded(t *testing.T) {
+func TestWhileAnExportMakesProgressItsBudgetActsOnlyOnceItHasStayedExceeded(t *testing.T) {
 	var r exportReport
 	began := time.Now()
 	judge := func(at time.Duration, held int64) base.EndReason {
-		return r.judge(meta.Export{Budget: 100, Idle: time.Hour}, holding{held, held}, began.Add(at))
+		return r.judge(meta.Export{Budget: 100, Idle: time.Hour, Needs: base.Key(at.String())}, holding{held, held}, began.Add(at))
 	}
 	must.Equal(t, "the verdicts", []base.EndReason{
 		judge(0, 101), judge(time.Second, 100), judge(2*time.Second, 101), judge(3*time.Second, 101), judge(2*time.Second+overBudgetFor, 101),
@@ -23,11 +22,20 @@ func TestABudgetActsOnlyOnceItHasStayedExceeded(t *testing.T) {
 }
 
 func TestAnExportEndsAsSoonAsItIsOverItsBudget(t *testing.T) {
-	known.Bug(t, "soft-budget", func() error {
-		if new(exportReport).judge(meta.Export{Budget: 100, Idle: time.Hour}, holding{1000, 1000}, time.Now()) != base.EndBudget {
-			return known.Broken("an export that is known to hold ten times its budget goes on")
+	must.Equal(t, "the verdict", new(exportReport).judge(meta.Export{Budget: 100, Idle: time.Hour}, holding{101, 101}, time.Now()), base.EndBudget)
+}
+
+func TestAHalfThatItsParentStillCountsDoesNotEndAnExport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newIdleRig()
+		r.ranges, r.export.Budget, r.export.Idle = map[base.RangeID]*rangeReport{}, 100, time.Hour
+		holds := func(node base.NodeID, bytes int64) Heartbeat {
+			return Heartbeat{Node: node, Survey: &Survey{Led: []Led{{Range: base.RangeID(node), Term: 1}}, Held: []Held{{Export: "e", Bytes: bytes}}}}
 		}
-		return nil
+		must.Equal(t, "it ends before the split", r.endsWithin(5*time.Second, holds(1, 80)), false)
+		must.Equal(t, "it ends as the half is first reported", r.endsWithin(time.Second, holds(1, 80), holds(2, 40)), false)
+		must.Equal(t, "it ends after that", r.endsWithin(5*time.Second, holds(1, 40), holds(2, 40)), false)
+		must.Equal(t, "it ends in the round after it is over", r.endsWithin(2*superviseEvery, holds(1, 40), holds(2, 61)), true)
 	})
 }
 
@@ -192,5 +200,30 @@ func TestAPartnerThatMovesToASilentNodeHasItsWholeIdleLimitAfterThat(t *testing.
 		r.endsWithin(40*time.Second, one, two, three)
 		must.Equal(t, "it ends within both", r.endsWithin(r.DeadAfter+r.export.Idle, one, three), false)
 		must.Equal(t, "it ends then", r.endsWithin(5*time.Second, one, three), true)
+	})
+}
+
+func TestFailuresGiveAnUnusedExportOnlyOneMoreIdleLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newIdleRig()
+		r.export.Idle = time.Minute
+		endsAfterAFailure := func(within time.Duration) bool {
+			must.Equal(t, "it ends while its node is down", r.endsWithin(time.Hour, one, two), false)
+			next := newIdleRig()
+			next.export = r.export
+			next.carryOn(r.countsToLog([]meta.Export{*r.export}, nil, idleSince))
+			r = next
+			return r.endsWithin(within, one, two, three)
+		}
+		for _, use := range []func(){
+			func() { r.record(&threeInUse) },
+			func() { r.exports["e"].asked = r.presence.now(); endsAfterAFailure(0) }, // before its node could report it
+			func() { r.record(&threeInUse) },
+		} {
+			use()
+			must.Equal(t, "it ends within its limit", r.endsWithin(59*time.Second, one, two, three), false)
+			must.Equal(t, "it ends within a second limit", endsAfterAFailure(20*time.Second) || endsAfterAFailure(40*time.Second), false)
+		}
+		must.Equal(t, "it ends then", endsAfterAFailure(10*time.Second), true)
 	})
 }

@@ -15623,8 +15623,8 @@ func (z *SeenTable) Msgsize() (s int) {
 func (z *Sent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Via == nil {
 		zb0001Len--
@@ -15633,6 +15633,10 @@ func (z *Sent) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Idle == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Forgiven == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -15661,6 +15665,11 @@ func (z *Sent) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Idle"
 			o = append(o, 0xa4, 0x49, 0x64, 0x6c, 0x65)
 			o = msgp.AppendDuration(o, z.Idle)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Forgiven"
+			o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x67, 0x69, 0x76, 0x65, 0x6e)
+			o = msgp.AppendDuration(o, z.Forgiven)
 		}
 	}
 	return
@@ -15725,6 +15734,12 @@ func (z *Sent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Idle")
 				return
 			}
+		case "Forgiven":
+			z.Forgiven, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forgiven")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15743,7 +15758,7 @@ func (z *Sent) Msgsize() (s int) {
 	for za0001 := range z.Via {
 		s += z.Via[za0001].Msgsize()
 	}
-	s += 5 + msgp.DurationSize
+	s += 5 + msgp.DurationSize + 9 + msgp.DurationSize
 	return
 }
 

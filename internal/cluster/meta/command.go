@@ -163,6 +163,8 @@ type Sent struct {
 	Bytes int64
 	Via   []base.NodeID `msg:",omitempty"`           // the nodes at which it has been used
 	Idle  time.Duration `msg:",omitempty" since:"5"` // for at least how long it has not been
+	// Forgiven is the idle time before that, and since its last use, which nodes' failures have started again.
+	Forgiven time.Duration `msg:",omitempty" since:"5"`
 }
 
 // CreateTable adds a table, with one range.

@@ -69,12 +69,9 @@ func TestAnAbandonedExportEndsThoughItsOwnNodeKeepsRestarting(t *testing.T) {
 			time.Sleep(12 * time.Second)
 		}
 		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/exports/"+e.ID, "", &e) })
-		known.Bug(t, "soft-budget", func() error {
-			if e.State == "active" {
-				return known.Broken("an export with an idle limit of 20 s is active after 48 s without use")
-			}
-			return nil
-		})
+		if e.State == "active" {
+			c.Fatalf("an export with an idle limit of 20 s is active after 48 s without use")
+		}
 		c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+e.ID, "", nil) })
 	})
 }
