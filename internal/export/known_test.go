@@ -47,3 +47,21 @@ func TestASmallSliceIsServedAtOnceThoughItsBatchesWereLost(t *testing.T) {
 		wantSlice(t, c, f, share(0, 20))
 	})
 }
+
+func TestADownloadGoesOnThoughOneExportNodeIsFullAndTheOtherHasNoPaceLeft(t *testing.T) {
+	memnet.Simulate(t, func(t *testing.T) {
+		c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, ExportNodes: 2, Rows: 2000, RowsPerPiece: 200, CacheBytes: 1 << 30})
+		f, full, paced := open(t, c.Nodes[0], c.Export(base.NDJSON, 1)), c.Nodes[1], c.Nodes[2]
+		full.SetCacheLimit(0)
+		paced.Governor.Shut.Store(true)
+		known.Bug(t, "starved-suite", func() error {
+			_, err := read(t, f, 0, f.Size(), false)
+			if base.CodeOf(err) == base.Unavailable {
+				return known.Broken("the download stopped, though the storage node is idle: %v", err)
+			}
+			return err
+		})
+		paced.Governor.Shut.Store(false)
+		must.Get(read(t, f, 0, f.Size(), false))
+	})
+}

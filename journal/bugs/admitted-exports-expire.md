@@ -93,8 +93,10 @@ Real nodes shared one core with a busy loop and live reads. Each copy had 100 MB
 
 With such short leases, a third of the time goes to measuring.
 
-**Cost.** If the pace recovers, a download that has yielded can expire where equal shares would have finished it: if its lease ends before the others', or its link is too slow to catch up. With a small cache, those that fall behind need their pieces rendered again.
+**Cost.** If the pace recovers, a download that has yielded can expire where equal shares would have finished it: if its lease ends before the others', or its link is too slow to catch up. A client that wants only part of a text file is judged by all of it, and so may yield though it would have finished.
+With a small cache, those that fall behind need their pieces rendered again.
 
 **What is left.** Those whose bytes no longer fit still expire. Nothing is saved when an export node's link is what is full, since the weight acts only on paced work, buffers and cores.
+Exports with parts are left out, and so can still expire together: a shard or a reader of some columns takes only a fraction of its file, and the cluster cannot tell how much.
 
 **Tests.** `forecast.TestAdmittedDownloadsDoNotAllExpireWhenThePaceFalls`, `forecast.TestADipThatPassesCostsNoDownloadOfANight`, `forecast.TestAtASteadyPaceNoDownloadExpiresThatEqualSharesWouldFinish`, `control.TestOnlyALateDownloadThatWaitsForTheClusterYields` and `export.TestADownloadThatIsUnderWayBeginsAndCeasesToYield`.

@@ -37,7 +37,7 @@ Twelve runs on a busy machine then peaked at 430 to 645 MiB. We traced the node'
 | Before | 529, 549 |
 | With the first fix | 497 |
 | With the first two | 400, 407 |
-| With all three, in ten runs | 387 to 400, and once 425 |
+| With all three, in 15 runs | 387 to 400 in twelve; 425, 430, 447 |
 
 The collector lets garbage fill the node to 384 MiB, so no run can be much lower. The node's own profiles had misled us, since it samples only once in 8 MiB.
 

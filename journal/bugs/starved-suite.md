@@ -85,3 +85,21 @@ A node with cores of its own still keeps its pieces. The test is `export.TestSto
 **Neither is shown to be enough.** We made one run of the command for full disks, at 512 MiB, on three cores that also ran a compiler. It had the 507, but the node still took itself for a home.
 With one export node's disk full, the longest pause was 40 s, and the work was not done within 90 s. The whole cluster was overloaded: the median write took 3 to 5 s, the longest 177 s, and nodes answered 503 for want of word from the meta group. We ended it after that fault.
 The build without these changes was as overloaded when we ended its run after a minute. The run with paused nodes was not repeated.
+
+## Full export disks again
+
+We repeated the command for full disks at 512 MiB. The long pauses now come while only one disk is full. The other export node is then the home of every piece of 15 exports, and sends each to six nodes.
+It used 47 of its 50 millicores, while the storage nodes used 1 to 12. So a full disk does about as much harm as a dead export node.
+
+| Longest pause of a download, in single runs | Seconds |
+|---|--:|
+| Four cores, with export nodes killed | 15 |
+| Four cores, with full disks | 15, 17, and 33 beside other heavy work |
+| Three cores and two busy loops, with full disks | 58 |
+| The same, if the full node reads nothing ahead | 50 |
+| The same, if it also keeps 48 MiB more of borrowed pieces in memory | 34 |
+
+We kept neither change. All of the last three runs exceeded the suite's 90 s, and five of six requests to the full node timed out with or without both, so the differences may be noise. The second also takes memory that such a node cannot spare.
+
+**What is left.** Storage nodes do not take over from an export node that has used up its pace. We did not try that, since it would put exports on the storage nodes just when the cores are full.
+`export.TestADownloadGoesOnThoughOneExportNodeIsFullAndTheOtherHasNoPaceLeft` is expected to fail.

@@ -21,12 +21,12 @@ func (l *Leader) chooseYielding(active []meta.Export, now base.Time) {
 	l.yielding = yielding
 }
 
-// waitingDownloads returns those that the cluster holds back.
+// waitingDownloads returns those that the cluster holds back. It leaves out exports with parts, since a shard or a reader of some columns would seem far later than it is.
 func (l *Leader) waitingDownloads(active []meta.Export, now base.Time) (all []forecast.Progress[meta.ExportID]) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range active {
-		if s := &lookup(l.exports, e.ID).speed; s.waitsForCluster() {
+		if s := &lookup(l.exports, e.ID).speed; s.waitsForCluster() && e.Parts == 0 {
 			all = append(all, forecast.Progress[meta.ExportID]{
 				ID: e.ID, Sent: float64(max(s.sent, e.Confirmed)), Total: float64(e.Size.Bytes), Lease: e.LeaseLeft(now, l.lastWalls).Seconds(),
 			})
