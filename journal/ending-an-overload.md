@@ -101,7 +101,7 @@ Three runs with counters compiled in failed 98, none and **5,126**. Of four more
 
 A backlog drains only at the spare capacity. At the rates of the 64 machines, that takes twice as long as the stall. Meanwhile new transactions wait behind it, if they need a leader that has one.
 
-Most transactions that still fail end with an unknown outcome, so they had been sent. A repeat went to the back of the client's queue, and now keeps its age there.
+Most transactions that still failed ended with an unknown outcome, so they had been sent. [The client now withdraws them](bugs/backlog-after-stall.md). A repeat went to the back of the client's queue, and now keeps its age there.
 Of about 110,000 in the hot model, 354, 296 and 41 failed before that, and **6,226,** 134 and none after. The host was busy, and in the worst run three nodes were marked as slow. So the gain is not shown, and we kept the rule because it is the nodes' rule too.
 
 A node's stalls do not count against it while its own process fills its cores. If its packets or its neighbours fill them, an overload can still mark it as slow. In the small model that moved the meta leader twice.

@@ -177,8 +177,28 @@ The first fixes are those to repeats, gathering, shared pins and admission. The 
 | | Seed 5, the six kinds | 6 | 83,000 | 6 | **3,561,** in the two faults during which the slowest sync of each second took 50 to 200 ms |
 | | The same, ended early | 6 | 47,000 | 4 | **1,844,** with the disk as slow throughout |
 
-So no run with faults of export nodes has passed, and CI does not make this check yet.
+So none of those runs with faults of export nodes passed.
 Eight controls of 40 or 45 s compared settings of the scheduler, a lower rate and six cores. They were killed, and not checked. Two runs with wide rows are [on their own page](bugs/starved-suite.md#a-second-attempt).
+
+### On eight cores
+
+These are all the runs that followed. They had the default limits and rate, and eight AMD EPYC cores of their own on a busy machine. **In all but the last, the nodes' folders were on a tmpfs.** Every promise held in each.
+The times are the longest through other nodes while only export nodes had faults, and their limit is 2 s.
+
+| Build | Run | Commits | Faults | Write | Pin |
+|---|---|--:|--:|--:|--:|
+| `544160f6` | Seed 5, the six kinds | 56,000 | 6 | 0.22 s | 0.64 s |
+| | Seed 5 | 496,000 | 47 | 0.26 s | 0.86 s |
+| `8c8a35da`, with drafts of the Go client's [withdrawals](bugs/backlog-after-stall.md) | Seed 5, the six kinds | 65,000 | 6 | 0.23 s | 0.58 s |
+| | Seed 4711, with `--zones 3`. No fault of that run strikes only export nodes. | 199,000 | 10 | |  |
+| | Seed 303477398 | 460,000 | 47 | 0.40 s | 0.79 s |
+| `887d6e51` | Seed 20270109 | 485,000 | 47 | 0.43 s | 0.73 s |
+| | Seed 5, the six kinds, as CI runs it | 71,000 | 6 | 0.22 s | 0.40 s |
+| | The same | 63,000 | 6 | 0.28 s | 0.56 s |
+| | The same | 66,000 | 6 | 0.41 s | 0.42 s |
+| | The same, on the shared disk | 70,000 | 6 | 0.44 s | 0.74 s |
+
+The first two passed before the last two fixes, so it is the setting that made the difference, and not those fixes. We did not repeat the runs on three or six cores.
 
 ## Recovery times
 
