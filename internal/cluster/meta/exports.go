@@ -170,6 +170,9 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 	if m.size(&e, spec); m.Format >= 4 {
 		e.CreatedAt = c.WallTime
 	}
+	if named != nil {
+		m.noteCopy(named, &e)
+	}
 	m.shareParts(&e)
 	m.Catalog.Exports = append(m.Catalog.Exports, e)
 	m.countExport(spec.Owner)

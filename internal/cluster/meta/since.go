@@ -1,12 +1,8 @@
 package meta
 
 import (
-	"bytes"
-	"iter"
-
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // An export of changes has a recipe that names an earlier instant. It holds that as it holds its own, and ends no later than either snapshot's lease.
@@ -69,55 +65,10 @@ func (m *Machine) vetSince(spec *ExportSpec, later *Snapshot, table base.TableID
 		return new(failure(base.BadRequest, `snapshot %q was taken after %q: "since" must name the earlier one`, s.Name, later.Name))
 	case *then != table:
 		return new(failure(base.BadRequest, "table %q was replaced between the snapshots %q and %q, so its changes are not known: take a whole copy", spec.Table, s.Name, later.Name))
-	case m.Format >= 5 && m.copiedUnderOtherGrant(spec, table, s.TS):
-		return new(failure(base.BadRequest, "the key's grant on table %q has changed since it exported snapshot %q, so no changes lead from that copy: take a whole copy", spec.Table, s.Name))
+	case m.Format >= 5 && m.copiedUnderOtherGrant(spec, table, s):
+		return new(failure(base.BadRequest, "the key's grant on table %q has changed since it exported snapshot %q, so no changes lead from that copy: take a whole copy of a later snapshot", spec.Table, s.Name))
 	}
 	return nil
-}
-
-// copiedUnderOtherGrant reports whether a spec's owner took an instant under another grant than it has now.
-// Its last export of the same slice decides, or else any other of that instant. A key that was made again under its name counts as the same.
-// An export under the present grant counts only if it was verified, since the partner may otherwise still have its earlier copy.
-func (m *Machine) copiedUnderOtherGrant(spec *ExportSpec, table base.TableID, ts base.Timestamp) (other bool) {
-	owner := m.key(spec.Owner)
-	if owner == nil || owner.Role != Partner {
-		return false
-	}
-	granted := m.earlierSelection(&ExportSpec{Owner: spec.Owner, Table: spec.Table}, table, ts)
-	if granted == nil {
-		return false // the recipe is refused
-	}
-	asked := statemachine.Encode(nil, &spec.Slice)
-	for e := range m.recentExportsOf(owner.Name) {
-		if e.TS != ts || e.Table != table {
-			continue
-		}
-		var r Recipe
-		set(&r, e.Recipe)
-		then, err := m.pinnedTable(table).SchemaAt(ts).Select(r.Granted)
-		differs := err != nil || !then.Within(granted) || !granted.Within(then)
-		if (differs || e.Verified) && bytes.Equal(statemachine.Encode(nil, &r.Asked), asked) {
-			return differs
-		}
-		other = other || differs
-	}
-	return other
-}
-
-// recentExportsOf yields about the last [scannedAtOnce] exports of an owner's name, newest first.
-func (m *Machine) recentExportsOf(owner string) iter.Seq[*Export] {
-	const page = 20 // what is sought is usually among the first
-	return func(yield func(*Export) bool) {
-		for after, seen, more := "", 0, true; more && seen < scannedAtOnce; {
-			var exports []Export
-			exports, more = m.exportsAfter(owner, after, page)
-			for i := range exports {
-				if after, seen = exports[i].place(), seen+1; !yield(&exports[i]) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func notCovered(s *Snapshot, table string) *Result {

@@ -146,6 +146,7 @@ func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.Table
 		m.Catalog.Schedule(s.Schedule).Last = firing.Due
 	}
 	m.Catalog.Snapshots = append(m.Catalog.Snapshots, s)
+	m.beginCopies(&s)
 	result := Result{Snapshot: &s, Created: true}
 	if o := c.Snapshot.Origin; o != nil {
 		m.setHistory(subject("snapshot", s.Name), History{Created: m.Now, Exists: true})
@@ -170,7 +171,10 @@ func (m *Machine) endSnapshots(reason base.EndReason, match func(Snapshot) bool)
 		return
 	}
 	for _, s := range m.Catalog.Snapshots {
-		if match(s) && (s.Schedule == "" || reason != base.EndLease) {
+		if !match(s) {
+			continue
+		}
+		if m.forgetCopies(&s); s.Schedule == "" || reason != base.EndLease {
 			m.recordEnd(s, reason)
 		}
 	}

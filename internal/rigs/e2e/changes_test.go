@@ -208,18 +208,21 @@ func TestNoChangesLeadFromACopyUnderAnotherGrant(t *testing.T) {
 	pull := func(flags string) string {
 		return shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, "tidemark pull entries -o out.csv "+flags+" 2>&1 || :")
 	}
-	const whole, since = "--snapshot monday", "--snapshot tuesday --since monday"
+	whole, since, nights := "--snapshot monday", "--snapshot tuesday --since monday", 0
 	needsAWholeCopy := func(after any) {
 		t.Helper()
-		const refusal = `has changed since it exported snapshot "monday"`
-		if said := pull(since); !strings.Contains(said, refusal) {
-			t.Errorf("after %+v, pull said %q", after, said)
+		for _, copied := range []string{":", "! tidemark pull entries --exec false " + whole, "tidemark pull entries -o - " + whole, "tidemark pull entries -o unused.csv " + whole} {
+			shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, copied+" 2>&1")
+			if said := pull(since); !strings.Contains(said, "has changed since it exported snapshot") {
+				t.Errorf("after %+v and %q, pull said %q", after, copied, said)
+			}
 		}
-		shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, "! tidemark pull entries --exec false "+whole+" 2>&1")
-		if said := pull(since); !strings.Contains(said, refusal) {
-			t.Errorf("after %+v and a failed pull, pull said %q", after, said)
-		}
-		must.Equal(t, "with a new copy, pull says", pull(whole)+pull(since), "")
+		nights++
+		earlier, later := fmt.Sprint("earlier", nights), fmt.Sprint("later", nights)
+		takeSnapshotOf(t, f.client, "entries", earlier)
+		takeSnapshotOf(t, f.client, "entries", later)
+		whole, since = "--snapshot "+earlier, "--snapshot "+later+" --since "+earlier
+		must.Equal(t, "with a copy of a later snapshot, pull says", pull(whole)+pull(since), "")
 	}
 	must.Equal(t, "at first, pull says", pull(since)+pull(whole), "")
 	must.Get(f.client.ChangeKey(t.Context(), "acme", client.KeyChange{Grants: bank("="), MaxExports: new(9)}))

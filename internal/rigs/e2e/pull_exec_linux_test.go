@@ -41,6 +41,22 @@ func TestPullExec(t *testing.T) {
 		must.Equal(t, "the output", out, "")
 	})
 
+	t.Run("the marker passes through zstd", func(t *testing.T) {
+		needTool(t, "zstd")
+		dir := t.TempDir()
+		has := func(name string) func() bool {
+			return func() bool { _, err := os.Stat(filepath.Join(dir, name)); return err == nil }
+		}
+		pull := command(t, f.cluster, "pull", "ledger", "--zstd", "--limit-rate", "20kB", "--exec", "zstd -dc | cat >copy; touch ended")
+		pull.Dir = dir
+		noError(t, pull.Start())
+		await(t, "the command to start", has("copy"))
+		noError(t, pull.Process.Kill())
+		_ = pull.Wait()
+		await(t, "the command to end", has("ended"))
+		must.Equal(t, "whether the text has the marker", bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "copy"))), []byte("tidemark pull failed")), true)
+	})
+
 	// cat accepts any bytes, so only a read error can fail it.
 	for name, withGuard := range map[string]bool{"pull is killed": false, "pull and its guard are killed": true} {
 		t.Run(name, func(t *testing.T) {

@@ -132,11 +132,34 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 			if shard wednesday 2/2 2> said; then exit 1; fi; grep 'only other shards' said; holds monday; shard wednesday 1/2; holds wednesday`,
 		"a later manifest of another table": `shard monday 1/2; tidemark pull ledger -o later/ --format parquet
 			sed 's/"ledger"/"other"/' later/manifest.json > lake/manifest.json; shard tuesday 1/2; holds tuesday --shard=1/2`,
+		"one part beside another table's manifest": `for i in 1 2; do shard monday $i/2 '--where=id<-5'; done; cp lake/manifest.json .
+			for i in 2 1; do rm -f lake/.ledger.shard-*; sed 's/"ledger"/"other"/' manifest.json > lake/manifest.json
+				rm -f lake/ledger/.part-*; shard tuesday $i/2; cp manifest.json lake; holds monday; done
+			rm lake/manifest.json; if shard wednesday 1/2 2> said; then exit 1; fi; grep 'may be a whole copy' said; shard wednesday 2/2; holds wednesday`,
 		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
 		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
 	} {
 		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
 	}
+}
+
+func TestEmptyChangesReplaceNoTable(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	takeSnapshotOf(t, f.client, "ledger", "monday")
+	takeSnapshotOf(t, f.client, "ledger", "tuesday")
+	mustRun(t, f.shell(t, t.TempDir(), `pull() { tidemark pull ledger --snapshot tuesday "$@"; }
+		pull --since monday -o file.ndjson.zst; pull --since monday --zstd -o - > stream.ndjson.zst
+		pull -o old.ndjson; pull -o new.ndjson --base old.ndjson --changes compared.ndjson.zst
+		for changes in *.zst; do
+			if tidemark load ledger $changes --replace 2> said; then exit 1; fi; grep 'has no rows' said
+		done`))
+}
+
+func TestVerifyRefusesAParquetFileBesideTheTables(t *testing.T) {
+	t.Parallel()
+	mustRun(t, newPullFixture(t).shell(t, t.TempDir(), `tidemark pull ledger -o lake/ --format parquet; touch lake/stray.parquet
+		if tidemark verify lake/ --public-key $(tidemark public-key) 2> said; then exit 1; fi; grep stray.parquet said`))
 }
 
 func TestTheShardThatCompletesACopyReportsItAsVerified(t *testing.T) {

@@ -261,11 +261,18 @@ func TestPostgresLoadsTheCSVWithTheSameValues(t *testing.T) {
 	}
 	_, err = run(`psql -c 'CREATE TABLE ledger (id bigint, memo text, amount numeric(38, 2), rate double precision, open boolean, at timestamptz)'`)
 	noError(t, err)
-	recipes := []string{recipe(t, "Into PostgreSQL"), regexp.MustCompile(`tidemark pull .*\|\n.*psql .*\n`).FindString(tidemark(t, cluster, "pull", "--help"))}
+	recipes := []string{recipe(t, "Into PostgreSQL"), regexp.MustCompile(`tidemark pull .*\n.*psql .*\n`).FindString(tidemark(t, cluster, "pull", "--help"))}
 	for _, recipe := range recipes {
 		out, err := run(recipe + `psql -Atq -v ON_ERROR_STOP=1 -v written="$WRITTEN"`)
 		if want := fmt.Appendf(nil, "COPY %d\n%d equal\n", len(rows), len(rows)); err != nil || !bytes.HasSuffix(out, want) {
 			t.Errorf("%s: got %v and\n%s\nwant\n%s", recipe, err, out, want)
+		}
+	}
+
+	for _, recipe := range recipes {
+		const dyingFilter = `perl() { printf 'header\n1,cut,1,1,true,2027-01-05'; return 137; }; `
+		if out, err := run(dyingFilter + recipe); err == nil || bytes.Contains(out, []byte("COPY")) {
+			t.Errorf("%s: a filter that dies must fail the load: %v\n%s", recipe, err, out)
 		}
 	}
 

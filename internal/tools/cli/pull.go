@@ -70,9 +70,9 @@ run (the next run starts a new export).`,
   tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
   tidemark pull ledger -o ledger.parquet --json
   tidemark pull ledger -o lake/ --format parquet --snapshot nightly@2027-01-06T01:00:00Z --shard 2/8
-  tidemark pull ledger --format csv --exec 'gzip > ledger.csv.gz'
-  tidemark pull ledger -o - --format csv | perl -pe 's/^\\\./"$&"/; s/\0/\xff/' |
-    psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`,
+  tidemark pull ledger --format csv --exec 'gzip > new.csv.gz && mv new.csv.gz ledger.csv.gz'
+  tidemark pull ledger -o ledger.csv && perl -pe 's/^\\\./"$&"/; s/\0/\xff/' ledger.csv > filtered.csv &&
+    psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')" < filtered.csv`,
 		Args: tableArgs,
 		RunE: p.run,
 	}

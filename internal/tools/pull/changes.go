@@ -12,7 +12,6 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
-	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
@@ -204,7 +203,7 @@ func (r *run) packChanges(ctx context.Context, text *changesText, compare func()
 	if err != nil {
 		return err
 	}
-	return cmp.Or(frames.Keep(zstdfile.Head{Table: text.export.Table, TextBytes: text.export.Bytes}.Bytes()), text.replay(frames, from), frames.Flush())
+	return cmp.Or(frames.Keep(headOf(text.export, true).Bytes()), text.replay(frames, from), frames.Flush())
 }
 
 // changesText writes the text of some changes, in chunks of whole rows.

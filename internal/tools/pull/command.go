@@ -43,11 +43,13 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 		return Result{}, fmt.Errorf("cannot make the command's input: %w", err)
 	}
 	defer ours.Close()
-	s := j.newStream(ours)
+	s := j.newStream(ours, j.markerBeforeError(ours))
 	defer func() { s.end(ctx, export, err) }()
 	process := exec.Command("/bin/sh", "-c", c.Script)
 	process.Stdin, process.Stdout, process.Stderr = theirs, c.Stdout, c.Stderr
-	err = process.Start()
+	if err = s.open(ours); err == nil { // first, or a kill in between would leave the marker outside any frame
+		err = process.Start()
+	}
 	_ = theirs.Close() // so that writes fail once the command has gone
 	if err != nil {
 		return s.deliver(ctx, ours, export, err)
@@ -55,7 +57,7 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 	exited := make(chan error, 1)
 	go func() { exited <- process.Wait() }()
 
-	result, err := s.deliver(ctx, ours, export, s.open(ours))
+	result, err := s.deliver(ctx, ours, export, nil)
 	if err == nil {
 		err = endWhole(ours)
 	}

@@ -382,9 +382,6 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ 
 		return false, err
 	}
 	old, _ := readManifest(m.paths.target) // without one, the parts' names decide
-	if !slices.ContainsFunc(old.Tables, func(t listing) bool { return slices.Contains(f.tableNames(), t.Table) }) {
-		old = folderListing{}
-	}
 	found := turnout{f.dir, old, m.Shard, manifest.SnapshotTS, p.Parts}
 	if wait, err := found.mustWait(); err != nil {
 		return false, err

@@ -6,6 +6,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 	"github.com/quarrytide/tidemark/internal/system/inorder"
 )
 
@@ -65,4 +67,12 @@ func writeAll(w io.Writer, p []byte) error {
 		return io.ErrShortWrite
 	}
 	return err
+}
+
+// headOf describes an export's zstd file. Changes without text name no table, since no column would tell them from the copy of an empty one.
+func headOf(e client.Export, areChanges bool) zstdfile.Head {
+	if areChanges && e.Bytes == 0 {
+		return zstdfile.Head{}
+	}
+	return zstdfile.Head{Table: e.Table, TextBytes: e.Bytes}
 }

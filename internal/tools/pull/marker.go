@@ -61,6 +61,19 @@ func textBlock(text string) string { return block(rawBlock, len(text), text) }
 type marker struct {
 	text   string // follows the export's text
 	stored string // follows the stream's bytes
+	filler string // follows that, fillerRepeats times
+}
+
+// A filter that gets a read error may drop all that it holds, as zstd does with up to 2.5 MiB. So before such an error, 4 MiB of spaces push the marker through.
+const fillerRepeats = 4 << 20 / smallestWindow
+
+// markerBeforeError returns the marker of a stream that then ends with a read error.
+func (j Job) markerBeforeError(w io.Writer) marker {
+	m := j.markerFor(w)
+	if m.filler = padding[:smallestWindow]; j.Container == Zstd {
+		m.filler = textBlock(m.filler)
+	}
+	return m
 }
 
 func (j Job) markerFor(w io.Writer) marker {
@@ -73,9 +86,9 @@ func (j Job) markerFor(w io.Writer) marker {
 		blocks = textBlock(csvMarkerStart) + strings.Repeat(block(repeatedByteBlock, smallestWindow, " "), csvPadding/smallestWindow) + textBlock(csvMarkerEnd)
 	}
 	if j.Container == Zstd {
-		return marker{text, blocks}
+		return marker{text: text, stored: blocks}
 	}
-	return marker{text, text}
+	return marker{text: text, stored: text}
 }
 
 // Spoil writes the stream of a pull that failed before [Job.ToWriter] could be called. It needs only the job's format and container.
@@ -90,7 +103,8 @@ func (j Job) format() base.Format {
 }
 
 // guardScript writes the marker if its input ends without a line. Its output keeps the stream open until then.
-const guardScript = `trap '' HUP INT TERM; read -r line || printf "$MARKER"`
+const guardScript = `trap '' HUP INT TERM; read -r line && exit; printf "$MARKER"
+while [ -n "$FILLER" ] && [ $((REPEATS -= 1)) -ge 0 ] && printf "$FILLER"; do :; done 2> /dev/null`
 
 // guard is a process that outlives this one, and ends the stream with the marker unless it is dismissed first.
 type guard struct {
@@ -99,13 +113,13 @@ type guard struct {
 }
 
 // startGuard returns nil if no other process can write to w, or the system has no shell.
-func startGuard(w io.Writer, marker string) *guard {
+func startGuard(w io.Writer, m marker) *guard {
 	stream, ok := w.(*os.File)
-	if !ok || marker == "" {
+	if !ok || m.stored == "" {
 		return nil
 	}
 	process := exec.Command("/bin/sh", "-c", guardScript)
-	process.Stdout, process.Env = stream, []string{"MARKER=" + printfFormat(marker)}
+	process.Stdout, process.Env = stream, []string{"MARKER=" + printfFormat(m.stored), "FILLER=" + printfFormat(m.filler), fmt.Sprint("REPEATS=", fillerRepeats)}
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // timeout, for one, kills a whole group
 	input, err := process.StdinPipe()
 	if err != nil || process.Start() != nil {

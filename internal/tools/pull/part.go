@@ -15,7 +15,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
-	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
@@ -160,7 +159,7 @@ func (p *part) receive(ctx context.Context) (err error) {
 	switch w := p.hashes.ofFile(p); p.run.Container {
 	case Zstd:
 		if p.packer, err = newFrameWriter(w); err == nil && p.content.Size == 0 {
-			_, err = w.Write(zstdfile.Head{Table: p.transfer.export.Table, TextBytes: p.transfer.export.Bytes}.Bytes())
+			_, err = w.Write(headOf(p.transfer.export, p.transfer.Request.Since != "").Bytes())
 		}
 	case Parquet:
 		p.packer, err = newParquetWriter(w, p.transfer.export, p.content.Size)

@@ -93,10 +93,18 @@ func (r roll) hasAll(n int) bool { return len(r) >= n && r.includes(roll{}.withO
 // turnout is what a shard finds in a folder, once it has staged its parts of an instant.
 type turnout struct {
 	dir     string
-	old     folderListing // the folder's manifest, if that is of any of these tables
+	old     folderListing // the folder's manifest, which may be of other tables
 	own     client.Shard
 	instant client.Timestamp
 	swaps   []partsSwap
+}
+
+// manifestOf returns the folder's manifest, or the zero value if that does not list a swap's table, and so says nothing of it.
+func (t turnout) manifestOf(s partsSwap) folderListing {
+	if listingOf(t.old, s.Table).Table == "" {
+		return folderListing{}
+	}
+	return t.old
 }
 
 func (t turnout) isWhole() bool {
@@ -105,10 +113,11 @@ func (t turnout) isWhole() bool {
 
 // isOfAll reports whether the new copy is whole, in a folder that all shards use.
 func (t turnout) isOfAll() bool {
-	wasOfAll := t.old.SnapshotTS != 0 && t.old.Shard.N <= 1
-	return t.isWhole() && (wasOfAll || !slices.ContainsFunc(t.swaps, func(s partsSwap) bool {
-		return !s.rolls[t.instant].withOwnersOf(len(s.Fresh), t.own.N).hasAll(t.own.N)
-	}))
+	return t.isWhole() && !slices.ContainsFunc(t.swaps, func(s partsSwap) bool {
+		old := t.manifestOf(s)
+		wasOfAll := old.SnapshotTS != 0 && old.Shard.N <= 1
+		return !wasOfAll && !s.rolls[t.instant].withOwnersOf(len(s.Fresh), t.own.N).hasAll(t.own.N)
+	})
 }
 
 // mustWait reports whether the shard's parts have to stay hidden until others come. It fails if they did not come last time either, and it is new to the folder.
@@ -121,16 +130,19 @@ func (t turnout) mustWait() (wait bool, _ error) {
 		return false, nil
 	case slices.ContainsFunc(t.swaps, t.isLateFor):
 		return true, nil
-	case t.old.Shard.N > 1 && slices.ContainsFunc(t.swaps, lacksParts):
-		return false, nil // there is no whole copy, although a small table may be
 	}
+	isPartial := t.old.Shard.N > 1 && slices.ContainsFunc(t.swaps, lacksParts) // although a small table of the manifest's may be whole
 	for _, s := range t.swaps {
-		if !s.removesWholeTable(t.old) {
+		isListed := t.manifestOf(s).SnapshotTS != 0
+		if isListed && isPartial || !s.removesWholeTable(t.old) {
 			continue
 		}
 		writers := t.writersOf(s)
 		if writers != nil && !writers[onRoll(t.own)] && t.hasWaitedInVain(s) {
 			return false, fmt.Errorf("shard %s stays hidden, since %s has a whole copy that only other shards wrote: pull the rest into it too, or empty it if it is now this shard's", t.own, t.dir)
+		}
+		if writers == nil && !isListed && len(s.Stale) == 1 && t.own.Has(0) && t.hasWaitedInVain(s) {
+			return false, fmt.Errorf("shard %s stays hidden, since the one part in %s may be a whole copy: pull the other shards into it too, or empty it if it is this shard's alone", t.own, partsIn(t.dir, s.Table))
 		}
 		wait = wait || writers == nil || !s.rolls[t.instant].includes(writers)
 	}
@@ -141,8 +153,8 @@ func (t turnout) mustWait() (wait bool, _ error) {
 func (t turnout) isLateFor(s partsSwap) bool {
 	if len(s.Stale) == 0 || instantOfPart(s.Stale[0]) <= t.instant {
 		return false
-	} else if t.old.SnapshotTS != 0 {
-		return t.old.Shard != t.own
+	} else if old := t.manifestOf(s); old.SnapshotTS != 0 {
+		return old.Shard != t.own
 	}
 	writers := s.rolls[instantOfPart(s.Stale[0])]
 	return len(writers) != 1 || !writers[onRoll(t.own)]
@@ -159,11 +171,12 @@ func (t turnout) hasWaitedInVain(s partsSwap) bool {
 
 // writersOf returns the shards that brought the whole table that a swap removes, or nil if all did.
 func (t turnout) writersOf(s partsSwap) roll {
-	writers, n := s.rolls[instantOfPart(s.Stale[0])], t.old.Shard.N
-	if t.old.SnapshotTS == 0 {
+	old := t.manifestOf(s)
+	writers, n := s.rolls[instantOfPart(s.Stale[0])], old.Shard.N
+	if old.SnapshotTS == 0 {
 		n = t.own.N
-	} else if n > 1 && writers == nil && len(s.Stale) == 1 && t.old.Shard.Has(0) {
-		writers = roll{onRoll(t.old.Shard): true}
+	} else if n > 1 && writers == nil && len(s.Stale) == 1 && old.Shard.Has(0) {
+		writers = roll{onRoll(old.Shard): true}
 	}
 	if n <= 1 || writers == nil {
 		return nil

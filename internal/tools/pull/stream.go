@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,7 @@ const zstdWindowBytes = 1 << 20
 // export however it ends. If it fails, w has a right prefix and then bytes that its reader refuses: see marker.go.
 // After an interrupt, it may return while a write to w is still blocked.
 func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
-	s := j.newStream(w)
+	s := j.newStream(w, j.markerFor(w))
 	var export client.Export
 	err := s.open(w)
 	if err == nil {
@@ -72,10 +73,9 @@ type stream struct {
 	guard  *guard
 }
 
-func (j Job) newStream(w io.Writer) *stream {
+func (j Job) newStream(w io.Writer, marker marker) *stream {
 	j.wire = new(atomic.Int64)
-	marker := j.markerFor(w)
-	return &stream{Job: j, hashes: j.newHashes(), marker: marker, guard: startGuard(w, marker.stored)}
+	return &stream{Job: j, hashes: j.newHashes(), marker: marker, guard: startGuard(w, marker)}
 }
 
 // deliver writes the stream. failure is why the stream cannot begin, if it cannot.
@@ -121,7 +121,7 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 	case s.Container == Plain:
 		err = writeText(stored, atomicBytes)
 	case s.Container == Zstd:
-		err = s.compress(stored, zstdfile.Head{Table: export.Table, TextBytes: export.Bytes}, writeText)
+		err = s.compress(stored, headOf(export, s.Request.Since != ""), writeText)
 	case failure == nil:
 		err = s.writeParquet(ctx, stored, export)
 	}
@@ -129,7 +129,7 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 		err = durable.Sync(file) // some disks report a failed write only now
 	}
 	if err != nil {
-		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled
+		_, _ = io.WriteString(w, s.marker.stored+strings.Repeat(s.marker.filler, fillerRepeats)) // if the reader has gone, nobody is misled
 	}
 	return err
 }

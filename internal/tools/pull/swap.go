@@ -50,8 +50,8 @@ func (s partsSwap) removesWholeTable(old folderListing) bool {
 			return false
 		}
 	}
-	// No shard has two parts in a row, but a single part may be only the first shard's.
-	return len(s.Stale) > 1 || len(s.Stale) == 1 && len(listingOf(old, s.Table).Parts) == 1
+	// No shard has two parts in a row. A single part counts as the whole table unless the manifest says that there are more.
+	return len(s.Stale) > 1 || len(s.Stale) == 1 && len(listingOf(old, s.Table).Parts) <= 1
 }
 
 func (s partsSwap) isConfined() bool {

@@ -51,7 +51,8 @@ func VerifyFolder(ctx context.Context, dir string, key client.PublicKey, shard c
 		return nil, fmt.Errorf("the manifest's tables are not those with which %q was pulled: one has been removed or added", names[i])
 	}
 	others, err := fs.Glob(os.DirFS(dir), "*/*.parquet")
-	for _, name := range others {
+	beside, _ := fs.Glob(os.DirFS(dir), "*.parquet") // only a bad pattern fails
+	for _, name := range append(others, beside...) {
 		if !slices.ContainsFunc(tables, func(m client.Manifest) bool { return strings.HasPrefix(name, m.Table+"/") }) {
 			return nil, fmt.Errorf("%s is of no table in the manifest", dir+name)
 		}
