@@ -19,3 +19,11 @@ func TestAnOutageWithNoNodeDownNamesItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoverSaysWhatItsOwnTableWaitsFor(t *testing.T) {
+	var said strings.Builder
+	printOutagesOf(&said, "ledger", client.Status{Outages: []client.Outage{{Table: "rates", Ranges: 1}, {Table: "ledger", Ranges: 1, Vouch: true}}})
+	if got := said.String(); !strings.Contains(got, "tidemark nodes vouch") || strings.Contains(got, "rates") {
+		t.Errorf("it said %q", got)
+	}
+}

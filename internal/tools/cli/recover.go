@@ -87,6 +87,9 @@ Without a table, it recovers a meta group that has lost its majority. That needs
 			plans = append(plans, r.Plan)
 		}
 		if len(plans) == 0 {
+			if status, err := c.Status(cmd.Context()); err == nil {
+				printOutagesOf(cmd.ErrOrStderr(), table, status)
+			}
 			return printDone(cmd, flags, state, "no range of %s is lost", table)
 		}
 		if state, err = awaitRecovery(cmd, c, table, state); err != nil {
@@ -102,6 +105,15 @@ Without a table, it recovers a meta group that has lost its majority. That needs
 		return printDone(cmd, flags, state, "recovered %s of %s", rangeCount(len(done)), table)
 	})
 	return cmd
+}
+
+// printOutagesOf says what a table's ranges wait for.
+func printOutagesOf(w io.Writer, table string, status client.Status) {
+	for _, o := range status.Outages {
+		if o.Table == table {
+			fmt.Fprintln(w, "Unavailable:", describeOutage(o))
+		}
+	}
 }
 
 func rangeCount(n int) string { return english.Plural(n, "range", "") }

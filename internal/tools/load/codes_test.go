@@ -67,3 +67,28 @@ func TestANumberThatWasRoundedForDisplayIsNotExact(t *testing.T) {
 	}
 	wantTable(t, newBalances(), `{"id":1,"n":1.5E+7}`, Options{}, "id,n\n1,15000000\n")
 }
+
+func TestCreateKeepsIDsThatASpreadsheetHasRoundedAsText(t *testing.T) {
+	for values, isText := range map[string]bool{
+		"1,12345678901\n2,1.23457E+11\n": true, "1,0.5\n2,1.23457E+11\n": false, "1,6.02E+23\n": false, "1,7\n2,1.5e+21\n": false,
+	} {
+		c := new(fakeCluster)
+		if _, err := loadOne(t.Context(), c, file(t, "id,v\n"+values), byID); err != nil {
+			t.Fatal(err)
+		}
+		if kind := c.table.Definition().Columns[1].Type; (kind == "string") != isText {
+			t.Errorf("%q made a column of %s", values, kind)
+		}
+	}
+}
+
+func TestOffsetsAtTheirLimits(t *testing.T) {
+	for text, want := range map[string]string{
+		"2027-01-31 09:30:00+01:60": "", "2027-01-31 09:30:00+0160": "", "2027-01-31 09:30:00+01:00:60": "", "2027-01-31 09:30:00-17:00": "",
+		"2027-01-31 09:30:00+0600": "2027-01-31 03:30:00", "10000-01-01 00:59:59+01": "9999-12-31 23:59:59", "10000-01-01 01:00:00+01": "",
+	} {
+		if got, err := (conventions{}).instant(text); (err != nil) != (want == "") || !strings.HasPrefix(got.String(), want) {
+			t.Errorf("%s gave %v, %v", text, got, err)
+		}
+	}
+}

@@ -29,6 +29,8 @@ var (
 // maxOffset is beyond that of any zone there has been. A larger one is more likely the end of a time slot, as in 09:00-17:00.
 const maxOffset = 16 * time.Hour
 
+const lastDay, dayAfterLast = "9999-12-31", "10000-01-01"
+
 // Years have four digits: with two, neither the century nor the order is known.
 var (
 	plainDates = []string{
@@ -92,6 +94,13 @@ func provenOrder(text string) DateOrder {
 // instant reads a date or time by the file's conventions.
 func (h conventions) instant(text string) (time.Time, error) {
 	date, clock, zone := cutInstant(text)
+	if date == dayAfterLast && zone != "" { // east of Greenwich, the last instants fall on it
+		t, err := h.instant(lastDay + " " + clock + zone)
+		if t = t.AddDate(0, 0, 1); err == nil && t.Format(time.DateOnly) != lastDay {
+			err = errNotTime
+		}
+		return t, err
+	}
 	wall, err := h.date(date)
 	if err != nil {
 		return wall, err
@@ -114,7 +123,7 @@ func (h conventions) instant(text string) (time.Time, error) {
 		return wall, nil
 	}
 	t, ok := parseAny(zones, zone)
-	if !ok || offsetOf(t).Abs() >= maxOffset {
+	if !ok || offsetOf(t).Abs() >= maxOffset || hasSixty(zone) {
 		return wall, errUnknownZone
 	}
 	return wall.Add(-offsetOf(t)), nil
@@ -178,4 +187,9 @@ func inZone(wall time.Time, zone *time.Location) (time.Time, error) {
 func offsetOf(t time.Time) time.Duration {
 	_, seconds := t.Zone()
 	return time.Duration(seconds) * time.Second
+}
+
+// hasSixty reports whether an offset has 60 minutes or seconds, which [time.Parse] admits.
+func hasSixty(offset string) bool {
+	return strings.HasSuffix(offset, "60") || strings.Contains(offset, ":60")
 }

@@ -50,6 +50,9 @@ type numbers struct {
 	grouped      bool // some value has a thousands separator
 	groupedWhole bool // some value has a thousands separator and no fraction
 	scientific   bool
+	rounded      bool // some value is as a spreadsheet saves a long one
+	inFull       bool // some value has no exponent
+	fractional   bool
 	notInt64     bool
 	notFloat64   bool
 }
@@ -75,6 +78,8 @@ func (ns *numbers) add(written string, mark byte, fromJSON bool) {
 	if fromJSON {
 		return // in JSON, 1.0 and 1 are one value
 	}
+	ns.rounded = ns.rounded || n.exponent+1 >= spreadsheetDigits && n.exponent > len(n.fraction) && strings.Contains(text, "E+")
+	ns.inFull, ns.fractional = ns.inFull || !n.scientific, ns.fractional || len(n.fraction) > n.exponent
 	var buf [64]byte
 	shape := append(buf[:0], written...)
 	for i := 0; i < len(shape) && shape[i]|0x20 != 'e'; i++ {
@@ -92,7 +97,8 @@ func (ns *numbers) merge(o numbers) {
 	ns.notations.merge(o.notations)
 	ns.whole, ns.scale, ns.leastScale = max(ns.whole, o.whole), max(ns.scale, o.scale), min(ns.leastScale, o.leastScale)
 	ns.grouped, ns.groupedWhole = ns.grouped || o.grouped, ns.groupedWhole || o.groupedWhole
-	ns.scientific = ns.scientific || o.scientific
+	ns.scientific, ns.rounded = ns.scientific || o.scientific, ns.rounded || o.rounded
+	ns.inFull, ns.fractional = ns.inFull || o.inFull, ns.fractional || o.fractional
 	ns.notInt64, ns.notFloat64 = ns.notInt64 || o.notInt64, ns.notFloat64 || o.notFloat64
 }
 

@@ -220,6 +220,8 @@ func (ns *numbers) narrowest(written forms, inKey bool) schema.Type {
 	// Data frames write the ids 1 and 2 as 1.0 and 2.0. But 1.000 may be a thousand.
 	case !ns.notInt64 && (ns.scale == 0 || inKey && (literals || ns.scale < groupDigits)):
 		return schema.Int64
+	case ns.rounded && ns.inFull && !ns.fractional: // ids, to which a float64 would give digits that they never had
+		return schema.String
 	case !ns.notFloat64 && !inKey && (ns.scientific || literals && ns.scale > 0):
 		return schema.Float64
 	case fitsDecimal:
