@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // SetMaxWait shortens how long a client is kept waiting, from now on.
@@ -19,10 +20,15 @@ func (s *Service) SetMaxWait(d time.Duration) { s.maxWait.Store(&d) }
 // SetReadingPieces shrinks the memory that clients share.
 func (s *Service) SetReadingPieces(n int64) { s.reading = piece.NewPool(n) }
 
-// TakeSharedPieces takes for good all the memory that large slices may have.
+// TakeSharedPieces takes for good all the memory that large slices and whole copies may have.
 func (s *Service) TakeSharedPieces() {
 	for taken := true; taken; {
 		taken = s.reading.TryGet() != nil
+	}
+	ctx, cancel := context.WithTimeout(wait.WithAssurance(context.Background(), true), 100*time.Millisecond)
+	defer cancel()
+	for ctx.Err() == nil {
+		_, _ = s.reading.Get(ctx) // it fails once none is left
 	}
 }
 

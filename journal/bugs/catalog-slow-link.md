@@ -23,4 +23,19 @@ Exports' progress is sent on top of the last version that was cut, so it cannot 
 
 **Cost.** Peer protocol 3. With a large catalog, each node keeps an encoded copy as well, and the leader hashes it at each change. A node that starts takes a round trip for each 256 KiB.
 
-**What is left.** A node serves nothing while it is over 4 s behind, so adding many megabytes at once on a slow link interrupts it once, for about as long as they take to cross.
+## A catalog that grows quickly
+
+A node serves nothing while it is over 4 s behind, so creating dozens of very wide tables at once still interrupted a node on a slow link.
+
+The leader now lets only 512 KiB of definitions be on their way at once (`control/growth.go`). Their room is free again when every running node has them, or after 4 s. A further definition waits a quarter of a second, and then gets 429.
+
+| Design | Why not |
+|---|---|
+| Serve on from the old catalog if no key has been revoked since | Ended exports and other changes rely on the same 4 s. |
+| Larger pages | They help a long link, but not a narrow one. |
+
+The test is `whole.TestANodeOnASlowLinkServesWhileTheCatalogGrowsByMegabytes`. Its admin now sends a refused creation again, since the Go client gives up after 8 s, and it watches the node for two minutes in place of 20 s.
+
+**Cost.** Such a burst takes as long as the slowest node needs to fetch it.
+
+**Limit.** One request cannot be divided. A node whose link needs over 4 s for one request's definitions, or for 512 KiB, is not hearing the meta group in time, and stops like any such node.

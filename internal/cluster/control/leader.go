@@ -57,7 +57,8 @@ type Leader struct {
 	stopped  atomic.Bool   // the replica has stopped, so what was read from it may be incomplete
 	editions editions      // only within inspect
 
-	defining atomic.Int64 // the size of the tables, keys and schedules that are being proposed
+	defining  atomic.Int64        // the size of the tables, keys and schedules that are being proposed
+	unfetched *semaphore.Weighted // bytes of definitions that some node may lack
 
 	beganOnHost time.Duration                 // the same moment as began, on the host's clock
 	looked      atomic.Pointer[time.Duration] // the last reading of that clock to be believed
@@ -125,7 +126,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 		Config: cfg, ctx: ctx, replica: r, began: time.Now(), beganOnHost: cfg.Host.Clock(), oracle: meta.Oracle{Term: r.Leadership().Term},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
-	l.presence.last, l.trials = l.began, newTrials(cfg.Router)
+	l.presence.last, l.trials, l.unfetched = l.began, newTrials(cfg.Router), semaphore.NewWeighted(unfetchedBytes)
 	l.inherited = c.told.Load().inherit(cfg.Host.Clock())
 	l.revocations.wanted, l.counting = make(chan struct{}, 1), semaphore.NewWeighted(1)
 	l.pinner.wake, l.losing, l.placing = make(chan struct{}, 1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
@@ -201,6 +202,11 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 		if l.inspect(func(m *meta.Machine) { refusal = m.RoomFor(c, int(pending)) }); refusal != nil {
 			return *refusal, nil
 		}
+		grown, busy := l.admitGrowth(ctx, bytes)
+		if busy != nil {
+			return meta.Result{Err: busy}, nil
+		}
+		defer grown()
 	}
 	l.stamp(c)
 	result, err := l.submit(statemachine.Encode(nil, c))(ctx)

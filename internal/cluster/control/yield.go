@@ -8,7 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// A node is slow if its stalls, or its syncs, are far longer than is usual among the other storage nodes. So if all are slow, none is.
+// A node is slow if its stalls, its syncs or its shortest round trips are far longer than is usual among the other storage nodes. So if all are slow, none is.
 const (
 	slowFactor, slowMargin = 3, 10 * time.Millisecond
 	// Each node that is slow raises that limit by slowStep of itself. Their work goes to the others, so a busy cluster would otherwise mark one after another.
@@ -23,10 +23,10 @@ type probations map[base.NodeID]time.Time
 
 // excess returns how a node compares with the limit for being slow, which is 1.
 func excess(node base.NodeID, loads map[base.NodeID]meta.Load) float64 {
-	var stalls, syncs []time.Duration
+	var stalls, syncs, links []time.Duration
 	for other, load := range loads {
 		if other != node {
-			stalls, syncs = append(stalls, load.Stall), append(syncs, load.Sync)
+			stalls, syncs, links = append(stalls, load.Stall), append(syncs, load.Sync), append(links, load.Link)
 		}
 	}
 	against := func(own time.Duration, others []time.Duration) float64 {
@@ -36,7 +36,7 @@ func excess(node base.NodeID, loads map[base.NodeID]meta.Load) float64 {
 		}
 		return float64(own) / float64(slowFactor*base.Quantile(others, 0.5)+slowMargin)
 	}
-	return max(against(loads[node].Stall, stalls), against(loads[node].Sync, syncs))
+	return max(against(loads[node].Stall, stalls), against(loads[node].Sync, syncs), against(loads[node].Link, links))
 }
 
 // review returns the next change that is due, or nil. loads has the members that are up. Fewer than half of those are ever made slow.
@@ -83,7 +83,7 @@ func (l *Leader) watchSlowness() {
 			return
 		}
 		if load := loads[change.Node]; change.Slow {
-			l.Logger.Warn("a node is far slower than the others, so it will lead nothing", "node", change.Node, "stall", load.Stall, "sync", load.Sync)
+			l.Logger.Warn("a node is far slower than the others, so it will lead nothing", "node", change.Node, "stall", load.Stall, "sync", load.Sync, "link", load.Link)
 		} else {
 			l.Logger.Info("a node is no longer slow", "node", change.Node)
 		}

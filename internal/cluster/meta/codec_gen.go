@@ -10383,8 +10383,8 @@ func (z *LeaseID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
@@ -10402,17 +10402,21 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DiskOwed == 0 {
+	if z.Link == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x8000000
 	}
-	if z.Stateless == nil {
+	if z.DiskOwed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Unmended == nil {
+	if z.Stateless == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.Unmended == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -10531,15 +10535,20 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Sync"
 		o = append(o, 0xa4, 0x53, 0x79, 0x6e, 0x63)
 		o = msgp.AppendDuration(o, z.Sync)
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Link"
+			o = append(o, 0xa4, 0x4c, 0x69, 0x6e, 0x6b)
+			o = msgp.AppendDuration(o, z.Link)
+		}
 		// string "DiskReturning"
 		o = append(o, 0xad, 0x44, 0x69, 0x73, 0x6b, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendInt64(o, z.DiskReturning)
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "DiskOwed"
 			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendInt64(o, z.DiskOwed)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Stateless"
 			o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x74, 0x65, 0x6c, 0x65, 0x73, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stateless)))
@@ -10551,7 +10560,7 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Unmended"
 			o = append(o, 0xa8, 0x55, 0x6e, 0x6d, 0x65, 0x6e, 0x64, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unmended)))
@@ -10811,6 +10820,12 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sync")
 				return
 			}
+		case "Link":
+			z.Link, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Link")
+				return
+			}
 		case "DiskReturning":
 			z.DiskReturning, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -10875,7 +10890,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s = 3 + 13 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Int64Size + 8 + msgp.Int64Size + 4 + msgp.DurationSize + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Waiting) + 9 + msgp.IntSize + 7 + 1 + 6 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + z.Version.Msgsize() + 8 + z.Release.Msgsize() + 8 + 1 + 4 + msgp.StringPrefixSize + len(z.Secrets.Own) + 6 + msgp.StringPrefixSize + len(z.Secrets.Other) + 8 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.Int64Size + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 5 + msgp.DurationSize + 14 + msgp.Int64Size + 9 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Stateless {
 		s += z.Stateless[za0001].Msgsize()
 	}

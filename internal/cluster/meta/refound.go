@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -79,6 +80,9 @@ func (m *Machine) takeCatalog(catalogs []Catalog, reached CatalogVersion) {
 			m.Catalog, reached = c, c.Version
 		}
 	}
+	for _, l := range m.Catalog.Loads { // only entries that never committed can have finished it
+		m.store.Delete(finishedLoadSpace + string(l.ID))
+	}
 	for _, k := range m.Catalog.Keys {
 		m.LastKey = max(m.LastKey, k.ID)
 	}
@@ -99,6 +103,15 @@ func (m *Machine) takeEndings(catalogs []Catalog) {
 				m.Catalog.Exports = append(m.Catalog.Exports, e)
 				m.endExports(reason, func(Export) bool { return true })
 			}
+		}
+	}
+}
+
+// DoubtOutcomes forgets those that are not known to have committed, since the recovery may leave their changes out. A retry is then judged afresh.
+func (m *Machine) DoubtOutcomes(committed func(key string) bool) {
+	for _, place := range m.places(doneSpace, "", math.MaxInt) {
+		if !committed(doneSpace + place) {
+			m.store.Delete(doneSpace + place)
 		}
 	}
 }

@@ -116,6 +116,8 @@ type Load struct {
 	CertificateExpires int64         // in Unix seconds; zero without TLS
 	// Stall and Sync are as in the governor's report. Stall is zero if the node's own work fills its cores.
 	Stall, Sync time.Duration
+	// Link is its least round trip to any peer, lately.
+	Link time.Duration `msg:",omitempty" since:"5"`
 	// DiskReturning is the room that the store is about to give back. It is measured only on a disk so full that pins may end.
 	DiskReturning int64
 	// DiskOwed is the room that writes which have been accepted have yet to take. It is measured only on a disk that is short.

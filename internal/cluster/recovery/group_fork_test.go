@@ -108,3 +108,18 @@ func TestARecoveredMetaGroupEndsWhatOnlyACacheHas(t *testing.T) {
 		return strings.HasSuffix(key, "night") && base.EndReason(m.records.values[key]) == base.EndRecovered
 	}), true)
 }
+
+func TestNoRetryIsToldOfASuccessThatMayNeverHaveCommitted(t *testing.T) {
+	fork, _ := firstMoment().after(groupChanges["key"])
+	deletion := meta.Command{DeleteKey: "k", Origin: &meta.Origin{ID: []byte("first"), Key: 1, Sent: fork.Now, IfMatch: []meta.ETag{fork.Catalog.Keys[1].ETag()}}}
+	dead := fork.clone()
+	must.Equal(t, "the key is deleted", dead.apply(deletion), true)
+	for _, applied := range []moment{dead, fork} {
+		m := dead.clone()
+		m.DoubtOutcomes(func(key string) bool { return applied.records.values[key] != nil })
+		must.Equal(t, "the retry is taken for done", m.Screen(&deletion) != nil, applied.Now == dead.Now)
+		again := deletion
+		again.Origin = &meta.Origin{ID: []byte("second"), Key: 1, Sent: m.Now, IfMatch: deletion.Origin.IfMatch}
+		must.Equal(t, "a new request is taken for done", m.Screen(&again) != nil, applied.Now == dead.Now)
+	}
+}

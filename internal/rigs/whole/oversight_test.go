@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestStatusCountsEveryRangeWhileTheMetaGroupIsDown(t *testing.T) {
@@ -120,12 +119,9 @@ func TestANodeBehindASlowLinkIsMarkedAsSlow(t *testing.T) {
 		marked := Await(30*time.Second, func() bool {
 			return slices.ContainsFunc(c.Status().Nodes, func(n client.Node) bool { return slow.advertises(n) && n.Yielding == "slow" })
 		})
-		known.Bug(t, "slow-mark-errs", func() error {
-			if !marked {
-				return known.Broken("after 30 s, a node whose messages take 40 ms may still lead")
-			}
-			return nil
-		})
+		if !marked {
+			c.Fatalf("after 30 s, a node whose messages take 40 ms may still lead")
+		}
 		slow.SetDelay(0)
 	})
 }

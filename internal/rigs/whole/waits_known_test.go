@@ -106,18 +106,21 @@ func TestANodeOnASlowLinkServesWhileTheCatalogGrowsByMegabytes(t *testing.T) {
 			for j := range 1599 {
 				def.Columns = append(def.Columns, client.Column{Name: fmt.Sprintf("%0250d-%04d", i, j), Type: "int64"})
 			}
-			creating.Go(func() error { return admin.CreateTable(context.Background(), def) })
+			creating.Go(func() (err error) {
+				Await(100*time.Second, func() bool {
+					err = admin.CreateTable(context.Background(), def)
+					return client.CodeOf(err) != client.Busy
+				})
+				return err
+			})
 		}
-		stopped := Await(20*time.Second, fails)
+		stopped := Await(2*time.Minute, fails)
 		if err := creating.Wait(); err != nil {
 			c.Fatalf("creating the tables: %v", err)
 		}
-		known.Bug(t, "catalog-slow-link", func() error {
-			if stopped {
-				return known.Broken("the node stopped serving while the catalog crossed its link")
-			}
-			return nil
-		})
+		if stopped {
+			c.Fatalf("the node stopped serving while the catalog crossed its link")
+		}
 		far.SetDelay(0)
 	})
 }

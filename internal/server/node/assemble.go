@@ -45,7 +45,10 @@ func (n *node) assemble() (err error) {
 	n.governor = governor.Start(n.life, governor.Config{
 		Dedicated: n.folder.Role() == meta.ExportNode, Loopback: n.onLoopback(), Machine: n.Cores,
 	})
-	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) { n.governor.Observe(governor.Peer, rtt) })
+	n.transport.OnRoundTrip(func(_ string, rtt time.Duration) {
+		n.governor.Observe(governor.Peer, rtt)
+		n.nearest.observe(rtt)
+	})
 	n.clock, n.leases = clustertime.NewClock(n.Clock), clustertime.NewLeases(n.Clock, n.folder, n.Logger)
 	n.directory = directory.New(directory.Config{Clock: n.Clock, Book: n.book, Meta: n.meta, Member: n.memberID})
 	n.catalog = catalog.New(catalog.Config{Meta: n.meta, Directory: n.directory, Folder: n.folder, Clock: n.Clock, Release: n.Release})

@@ -19,6 +19,9 @@ func (n *node) load() meta.Load {
 	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
 		load.Stall = room.Stall
 	}
+	if load.Version >= linksSince {
+		load.Link = n.nearest.at(n.Clock.Now())
+	}
 	load.Damaged = n.damage.Damaged() || !m.scrubber.Sound()
 	load.Saturated, load.DiskBound = room.Saturated, room.DiskBound || load.DiskBound
 	if m.feed != nil { // an export node has no pace, unless it shares its machine

@@ -48,6 +48,7 @@ type node struct {
 	meta      *control.Client
 	ranges    route.Map
 	governor  *governor.Governor
+	nearest   nearest
 	exports   *export.Service
 	metrics   *prometheus.Registry
 

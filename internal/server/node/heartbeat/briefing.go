@@ -69,8 +69,13 @@ func (s *Sender) absorb(b *control.Briefing) {
 }
 
 // dropsColumn reports whether a view shows a column's drop that an earlier one, which may be nil, does not.
+// A table that has gone unseen counts too, since nothing says what it dropped.
 func dropsColumn(old, view *meta.View) bool {
-	return slices.ContainsFunc(view.Tables, func(t meta.Table) bool {
+	if old == nil && int(view.LastTable) > len(view.Stored())+len(view.Loads) ||
+		old != nil && slices.ContainsFunc(old.Tables, func(t meta.Table) bool { return view.TableByID(t.ID) == nil }) {
+		return true
+	}
+	return slices.ContainsFunc(view.Stored(), func(t meta.Table) bool {
 		var known base.Revision
 		if old != nil && old.TableByID(t.ID) != nil {
 			known = old.TableByID(t.ID).Schema.Revision()

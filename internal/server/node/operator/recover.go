@@ -155,6 +155,10 @@ func (s *Service) refound(agreed string) (report recovery.GroupReport, _ error) 
 	if err != nil {
 		return report, err
 	}
+	m.DoubtOutcomes(func(key string) bool {
+		applied, _ := old.Get(key) // what cannot be read is in doubt too
+		return applied != nil
+	})
 	switch report = recovery.Refound(m, host.Node, all); agreed {
 	case "":
 		return report, nil
