@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -79,7 +78,7 @@ func TestAFailedStreamFailsItsReader(t *testing.T) {
 	}
 	_, err := read(t, "psql -c 'CREATE TABLE ledger (id bigint, memo text)'", nil)
 	noError(t, err)
-	psql := regexp.MustCompile(`tidemark pull [^|\n]*\|((?:.*\|\n)*.*psql .*)`).FindStringSubmatch(tidemark(t, f.cluster, "pull", "--help"))[1]
+	const psql = `perl -pe 's/^\\\./"$&"/; s/\0/\xff/' | psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"`
 
 	const python = `env -i "$(command -v python3)" -c 'import csv, sys; list(csv.DictReader(sys.stdin))'` // as cron runs it
 
