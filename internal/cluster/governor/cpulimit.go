@@ -18,6 +18,10 @@ const (
 	freshReadings, relearnAfter, heldShare = 3, 16, 0.25
 	// One reading moves the limit by these factors at most.
 	maxCPUFall, maxCPURise = 0.5, 1.25
+	// busyShare is the most of the idle cores that work may take where it can keep live requests waiting.
+	busyShare = 0.2
+	// Decoding and checking bytes takes a partner about this many times the [SendCost].
+	partnerCost = 10
 )
 
 // cpuLimit lets background work take only a small part of the machine's idle time, because requests wait longer for a core as idle time shrinks.
@@ -42,11 +46,17 @@ func newCPULimit() cpuLimit { return cpuLimit{limit: minCPULimit} }
 // one another, every further busy core slows them, so the allowance is at most a fifth of the idle cores. Light traffic
 // on a machine with several idle cores is not slowed, and allows up to three quarters (journal/one-machine.md).
 func allowance(idle, cores float64) float64 {
-	share := min(idle/12, 0.2)
+	share := min(idle/12, busyShare)
 	if idle > 2 {
 		share = max(share, min(math.Pow(idle/cores, 6), 0.75))
 	}
 	return idle * share
+}
+
+// forLocalPartners returns the pace of sending at which partners on the same cores stay within busyShare. Unlike the node's own work,
+// theirs does not give way to requests, however light those are. And it would fill every core before a reading of the idle time showed it.
+func (c *cpuLimit) forLocalPartners() float64 {
+	return max(busyShare*base.Quantile(c.usual, 0.5)/partnerCost, minCPULimit)
 }
 
 func (c *cpuLimit) note(o observation) {

@@ -60,6 +60,7 @@ type Governor struct {
 	queue               queue
 	link                queue // sending passes through this one as well
 	disk                queue // and writing through this one
+	partners            queue // and sending to partners through this one
 	repairOut, repairIn *rate.Limiter
 	standIn             *rate.Limiter
 	streams             *streams // nil unless the node is dedicated
@@ -85,6 +86,7 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	g.queue.init()
 	g.link.init()
 	g.disk.init()
+	g.partners.init()
 	g.repairOut, g.repairIn = rate.NewLimiter(repairRate, repairBurst), rate.NewLimiter(repairRate, repairBurst)
 	g.standIn = rate.NewLimiter(repairRate, repairBurst)
 	g.writeBytes.Store(MaxWrite)
@@ -93,6 +95,9 @@ func Start(ctx context.Context, cfg Config) *Governor {
 	if cfg.Dedicated {
 		g.streams = &streams{consumers: map[Consumer]*consumerStreams{}}
 		go g.disk.run(ctx, g.machine.NewAlarm())
+	}
+	if cfg.Loopback {
+		go g.partners.run(ctx, g.machine.NewAlarm())
 	}
 	go g.queue.run(ctx, g.machine.NewAlarm())
 	go g.link.run(ctx, g.machine.NewAlarm())
@@ -129,6 +134,11 @@ func (g *Governor) Send(ctx context.Context, consumer Consumer, bytes int64, wri
 	for from := int64(0); from < bytes; {
 		to := min(from+g.writeBytes.Load(), bytes)
 		cost := time.Duration(to-from) * SendCost
+		if consumer != Everyone && consumer != StandIn {
+			if err := g.partners.wait(ctx, consumer, cost); err != nil {
+				return err
+			}
+		}
 		if err := g.Wait(ctx, consumer, cost); err != nil {
 			return err
 		}
@@ -239,6 +249,9 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		storePace := steering.storePace()
 		g.disk.setShare(storePace, burstAt(storePace))
 		linkQueues := o.live && steering.io.slowed(Peer, o)
+		partnerPace := steering.partnerPace(o)
+		g.partners.account()
+		g.partners.setShare(partnerPace, burstAt(partnerPace))
 		limit := repairs.note(linkQueues)
 		g.repairOut.SetLimit(limit)
 		g.repairIn.SetLimit(limit)

@@ -13,6 +13,7 @@ func TestSendingWaitsForTheLink(t *testing.T) {
 	g := new(Governor) // nothing runs its queues, so a limited one never grants
 	g.queue.init()
 	g.link.init()
+	g.partners.init()
 	g.writeBytes.Store(minWrite)
 	g.link.setShare(minPace, minBurst)
 	ctx, cancel := context.WithCancel(t.Context())

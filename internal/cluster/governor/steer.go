@@ -106,6 +106,14 @@ func (s *steering) step(o observation) float64 {
 	return limit
 }
 
+// partnerPace returns the limit on sending to partners. Without a link they are on the node's machine, and may run on the live traffic's cores.
+func (s *steering) partnerPace(o observation) float64 {
+	if !o.live || o.ownCores || !s.link.loopback {
+		return unlimited
+	}
+	return s.cpu.forLocalPartners()
+}
+
 // sendPace returns the limit on sending. That limit stays in force even when the overall pace is lower,
 // because otherwise all the senders that were waiting for it would go at once.
 func (s *steering) sendPace(pace float64) float64 {
