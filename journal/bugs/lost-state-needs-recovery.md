@@ -31,8 +31,9 @@ All that can be read is then the same in both, so a range that went on by itself
 
 That does not cover a range that had no such write. A rule could find that out from the meta group's verdicts and the logs, and recover it unasked. None was built, since it would also end the table's exports and snapshots.
 
-Another model found that this proof forces only the refusal of the row whose value was destroyed. But the two histories may as well differ in the write's key, which was in the same places.
-So if a commit was still unapplied, then for each key of the range there is a history, with the same readable bytes, in which it wrote that key. No row can then be served.
+That proof forces only the refusal of the row whose value was destroyed. This page once claimed that no row can be served while any commit is unapplied, since the histories may as well differ in the write's key.
+A model's review found that claim wrong. It assumes that the key is destroyed too, but the log can still hold the prepare, with its keys and values. Then the readable bytes say which rows are affected, and the others could be served.
+The claim holds only if the prepare has also left every log.
 
-Nothing forces a range to stop if it had no such commit, so this stays open, and no fix was tried. One would need the entry that the rows are of, which only the state records, and the locks and floors of that moment, to apply the rest of the log.
+So nothing shows that a range must stop if it had no such commit, or if a log has the prepare of each. This stays open, and no fix was tried. One would need the entry that the rows are of, which only the state records, and the locks and floors of that moment, to apply the rest of the log.
 A recovery now at least [keeps those writes in a file](stateless-recovery-ignores-log.md).

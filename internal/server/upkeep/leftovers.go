@@ -78,22 +78,23 @@ func (k *Keeper) unsavedRows(span base.Span) (unsure []recovery.Unsure, _ error)
 }
 
 // archived returns those of some records that the archive has.
-func (k *Keeper) archived(wanted map[string]bool) (map[string][]byte, error) {
-	records := map[string][]byte{}
+func (k *Keeper) archived(wanted map[string]bool) (ranges.Archived, error) {
+	found := ranges.Archived{Records: map[string][]byte{}, Shadowed: map[string]bool{}}
 	for keys := slices.Sorted(maps.Keys(wanted)); len(keys) > 0; {
 		page, err := k.Host.ArchivePage(statemachine.Interval{Start: keys[0], End: string(keys[0][0] + 1)})
 		if err != nil {
-			return nil, err
+			return found, err
 		}
 		for i, key := range page.Keys {
 			if wanted[key] {
-				records[key] = page.Values[i]
+				found.Records[key] = page.Values[i]
+				_, found.Shadowed[key] = slices.BinarySearch(page.Shadowed, key)
 			}
 		}
 		done, _ := slices.BinarySearch(keys, page.Next)
 		keys = keys[done:]
 	}
-	return records, nil
+	return found, nil
 }
 
 // readLeftovers returns the first records of an interval for the range that is being rebuilt.
