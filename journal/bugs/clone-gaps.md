@@ -31,9 +31,12 @@ So the peers refuse the new process just as they would have refused the old, and
 
 **Cause.** Only a copy of files waited for an export node's call, since only that can be told from a restart.
 
-**Fix.** Any lone voter that a member answers must be called back. After five answers without a call it refuses even if that member goes silent, or first answered after the start. A call or a vouch ends that.
+**Fix.** Any lone voter that a member answers must be called back. After five answers without a call it saves that finding, and refuses even if that member goes silent, or first answered after the start. A call or a vouch ends that.
 
 **Cost.** A lone voter that its export nodes cannot dial, as behind a one-way firewall, needs a vouch at each start. One that nobody has called asks its members every second.
+
+**Two mistakes.** The finding was at first only in memory, so a restart undid it. And a member that the process had itself admitted counted too, so a model-run tester stopped a running node by adding an export node that could not dial it.
+That has the test `whole.TestAnExportNodeThatJoinsAndCannotCallBackStopsNoLoneVoter`.
 
 **Test.** `e2e.TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack`, which served at once before the fix.
 

@@ -24,6 +24,8 @@ Only the time of a demotion changes, which the model of the quorums already leav
 The numbers are the rows of [the table of waits](../confirmed-replicas.md#where-this-is-less-available-than-plain-raft). Each proof gives a second history, in which the running nodes have the same bits and messages as in the harmless one, and serving would lose a write.
 They assume the fault model, that no clock bounds a pause, and that two voters of three commit without the third, as they must if one may fail.
 
+Another model checked them. **Those of rows 1 to 10 and 13 hold only for a cluster of three**, since in a larger one a commit could be made to leave a note on a node outside its range. That of row 11 assumes our choice not to record the new partner first.
+
 | Rows | The second history |
 |---|---|
 | 1, 4, 7, 8 | B is imaged where it would have stopped. It runs on, and commits a write with C, while every other node hears nothing. C falls silent, and B starts on the image. In a group of five, B commits with the two that are down. |

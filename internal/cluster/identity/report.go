@@ -149,7 +149,7 @@ type Self struct {
 
 	// Listened says that it has waited long enough for any running member to have called it.
 	Listened bool
-	// Uncalled says that it votes alone, and that members have answered it several times without calling it back.
+	// Uncalled says that it votes alone, and that members have answered it several times without calling it back, in this run or an earlier one.
 	Uncalled bool
 	// Vouched and GivenUp are an operator's word: that no disk was put back from an image, and that some nodes will never run again.
 	Vouched bool

@@ -52,8 +52,9 @@ func (r round) awaitLateCall() *Decision {
 }
 
 // OwesCall reports whether a member has answered a lone voter, and so should call it back.
-func OwesCall(self Self, answers Answers) bool {
-	return self.Alone && !self.Reached && len(newRound(self, answers).kin) > 0
+// last is the highest id that the folder knew at the start. The process has admitted any later member itself, so that is no original's.
+func OwesCall(self Self, last base.NodeID, answers Answers) bool {
+	return self.Alone && !self.Reached && newRound(self, answers).kin.any(func(p heard) bool { return p.Node <= last })
 }
 
 // Strangers returns the addresses of the members of any other history of the cluster that has answered. Either history may have writes that the other lacks.

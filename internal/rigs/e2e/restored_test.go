@@ -75,13 +75,27 @@ func TestAnImageOfALoneNodeNeedsItsExportNodeToCallItBack(t *testing.T) {
 	time.Sleep(2 * time.Second) // for the members to be saved
 	twin := r.twinOf(r.Nodes()[0])
 	startNodes(t, twin)
-	r.refusesFor(3*time.Second, twin)
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(200 * time.Millisecond) {
+		if a, err := r.try(5*time.Second, twin, http.MethodPost, "/v1/txn", addToAll()); err == nil && a.status == http.StatusOK {
+			t.Fatal("an image that no member can reach has taken a write")
+		}
+	}
 	r.awaitLogged(twin, unreached)
-	exporter.Kill()
+	killNodes(exporter, twin)
+	startNodes(t, twin)
 	r.refusesFor(5*time.Second, twin)
+	r.vouchOnceAt(twin)
+}
 
-	twin.Kill()
-	startNodes(t, twin) // nothing now tells it from its original
+func TestAnImageOfALoneNodeStopsForAnExportNodeThatComesLate(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	exporter := must.Get(r.AddExportNode(t.Context()))
+	time.Sleep(2 * time.Second) // for the members to be saved
+	exporter.Kill()
+	twin := r.twinOf(r.Nodes()[0])
+	startNodes(t, twin) // nothing tells it from its original yet
 	r.insist(twin, http.MethodGet, firstRow, "").is(200)
 	startNodes(t, exporter)
 	r.awaitObjection(twin, unreached)

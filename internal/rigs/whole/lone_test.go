@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/node"
 )
 
 // The meta group gets its three voters first. The image is from when the founder was still the only voter of many other ranges.
@@ -57,5 +58,18 @@ func TestAnImageFromTheMiddleOfGrowthServesNoOldRow(t *testing.T) {
 				c.Fatalf("row %d is %d, after 2 was acknowledged: %v", id, n, err)
 			}
 		}
+	})
+}
+
+func TestAnExportNodeThatJoinsAndCannotCallBackStopsNoLoneVoter(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		voter, exporter := c.Storage[0], c.Add(meta.ExportNode)
+		exporter.Tune = func(cfg *node.Config) { cfg.Join = []string{strings.TrimPrefix(voter.URL(), "http://")} }
+		exporter.Resolve(voter.Name(), exporter)
+		c.unlist(exporter) // it can serve no client
+		exporter.Start()
+		c.keepsServing(20*time.Second, voter)
+		exporter.Resolve(voter.Name(), voter)
+		c.Export = append(c.Export, exporter)
 	})
 }

@@ -95,9 +95,12 @@ func TestNoFlippedBitChangesAnIdentity(t *testing.T) {
 	}
 }
 
-func sweep(f *Folder, spent base.NodeID) error {
+func sweep(f *Folder, spent func(base.NodeID) bool) error {
 	_, err := f.Sweep(func(node base.NodeID, _ string) identity.Fate {
-		return map[base.NodeID]identity.Fate{spent: identity.Spare}[node]
+		if spent(node) {
+			return identity.Spare
+		}
+		return identity.Undecided
 	})
 	return err
 }
@@ -106,7 +109,7 @@ func TestOutgrownDataIsNeverSwept(t *testing.T) {
 	f := memberFolder(t)
 	must.Do(f.MarkOutgrown())
 	must.Equal(t, "whether it is damaged", errors.Is(f.Load(), ErrDamaged), true)
-	must.Do(f.SetAside(2), f.Load(), sweep(f, 2))
+	must.Do(f.SetAside(2), f.Load(), sweep(f, func(base.NodeID) bool { return true }))
 	must.Equal(t, "the logs that are kept", len(must.Get(filepath.Glob(filepath.Join(f.dir, "outgrown-2-*", "log")))), 1)
 }
 
@@ -121,7 +124,7 @@ func TestSetAsideDataStaysUntilItIsSpent(t *testing.T) {
 		spent base.NodeID
 		kept  int
 	}{{1, 1}, {2, 0}} {
-		must.Do(sweep(f, c.spent))
+		must.Do(sweep(f, func(node base.NodeID) bool { return node == c.spent }))
 		if logs, _ := filepath.Glob(filepath.Join(f.dir, "set-aside-*", "log")); len(logs) != c.kept {
 			t.Fatalf("with node %d spent, what is left is %v", c.spent, logs)
 		}
@@ -132,7 +135,7 @@ func TestANewStoreKnowsItsClusterThoughTheOldDataWentBeforeItWasMade(t *testing.
 	f := memberFolder(t)
 	must.Do(f.Update(func(id *Identity) { id.Role, id.LineageName = meta.ExportNode, 7 }))
 	old := f.Identity()
-	must.Do(f.SetAside(2), sweep(f, 2), os.RemoveAll(f.Data()))
+	must.Do(f.SetAside(2), sweep(f, func(base.NodeID) bool { return true }), os.RemoveAll(f.Data()))
 
 	f = &Folder{Latest: base.LatestVersion, fs: vfs.Default, dir: f.dir} // the next process
 	must.Do(f.SettleRole(nil), f.Load(), f.Load())

@@ -70,6 +70,8 @@ type Identity struct {
 	Shown uint64 `json:"shown,omitempty"`
 	// Excused is that of an [identity.Self].
 	Excused uint64 `json:"excused,omitempty"`
+	// Uncalled is that of an [identity.Self].
+	Uncalled bool `json:"uncalled,omitempty"`
 	// Survivors is that of an [identity.Self].
 	Survivors []string `json:"survivors,omitempty"`
 	// Waivers has the starts that went on without some members, this node's own and others'.
@@ -124,7 +126,7 @@ func (id Identity) Lineage() identity.Lineage {
 
 // MoveTo puts the store at an address, in a lineage with its members. The runs that it knew were those of another lineage.
 func (id *Identity) MoveTo(addr string, l identity.Lineage, r identity.Roster) {
-	id.Addr, id.Moving, id.Runs = addr, false, nil
+	id.Addr, id.Moving, id.Runs, id.Uncalled = addr, false, nil, false
 	id.LineageName, id.Ancestors, id.Movers, id.Earlier = l.Name, l.Ancestors, l.Movers, l.Earlier
 	id.SetRoster(r)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
@@ -43,7 +44,8 @@ type Guard struct {
 	cfg  Config
 	life context.Context
 
-	callsOwed int // counted by [Guard.AwaitStart], and then by [Guard.Watch]
+	lastAtStart base.NodeID // the highest id that the folder knew then
+	callsOwed   int         // counted by [Guard.AwaitStart], and then by [Guard.Watch]
 }
 
 // New returns a guard whose loops end with ctx.

@@ -32,6 +32,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 	var leads []string
 	var moves uint32
 	copied := g.cfg.Folder.IsCopy()
+	g.lastAtStart = g.cfg.Folder.Identity().Roster().With(nil).Last
 	for {
 		self := g.cfg.Peers.Facts()
 		members := self.Roster.Members
@@ -82,12 +83,20 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 	}
 }
 
-// isUncalled counts a round towards [identity.Self.Uncalled], and returns that.
+// isUncalled counts a round towards [identity.Self.Uncalled], and saves and returns that. A call or a vouch ends it.
 func (g *Guard) isUncalled(self identity.Self, answers identity.Answers) bool {
-	if identity.OwesCall(self, answers) {
+	if self.Moving { // its new address is checked in any case
+		return false
+	}
+	if identity.OwesCall(self, g.lastAtStart, answers) {
 		g.callsOwed++
 	}
-	return self.Alone && g.callsOwed >= mostCallsOwed
+	saved := g.cfg.Folder.Identity().Uncalled
+	uncalled := self.Alone && !self.Reached && !self.Vouched && (saved || g.callsOwed >= mostCallsOwed)
+	if uncalled != saved {
+		_ = g.cfg.Folder.Update(func(id *folder.Identity) { id.Uncalled = uncalled }) // if this fails, the next round tries again
+	}
+	return uncalled
 }
 
 // settleIn saves the address of a process that is about to run. If it is a new one, that is one more move than any known.
