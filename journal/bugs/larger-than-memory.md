@@ -1,6 +1,6 @@
 # Reads of a table larger than memory slow down in a night
 
-**Partly fixed.** Two causes in the store are gone, but **no night with downloads has passed since**, and the worst had 5.15 times its baseline's read p99. The rest is listed as [read-latency](read-latency.md).
+**Partly fixed.** Two causes in the store are gone, and the governor now notices a quick disk that slows. But **no night on nearly full storage cores has passed**: one had 5.15 times its baseline's read p99, and one on a crowded host 27. The rest is listed as [read-latency](read-latency.md).
 
 **Found by** [a night with wide rows](../one-machine.md#wide-rows-and-many-nodes-with-release-04), in which read p99 rose 2.9 times.
 
@@ -68,7 +68,40 @@ In the small nights the storage nodes read 70 to 100 and then 140 to 170 MB/s, a
 **Tests.** In `store.TestHistoryAddsLittleToTheWorkOfCompactions`, a real store on a made-up clock compacts 69 MiB in a minute without history. With it, that was 303 MiB and is now 78.
 The others are `store.TestCompactionsThatWerePutOffAreMadeUp`, `store.TestLeewayGivesWayToWhateverIsPressing` and `store.TestThreeMemTablesLeaveRoomForBlocks`.
 
+## A disk that slows without a queue
+
+The governor has a third limit for the fifth cause. While a node reads from its disk, it compares each second's median sync with the usual one, and cuts the pace if that is over 1.25 times as long.
+The floor is 0.05 of a core. If the disk is still slow after 3 s there, something else is blamed, such as the pin, and the pace grows again.
+`governor.TestExportsSlowReadsFromAQuickDiskByAtMostAHalf` is no longer marked, and now judges every moment after the first 5 s. `governor.TestADiskThatOthersHaveSlowedDoesNotStarveExports` is its counterpart.
+
+We ran the two builds in turn, with one disk and cores to spare: `--dev 3 --export-nodes 1 --rows 600000 --reads 4000 --writes 2000 --partners 10 --warmup 10s --baseline 10s --after 3s --give-up-after 25s`.
+
+| Build | Read p99 over the night, against its baseline | Longest wait, s |
+|---|---|---|
+| `544160f6` | 1.41, 1.12, 1.30 | 8.2, 7.7, 9.3 |
+| With the limit | 1.38, 1.26, **2.43** | 11.9, 10.8, **given up** |
+
+**So the gain shows only in the model, and these nights show only the cost.** The first five passed. In the last, the host took up to 8% of the CPU, and reads stayed slow after the exports had ended.
+But its rate had already fallen to 20 MB/s, a tenth of the usual, while read p99 was within 1.2 times its baseline. We guess that a disk which hovers at the threshold keeps the limit near its floor.
+
 ## What is left
 
-`governor.TestExportsSlowReadsFromAQuickDiskByAtMostAHalf` shows the fifth cause in a model, and is marked as expected to fail. **Not tried:** steering an export node by its neighbours' reads, which would need a floor, since the pin alone slows those;
-keeping compactions' rests when only history makes the memtables fill fast; and keeping history out of the page cache.
+**On nearly full cores the pin does the harm, so no pace is enough.** An experimental build changed the export nodes' pace every 4 s, with 1,200,000 rows and a warm-up of 30 s.
+The figures are medians over seconds, from one night each, which we gave up after 36 s.
+
+| | Baseline | All but stopped | 0.15 of a core | No limit |
+|---|--:|--:|--:|--:|
+| One disk: read p99, ms | 9.6 | 14.1 | 15.6 | 19.3 |
+| One disk: an export node's sync, ms | 1.1 | 1.6 | 2.0 | 3.3 |
+| Off the disk, 40 partners: read p99, ms | 2.5 | 6.6 | 14.7 | 8.0 |
+| The same: idle storage cores, of 16 | 4.4 | 1.9 | 1.8 | 1.6 |
+| The same: a storage node's mean reading, MB/s | 13 | 30 | 30 | 32 |
+
+The host took 4% of the CPU in the second night, whose read p99 as a whole was 27 times its baseline. A control night on one disk went from 9.7 to 11.5 ms.
+
+We also tried dropping history's files from the page cache as they are written. The host took 5 to 22% of the CPU in that night and its controls, whose baselines were 11 to 111 ms. They say nothing, and we did not keep the change.
+
+**Not built:** refusing a pin while the storage cores are nearly full. The night above was 71% busy before its pin, and [nights that pass](../cost-of-the-fixes-after-0.4.md) are about 62% busy, so idle time tells them apart poorly.
+A cluster that is always that busy would also never export. **Not tried:** keeping compactions' rests when only history makes the memtables fill fast.
+
+`store.TestAPinAddsAtMostAHalfToWhatTheStoreWrites` is marked as expected to fail. It counts work, not latency: with the compactions that were put off, a pin makes the store write 1.95 times as much.

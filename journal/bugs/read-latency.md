@@ -1,5 +1,5 @@
 # Point reads slowed by more than half during exports
-Still open where partners run on the nodes' cores. With cores of their own, [three nights of three passed](../export-tier.md#the-night-on-one-machine) on a quiet machine.
+Where partners run on the nodes' cores, this is [fixed on a quiet host](#a-pace-for-partners-on-the-same-cores), and open on one that takes CPU time away. With cores of their own, [three nights of three passed](../export-tier.md#the-night-on-one-machine) on a quiet machine.
 [A table larger than memory](larger-than-memory.md) has causes of its own, some still open, and a marked test that always runs.
 
 **Found by** the project's own nights, and a model-run test of a night.
@@ -68,7 +68,31 @@ Short slices work only if the application asks for them too. So an export node t
 might answer its peers too late, which we did not test. **Not tried:** yielding inside the partner's decoder.
 
 **What was not.** The miss with separate cores has no known cause, and neither have the misses with slow links or a killed export node.
-The fix cannot see two file systems on one disk, or two virtual machines on one host. Applying entries to observers has no pace, and nor have partners who run on the nodes' cores.
+The fix cannot see two file systems on one disk, or two virtual machines on one host. Applying entries to observers has no pace.
 
 **Cost.** Beside live traffic on shared cores, an export node is about as slow as a storage node. Containers that may run on all of a machine's cores count as sharing them, whatever their quotas.
 Heartbeats have about 70 bytes more.
+
+## A pace for partners on the same cores
+
+    tidemark bench --dev 3 --export-nodes 1 --rows 1000000 --reads 1000 --writes 200 --warmup 3s --baseline 10s --after 3s
+
+**Cause.** We held the export node at four fixed paces in turn, on eight cores. Work that it counted as 0.27 cores took 2 from the machine, mostly, we think, for the partners' decoding.
+The CPU limit begins at half of its allowance, which beside light traffic is three quarters of the idle cores. So a rush of 40 partners was nearly over before the limit had corrected itself.
+
+**Fix.** A node on loopback that shares cores with live traffic has a further limit on sending to partners. It counts each byte at ten times the cost of sending it, and allows a fifth of the usually idle cores.
+It is never below the CPU limit's floor, so a machine without idle time is no slower than it was.
+
+The guests had 32 AMD EPYC cores. The first two lines took turns on one of them, and the third had 5 s of warm-up and of second baseline. No gate was changed.
+
+| Build | CPU that the host took in the night, % | Read p99 against its baseline | Longest wait, s | Passed |
+|---|---|---|---|--:|
+| `544160f6` | 0.2, 0, 0 | **3.71**, 2.34, 1.54 | 3.0, 2.4, 2.5 | 0 |
+| With the fix | 0, 0, 0 | **1.24**, 1.05, 1.14 | 7.1, 7.0, 7.1 | 3 |
+| With the fix, on a crowded host | 2.5, 7.9, 3.5 | 4.17 (void), 3.73, **6.58** | 7.5, 7.5, 7.4 | 0 |
+
+**Cost.** That rush takes nearly three times as long.
+
+**Test.** `governor.TestPartnersOnTheLiveCoresAreSentOnlyWhatAFifthOfThoseCanDecode` always runs. The marked night on real nodes still needs `TIDEMARK_LATENCY_TEST=1`, since CI's machine is too busy to judge it.
+
+**What is left.** The governor does not see stolen time. The limit does not cover a local partner of a node that listens on another address, and each node takes its own fifth. We did not time the fix on fewer cores.
