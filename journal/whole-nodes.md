@@ -39,7 +39,7 @@ Virtual time advances only when every goroutine is blocked on a channel, a timer
 | A replica that waits for the log, whose writer pauses between busy syncs | The writer does not pause after a sync that took no time at all. |
 | A replica that waits for a flush, which rests between steps | The simulated disk reports too little room for the store to rest. |
 | The meta leader, while it proposes to give a member up | It holds a semaphore, which a cancelled request can give up on too. |
-| A host that makes or removes a replica while its log is stalled | It holds a `wait.Mutex`, which blocks on a channel. Three stories had lost their background load to this hang, which came in one run of twenty. They have it back, and passed 60 runs of 60. |
+| A host that makes or removes a replica while its log is stalled | It holds a `wait.Mutex`, which blocks on a channel. Three stories had lost their background load to this hang, which came in one run of twenty. They have it back, and each passed 180 runs of 180. A replica's own mutex can still stop the clock if tables are made during a stall. |
 | A fatal fault, whose goroutine never returns | The mutex is let go before the process ends, and the goroutine unwinds. One in a compaction is parked, since Pebble's deferred calls would panic. |
 
 So slow, hung and full disks are left to the tests of real processes. A pause holds only the network, because goroutines cannot be frozen.

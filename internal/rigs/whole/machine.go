@@ -242,6 +242,7 @@ func (m *Machine) PowerOffInSync(nth int, limit time.Duration) {
 }
 
 // StallLog holds up the syncs of the running process's Raft log for some time, and returns at once.
+// A replica that starts meanwhile holds its mutex, which can stop virtual time. So rest the clients, unless the meta group is down and no table can be made.
 func (m *Machine) StallLog(length time.Duration) {
 	m.do("stall the log", func() { m.process.disk.stalledTo.Store(new(time.Now().Add(length))) })
 }
