@@ -36,3 +36,23 @@ We ran the same night with release 0.4 and `9f58826f` in turn. The longest waits
 
 Every copy was right. The first night of each build failed a gate on read p99 in its worst 5 s (1.64 and 1.61 times), and the other four passed.
 A median read takes about 0.1 ms longer, or 14%. That is probably the price of [frozen-after-give-up](bugs/frozen-after-give-up.md), which we did not time alone. Writes show no cost.
+
+## All the fixes together
+
+We ran the same night with release 0.4 and `a4c5dd4c` in turn. The bench does not print its slowest single request, so the table has the worst 5 s instead.
+
+| | Release 0.4 | With the fixes |
+|---|---|---|
+| Longest wait for a copy, s | 11.3, 9.1, 9.3 | 9.4, 9.4, 10.2 |
+| Read p50 before the night, ms | 0.71, 0.66, 0.67 | 0.80, 0.81, 0.80 |
+| Read p99 before the night, ms | 2.50, 1.74, 1.90 | 2.24, 2.27, 2.21 |
+| Read p99 in the night, against that | 1.30, 1.15, 1.24 | 1.11, 1.02, 1.31 |
+| Read p99 in the night's worst 5 s, ms | 5.3, 2.1, 2.6 | 2.7, 2.8, 3.1 |
+| Write p50 before the night, ms | 6.6, 6.4, 6.7 | 6.6, 6.8, 6.5 |
+| Write p99 before the night, ms | 12.2, 10.1, 10.4 | 11.5, 11.0, 10.8 |
+| Write p99 in the night's worst 5 s, ms | 17.8, 11.5, 12.7 | 12.2, 12.0, 13.0 |
+| Storage nodes' cores before the night | 10.1, 9.7, 9.9 | 10.9, 10.8, 10.6 |
+
+Every copy was right. The first night of release 0.4 failed the gate on read p99 in its worst 5 s (1.90 times), and the other five passed.
+In the medians, a read takes 0.13 ms longer, or 19%, and the storage nodes use 9% more CPU. Both are outside the old build's spread.
+Read p99 is 18% higher, write p99 6% and the longest wait 1%, which are all within it. We did not find out which fixes take the CPU.
