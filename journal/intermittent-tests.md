@@ -66,3 +66,7 @@ A voter had logged a large entry that it could not apply, and replayed it whenev
 A trial that found all the bad blocks once, after 64 failed reads, ended such runs in 152 s.
 
 The race detector also finds a race inside Pebble 2.1.7, between `EstimateDiskUsage` and the choice of a compaction, on a cache of figures about tables. We have seen no effect of it, and have left it.
+
+## A warning that blamed damage
+
+`whole.TestNodesThatHaveAllLostStatesStart` failed one run in 15, because a sound node's log spoke of damage. As meta leader it had warned that a range could not be copied "from its damaged voters", when the trial had only lost its connection to a node that was restarting. The warning now says only that the trial failed, and its error gives the cause.

@@ -72,7 +72,7 @@ func (l *Leader) startTrials(node base.NodeID, wanted map[trial]base.Descriptor)
 		var err error
 		for question, d := range wanted {
 			if err = t.try(l.ctx, d, node); err != nil {
-				l.Logger.Warn("a range cannot be copied from its damaged voters", "range", d.ID, "without", node, "error", err)
+				l.Logger.Warn("a trial copy of a range has failed, so a node cannot be spared yet", "range", d.ID, "without", node, "error", err)
 				break
 			}
 			t.mu.Lock()

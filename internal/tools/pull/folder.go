@@ -114,7 +114,7 @@ func (f *folderRun) makeFolders(jobs []Job) error {
 		if !isFileName(j.Request.Table) {
 			return fmt.Errorf("%.100q cannot be the name of a table", j.Request.Table)
 		}
-		if j.Container == Parts && strings.EqualFold(j.Request.Table, client.ManifestName) {
+		if stem, _, _ := strings.Cut(strings.ToLower(j.Request.Table), ".part"); j.Container == Parts && stem == client.ManifestName {
 			return fmt.Errorf("the folder for table %q would have the manifest's name: pull it with -o FILE.parquet", j.Request.Table)
 		}
 		folder, _ := filepath.Split(f.path(j.FileName()))
