@@ -36,6 +36,7 @@ The leader now lets only 512 KiB of definitions be on their way at once (`contro
 
 The test is `whole.TestANodeOnASlowLinkServesWhileTheCatalogGrowsByMegabytes`. Its admin now sends a refused creation again, since the Go client gives up after 8 s, and it watches the node for two minutes in place of 20 s.
 
-**Cost.** Such a burst takes as long as the slowest node needs to fetch it.
+**Cost.** Such a burst takes as long as the slowest node needs to fetch it. Even on a healthy cluster, seven of eight very wide tables that were created at once got 429.
+At first so did 5 of 428 small keys, which queued behind a restore while a node was dead. A definition of up to 4 KiB now never waits (`control.TestOnlyLargeDefinitionsWaitForTheNodes`).
 
 **Limit.** One request cannot be divided. A node whose link needs over 4 s for one request's definitions, or for 512 KiB, is not hearing the meta group in time, and stops like any such node.
