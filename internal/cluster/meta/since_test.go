@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +28,37 @@ func (r *rig) holdChanges() (earlier, later base.Timestamp) {
 	r.expect("", Command{DeleteSnapshot: "tue"})
 	r.restart()
 	return earlier, later
+}
+
+func TestNoChangesLeadFromACopyThatManyExportsHaveFollowed(t *testing.T) {
+	for _, format := range []base.Version{4, CurrentFormat} { // of the cluster when the copy was taken
+		r := newRig(t)
+		r.expect("", Command{Format: format})
+		r.pin(snapshot("mon"))
+		r.pin(snapshot("tue"))
+		r.expect("", Command{CreateKey: &Key{Name: "acme", Role: Partner, Grants: []Grant{{Table: "t", Slice: whereID("<", "100")}}}})
+		ask := func(want base.Code, id ExportID, earlier, later string) *Result {
+			c := changes(id, earlier, later)
+			c.Claim.Export.Owner = r.keyNamed("acme").ID
+			result := r.expect(want, c)
+			if want == "" {
+				r.expect("", Command{EndExport: &EndExport{ID: id, Reason: base.EndReleased}})
+			}
+			return result
+		}
+		ask("", "copy", "", "mon")
+		r.expect("", Command{Format: CurrentFormat})
+		for i := range 600 {
+			r.elapse(time.Millisecond)
+			ask("", ExportID(fmt.Sprint("later", i)), "", "tue")
+		}
+		ask("", "same", "mon", "tue")
+		r.expect("", r.from("wider", Command{ChangeKey: &KeyChange{Name: "acme", Grants: &[]Grant{{Table: "t", Slice: whereID("<", "200")}}}}))
+		r.restart()
+		if said := ask(base.BadRequest, "wider", "mon", "tue").Err.Message; !strings.Contains(said, `has changed since it exported snapshot "mon"`) {
+			t.Errorf("from version %d, the refusal is %q", format, said)
+		}
+	}
 }
 
 func TestChangesHoldBothInstantsFromTheirProgressOn(t *testing.T) {

@@ -208,12 +208,12 @@ func TestNoChangesLeadFromACopyUnderAnotherGrant(t *testing.T) {
 	pull := func(flags string) string {
 		return shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, "tidemark pull entries -o out.csv "+flags+" 2>&1 || :")
 	}
-	whole, since, nights := "--snapshot monday", "--snapshot tuesday --since monday", 0
+	whole, since, held, nights := "--snapshot monday", "--snapshot tuesday --since monday", "monday", 0
 	needsAWholeCopy := func(after any) {
 		t.Helper()
 		for _, copied := range []string{":", "! tidemark pull entries --exec false " + whole, "tidemark pull entries -o - " + whole, "tidemark pull entries -o unused.csv " + whole} {
 			shell(t, f.cluster, []string{"TIDEMARK_KEY=" + secret}, copied+" 2>&1")
-			if said := pull(since); !strings.Contains(said, "has changed since it exported snapshot") {
+			if said := pull(since); !strings.Contains(said, fmt.Sprintf("has changed since it exported snapshot %q", held)) {
 				t.Errorf("after %+v and %q, pull said %q", after, copied, said)
 			}
 		}
@@ -221,7 +221,7 @@ func TestNoChangesLeadFromACopyUnderAnotherGrant(t *testing.T) {
 		earlier, later := fmt.Sprint("earlier", nights), fmt.Sprint("later", nights)
 		takeSnapshotOf(t, f.client, "entries", earlier)
 		takeSnapshotOf(t, f.client, "entries", later)
-		whole, since = "--snapshot "+earlier, "--snapshot "+later+" --since "+earlier
+		whole, since, held = "--snapshot "+earlier, "--snapshot "+later+" --since "+earlier, earlier
 		must.Equal(t, "with a copy of a later snapshot, pull says", pull(whole)+pull(since), "")
 	}
 	must.Equal(t, "at first, pull says", pull(since)+pull(whole), "")
