@@ -97,10 +97,18 @@ type Table struct {
 	fillerBytes int    // in each row that is stored now
 }
 
+// CheckTableName refuses a name that no table can have.
+func CheckTableName(name string) error {
+	if !tableName.MatchString(name) {
+		return badRequest("table name %s: use 1 to 128 ASCII letters, digits, '_', '-' or '.', and do not start with '-' or '.'", Excerpt(name))
+	}
+	return nil
+}
+
 // Compile checks a definition and prepares it for use.
 func Compile(def Definition) (*Table, error) {
-	if !tableName.MatchString(def.Name) {
-		return nil, badRequest("table name %s: use 1 to 128 ASCII letters, digits, '_', '-' or '.', and do not start with '-' or '.'", Excerpt(def.Name))
+	if err := CheckTableName(def.Name); err != nil {
+		return nil, err
 	}
 	if free, _ := def.uncounted(); len(def.Columns) == 0 || len(def.Columns)-free > MaxColumns {
 		return nil, badRequest("a table has 1 to %d columns, not %d", MaxColumns, len(def.Columns))

@@ -67,7 +67,7 @@ func jsonText(value any) string {
 
 func keyChange(req client.KeyChange, ofPartner bool) (change meta.KeyChange, err error) {
 	grants, err := grantsOf(req.Grants, req.Tables)
-	if err != nil {
+	if err = cmp.Or(err, checkTableNames(req.Tables)); err != nil {
 		return change, err
 	}
 	if req.Tables != nil {

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/server/input"
 )
 
@@ -29,7 +32,7 @@ func (s *server) createKey(c *call) error {
 		return err
 	}
 	key, err := keyOf(req)
-	switch {
+	switch err = cmp.Or(err, checkTableNames(req.Tables)); {
 	case err != nil:
 		return err
 	case key.Role == meta.Partner && len(key.Tables)+len(req.Grants) == 0:
@@ -91,6 +94,16 @@ func keyOf(req client.Key) (meta.Key, error) {
 		return key, err
 	}
 	return key, key.Check()
+}
+
+// checkTableNames refuses a list of tables, for a key, in which some name could open no table. A restore takes its keys as they were.
+func checkTableNames(names []string) error {
+	for i, name := range names {
+		if err := schema.CheckTableName(strings.TrimSuffix(name, base.DeletedTable(""))); err != nil {
+			return input.At("tables", i, err)
+		}
+	}
+	return nil
 }
 
 // grantsOf takes the grants that a request has beside some whole tables. The meta group checks them against their tables.

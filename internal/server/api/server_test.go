@@ -175,6 +175,8 @@ func TestBadBodiesNameTheCause(t *testing.T) {
 		{"/v1/keys", `{"name":"a\u001b","role":"writer"}`, "control"},
 		{"/v1/keys", `{"name":"a","role":"partner"}`, "tables"},
 		{"/v1/keys", `{"name":"a","role":"writer","tables":[]}`, "is empty"},
+		{"/v1/keys", `{"name":"a","role":"partner","tables":[""]}`, "ASCII letters"},
+		{"/v1/keys", `{"name":"a","role":"reader","tables":["ledger, notes"]}`, "ASCII letters"},
 		{"/v1/keys", `{"name":"a","role":"admin","tables":["ledger"]}`, "tables"},
 		{"/v1/keys", `{"name":"a","role":"writer","key":"mine"}`, "secret"},
 		{"/v1/tables", `{"name":"t","primary_key":["k"],"columns":[{"name":"k","type":"money"}]}`, "money"},
