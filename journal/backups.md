@@ -77,6 +77,5 @@ The default of 30 s would have failed slices that only wait their turn, so it be
 ## What is left
 
 - The snapshot holds all old row versions until the backup ends, where a download releases them as it goes.
-- One range without a majority stops the whole backup.
 - The definitions go in one request and the keys in another, each of up to 48 MiB. A proxy may allow less.
 - If the answer to the last step is lost and the cluster stays out of reach, the command can say only that all tables were restored or none.

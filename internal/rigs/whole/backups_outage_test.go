@@ -2,13 +2,14 @@ package whole
 
 import (
 	"fmt"
-	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/backup"
 )
 
 // tableThatOutlasts adds counters until one has a majority without some machines.
@@ -25,36 +26,64 @@ func (c *Cluster) tableThatOutlasts(lost []*Machine) string {
 }
 
 func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
-	known.Bug(t, "down-range-stops-backup", shownBy(t, Options{Storage: 5, DeadAfter: neverDead}, func(c *Cluster) error {
-		b := c.toBackUp(t)
-		b.Client.Close()
-		b.Client = must.Get(client.New(client.Config{URLs: c.urls(), Key: c.key, DialContext: c.outside.dial, RetryFor: time.Minute}))
-		defer b.Client.Close()
-		time.Sleep(time.Minute) // for replicas to stop moving
-		two := c.holdersOf("counter")[:2]
-		sound := c.tableThatOutlasts(two)
-		saved := func() bool { return len(must.Get(filepath.Glob(b.Dir+"/tables/"+sound+"/*"))) > 0 }
-		for _, m := range two {
-			m.Stop()
-		}
-		time.Sleep(30 * time.Second)
-		if _, err := countIn(Without(c.Storage, two...), sound, 1); err != nil {
-			return err
-		}
-		if serves(Without(c.Storage, two...)[0], counterRow) == nil {
-			c.Fatalf("the counter's range is not down")
-		}
-		refusal := b.take("", client.Shard{})
-		if saved() {
-			return nil
-		}
-		for _, m := range two {
-			m.Start()
-		}
-		c.check(c.WholeWithin(2 * time.Minute))
-		if b.must(b.take("", client.Shard{})); !saved() {
-			c.Fatalf("even a whole cluster's backup lacks table %s", sound)
-		}
-		return known.Broken("the backup saved nothing of table %s, which served: %v", sound, refusal)
-	}))
+	for name, test := range map[string]struct {
+		name   string
+		shards []client.Shard
+	}{
+		"alone":     {shards: []client.Shard{{}}},
+		"in shards": {name: "night", shards: []client.Shard{{I: 0, N: 2}, {I: 1, N: 2}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := shownBy(t, Options{Storage: 5, DeadAfter: neverDead}, func(c *Cluster) error {
+				b := c.toBackUp(t)
+				b.Client.Close()
+				b.Client = must.Get(client.New(client.Config{URLs: c.urls(), Key: c.key, DialContext: c.outside.dial, RetryFor: time.Minute}))
+				defer b.Client.Close()
+				time.Sleep(time.Minute) // for replicas to stop moving
+				two := c.holdersOf("counter")[:2]
+				sound, others := c.tableThatOutlasts(two), Without(c.Storage, two...)
+				earlier := *b
+				earlier.Dir = t.TempDir()
+				b.must(earlier.take("", client.Shard{}))
+				for _, m := range two {
+					m.Stop()
+				}
+				time.Sleep(30 * time.Second)
+				if serves(others[0], counterRow) == nil {
+					c.Fatalf("the counter's range is not down")
+				}
+				if err := earlier.take("", client.Shard{}); err == nil || backup.IsIn(earlier.Dir+"/partial") {
+					c.Fatalf("a finished backup was not left alone: %v", err)
+				}
+				for _, shard := range slices.Repeat(test.shards, 2) {
+					if err := b.take(test.name, shard); err == nil || !strings.Contains(err.Error(), b.Dir+"/partial") {
+						c.Fatalf("a run in the outage said %v", err)
+					}
+				}
+				saved, err := backup.Verify(b.ctx, b.Dir+"/partial")
+				if err != nil || !slices.Contains(saved.Tables, sound) || slices.Contains(saved.Tables, "counter") {
+					return fmt.Errorf("with only the counter's table known to be down, the backup saved %v: %w", saved.Tables, err)
+				}
+				if _, err := backup.Verify(b.ctx, b.Dir); err == nil || !strings.Contains(err.Error(), b.Dir+"/partial") {
+					c.Fatalf("of the unfinished backup, verify said %v", err)
+				}
+				for _, m := range two {
+					m.Start()
+				}
+				c.check(c.WholeWithin(2 * time.Minute))
+				for _, shard := range test.shards {
+					b.must(b.take(test.name, shard))
+				}
+				if all := must.Get(backup.Verify(b.ctx, b.Dir)).Tables; !slices.Contains(all, sound) || !slices.Contains(all, "counter") {
+					c.Fatalf("a whole cluster's backup has only %v", all)
+				}
+				b.wantNothingHeld()
+				b.Dir += "/partial"
+				return b.restore(backup.Choice{Replace: true}, client.Shard{})
+			})()
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
 }

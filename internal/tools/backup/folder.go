@@ -33,6 +33,9 @@ func (f folder) manifest() string { return string(f) + manifestName }
 func (f folder) keys() string     { return string(f) + "keys.json" }
 func (f folder) tables() string   { return string(f) + "tables/" }
 
+// partial is a backup of its own, of the tables that served while others were down.
+func (f folder) partial() string { return string(f) + "partial" }
+
 // work is a folder that is there only while the backup is being taken.
 func (f folder) work() string { return string(f) + "backup.unfinished/" }
 func (f folder) plan() string { return f.work() + "plan.json" }

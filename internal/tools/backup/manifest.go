@@ -90,6 +90,8 @@ func readJSON(path string, into any) (sum string, _ error) {
 
 func (f folder) readManifest() (m Manifest, err error) {
 	switch m.sha256, err = readJSON(f.manifest(), &m); {
+	case errors.Is(err, fs.ErrNotExist) && exists(folderAt(f.partial()).manifest()):
+		return m, fmt.Errorf("the backup in %s was never finished, but %s has some of its tables", f, f.partial())
 	case errors.Is(err, fs.ErrNotExist) && exists(f.work()):
 		return m, fmt.Errorf("the backup in %s was never finished", f)
 	case errors.Is(err, fs.ErrNotExist):

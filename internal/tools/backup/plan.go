@@ -25,8 +25,11 @@ const (
 var errBegunAgain = errors.New("another shard has begun the backup again at a later instant: run this one again")
 
 // snapshotFor names the snapshot of one attempt at a backup, counting from 1. A snapshot's name cannot be used twice.
-func snapshotFor(name string, attempt int) string {
-	if attempt == 1 {
+func (t *taking) snapshotFor(name string, attempt int) string {
+	switch {
+	case t.only != nil:
+		return fmt.Sprintf("%s.partial%d-%s", snapshotPrefix, attempt, name)
+	case attempt == 1:
 		return snapshotPrefix + "-" + name
 	}
 	return fmt.Sprintf("%s.%d-%s", snapshotPrefix, attempt, name)
@@ -132,7 +135,7 @@ func (t *taking) checkCluster(ctx context.Context) (err error) {
 // beginNamed passes over the attempts whose instants the cluster has ended by itself, so every shard comes to the same one.
 func (t *taking) beginNamed(ctx context.Context) (err error) {
 	for attempt := 1; ; attempt++ {
-		t.plan, err = t.Client.BeginBackup(ctx, client.BackupRequest{Snapshot: snapshotFor(t.given, attempt), LeaseSeconds: t.LeaseSeconds})
+		t.plan, err = t.begin(ctx, t.snapshotFor(t.given, attempt))
 		switch ended, _ := errors.AsType[*client.Error](err); {
 		case ended == nil || ended.Code != client.SnapshotExpired:
 			return err
@@ -143,20 +146,20 @@ func (t *taking) beginNamed(ctx context.Context) (err error) {
 }
 
 func (t *taking) beginUnnamed(ctx context.Context) (err error) {
-	req := client.BackupRequest{Snapshot: t.plan.Snapshot, LeaseSeconds: t.LeaseSeconds}
+	snapshot := t.plan.Snapshot
 	for range beginTries {
-		if req.Snapshot == "" { // the name is saved first, or a kill could leave a snapshot that no run knows of
-			req.Snapshot = snapshotFor(strings.ToLower(rand.Text()[:12]), 1)
-			if _, err := t.writeJSON(t.folder.plan(), client.Backup{Snapshot: req.Snapshot}); err != nil {
+		if snapshot == "" { // the name is saved first, or a kill could leave a snapshot that no run knows of
+			snapshot = t.snapshotFor(strings.ToLower(rand.Text()[:12]), 1)
+			if _, err := t.writeJSON(t.folder.plan(), client.Backup{Snapshot: snapshot}); err != nil {
 				return err
 			}
 		}
-		t.plan, err = t.Client.BeginBackup(ctx, req)
+		t.plan, err = t.begin(ctx, snapshot)
 		if code := client.CodeOf(err); code != client.SnapshotExpired && code != client.ConditionFailed {
 			return err
 		}
-		_ = t.Client.DeleteSnapshot(ctx, req.Snapshot) // otherwise its lease runs out
-		req.Snapshot = ""
+		_ = t.Client.DeleteSnapshot(ctx, snapshot) // otherwise its lease runs out
+		snapshot = ""
 	}
 	return err
 }

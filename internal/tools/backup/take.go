@@ -22,6 +22,8 @@ type taking struct {
 	Job
 	folder
 	given string // the backup's name, if the user has chosen it
+	// only, unless it is nil, limits the backup to some tables.
+	only []string
 	// plan has only the snapshot's name until the cluster has answered.
 	plan  client.Backup
 	meter meter
@@ -29,7 +31,19 @@ type taking struct {
 
 // Take takes a backup, or goes on with the one that the folder has begun. Machines that give the same name, unless that is empty, get the same instant.
 func Take(ctx context.Context, job Job, name string) (Summary, error) {
-	t := &taking{Job: job, folder: folderAt(job.Dir), given: name, meter: meter{report: job.Progress}}
+	t := newTaking(job, name)
+	summary, err := t.take(ctx)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == client.Unavailable && ctx.Err() == nil {
+		err = errors.Join(err, t.saveWhatServes(ctx))
+	}
+	return summary, err
+}
+
+func newTaking(job Job, name string) *taking {
+	return &taking{Job: job, folder: folderAt(job.Dir), given: name, meter: meter{report: job.Progress}}
+}
+
+func (t *taking) take(ctx context.Context) (Summary, error) {
 	late := exists(t.manifest())
 	m, err := t.run(ctx)
 	if err != nil { // the backup may have been finished by another shard, or by a run that was then killed
