@@ -87,6 +87,9 @@ func (r *reclaimer) run(ctx context.Context) {
 	if !r.store.cfg.Damaged {
 		r.shred(r.store.markedShreds())
 	}
+	if len(r.store.remnants()) > 0 {
+		r.nudge()
+	}
 	for ctx.Err() == nil {
 		select {
 		case <-r.wake:
@@ -138,9 +141,12 @@ func (r *reclaimer) round(ctx context.Context) {
 	if r.gather(ctx) != nil {
 		return
 	}
-	slices.SortFunc(r.waiting, func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) })
+	byStart := func(a, b statemachine.Interval) int { return strings.Compare(a.Start, b.Start) }
+	slices.SortFunc(r.waiting, byStart)
 	r.waiting = r.store.coalesce(r.waiting, r.edgeBytes)
 	r.exciseIfShort()
+	r.oweRemnants()
+	slices.SortFunc(r.waiting, byStart)
 	r.boundGains()
 	stretches := r.stretches()
 	if first := slices.IndexFunc(stretches, func(s stretch) bool { return isHeld(s.Start) }); first > 0 && r.tight() {
@@ -189,15 +195,26 @@ func (r *reclaimer) round(ctx context.Context) {
 }
 
 // exciseIfShort frees the large deletions without a compaction, if the disk may have no room for one. That is not the
-// usual way, because it leaves the deleted parts of the files at the two ends on the disk until those are next compacted.
+// usual way, because it leaves the deleted parts of the files at the two ends on the disk. See [reclaimer.oweRemnants].
 func (r *reclaimer) exciseIfShort() {
-	disk, err := r.store.cfg.FS.GetDiskUsage(r.store.cfg.Dir)
-	if !r.store.pacer.shortage.cramped() && (err != nil || int64(disk.AvailBytes) >= shortStretches*r.stretchBytes) {
+	if r.hasRoomFor(shortStretches) {
 		return
 	}
 	r.waiting = slices.DeleteFunc(r.waiting, func(in statemachine.Interval) bool {
-		return r.store.estimate(in) >= r.stretchBytes && r.store.exciseIfEmpty(in)
+		excised := r.store.estimate(in) >= r.stretchBytes && r.store.exciseIfEmpty(in)
+		if excised {
+			r.forgetShreds(stretch{Interval: in})
+			if !isHeld(in.Start) {
+				r.store.ShredStates() // no deletion is left that could turn out to be sensitive
+			}
+		}
+		return excised
 	})
+}
+
+func (r *reclaimer) hasRoomFor(stretches int64) bool {
+	disk, err := r.store.cfg.FS.GetDiskUsage(r.store.cfg.Dir)
+	return !r.store.pacer.shortage.cramped() && (err != nil || int64(disk.AvailBytes) >= stretches*r.stretchBytes)
 }
 
 // historyIsUrgent reports whether new history waits for room, and another round would give some back.

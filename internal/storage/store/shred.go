@@ -88,7 +88,7 @@ func (r *reclaimer) owe(shreds ...shred) {
 	r.nudge()
 }
 
-// forgetShreds follows the compaction of a stretch.
+// forgetShreds follows the compaction or the excision of a stretch.
 func (r *reclaimer) forgetShreds(s stretch) {
 	for _, in := range r.owed {
 		if s.covers(in) && in.mark != "" {
