@@ -322,7 +322,7 @@ func (n *liveNode) Locate(base.Key) (meta.Range, bool) {
 	return meta.Range{Descriptor: n.descriptor}, true
 }
 
-func (n *liveNode) LookupExport(_ context.Context, id meta.ExportID) (meta.Export, error) {
+func (n *liveNode) LookupExport(_ context.Context, id meta.ExportID, _ meta.Purpose) (meta.Export, error) {
 	if e := n.table.view.Load().Export(id); e != nil {
 		return *e, nil
 	}

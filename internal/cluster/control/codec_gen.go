@@ -2655,8 +2655,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2745,6 +2745,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DropsAt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Polled == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2985,6 +2989,18 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.DropsAt.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "DropsAt")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "Polled"
+			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Polled)))
+			for za0007 := range z.Polled {
+				o, err = z.Polled[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Polled", za0007)
 					return
 				}
 			}
@@ -3360,6 +3376,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Polled":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Polled")
+				return
+			}
+			if cap(z.Polled) >= int(zb0009) {
+				z.Polled = (z.Polled)[:zb0009]
+			} else {
+				z.Polled = make([]meta.ExportID, zb0009)
+			}
+			for za0007 := range z.Polled {
+				bts, err = z.Polled[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Polled", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3457,6 +3492,10 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.DropsAt.Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0007 := range z.Polled {
+		s += z.Polled[za0007].Msgsize()
 	}
 	return
 }

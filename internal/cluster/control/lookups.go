@@ -27,14 +27,15 @@ type lookups struct {
 // exportQuestion is the callers that share one question.
 type exportQuestion struct {
 	ids  []meta.ExportID
+	used []meta.ExportID // those that some caller may use
 	done chan struct{}
 	resp Response
 	err  error
 }
 
 // LookupExport returns an export's state and [Response.Revoked], both from after the call began.
-func (c *Client) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, meta.CatalogVersion, error) {
-	l, place := c.joinLookup(id)
+func (c *Client) LookupExport(ctx context.Context, id meta.ExportID, purpose meta.Purpose) (meta.Export, meta.CatalogVersion, error) {
+	l, place := c.joinLookup(id, purpose)
 	select {
 	case <-l.done:
 	case <-ctx.Done():
@@ -53,7 +54,7 @@ func (c *Client) LookupExport(ctx context.Context, id meta.ExportID) (meta.Expor
 }
 
 // joinLookup adds a caller to a question that has not been sent yet, so that the answer is later than the call.
-func (c *Client) joinLookup(id meta.ExportID) (_ *exportQuestion, place int) {
+func (c *Client) joinLookup(id meta.ExportID, purpose meta.Purpose) (_ *exportQuestion, place int) {
 	q := &c.lookups
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -68,13 +69,30 @@ func (c *Client) joinLookup(id meta.ExportID) (_ *exportQuestion, place int) {
 	if place = slices.Index(l.ids, id); place < 0 {
 		place, l.ids = len(l.ids), append(l.ids, id)
 	}
+	if purpose == meta.ToUse && !slices.Contains(l.used, id) {
+		l.used = append(l.used, id)
+	}
 	return l, place
+}
+
+func (q *exportQuestion) request(version base.Version) *Request {
+	if version < idleSince {
+		return &Request{Exports: q.ids}
+	}
+	return &Request{Exports: q.ids, Polled: exportsBeside(q.ids, q.used)}
+}
+
+// usedExports returns those of a question that may be served once it has been answered.
+func (r *Request) usedExports() []meta.ExportID { return exportsBeside(r.Exports, r.Polled) }
+
+func exportsBeside(all, some []meta.ExportID) []meta.ExportID {
+	return slices.DeleteFunc(slices.Clone(all), func(id meta.ExportID) bool { return slices.Contains(some, id) })
 }
 
 func (c *Client) sendLookups() {
 	for l := c.lookups.next(); l != nil; l = c.lookups.next() {
 		ctx, cancel := context.WithTimeout(context.Background(), lookupTime)
-		l.resp, l.err = c.Call(ctx, &Request{Exports: l.ids})
+		l.resp, l.err = c.Call(ctx, l.request(c.transport.Version()))
 		cancel()
 		close(l.done)
 	}

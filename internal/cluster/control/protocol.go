@@ -44,6 +44,8 @@ type Request struct {
 	Balance bool `msg:",omitempty"`
 	// DropsAt asks for the drops of columns up to a pinned instant.
 	DropsAt *base.Timestamp `msg:",omitempty" since:"5"`
+	// Polled is those of Exports about which the node asks only to tell their state.
+	Polled []meta.ExportID `msg:",omitempty" since:"5"`
 }
 
 // SectionsOf asks for a page of the sections of one table at one pin, or for those of a recipe's measurement there.

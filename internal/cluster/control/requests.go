@@ -85,7 +85,7 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 	case req.Claim != nil:
 		resp.Result, err = l.claim(ctx, *req.Claim)
 	case req.Exports != nil:
-		err = l.logUse(ctx, req.Exports...)
+		err = l.logUse(ctx, req.usedExports()...)
 		resp.Exports = l.lookUp(req.Exports)
 	case req.Deliveries != nil:
 		resp.Deliveries = l.deliveries(*req.Deliveries)

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,5 +31,28 @@ func TestAnExportEndsWithTheWriteThatPassesItsBudget(t *testing.T) {
 		if !Await(4*time.Second, func() bool { return !isActive() }) {
 			c.Fatalf("the export is active 4 s after that write")
 		}
+	})
+}
+
+func TestAnUnusedExportEndsThoughItIsPolledAndItsNodeKeepsRestarting(t *testing.T) {
+	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
+		c.addCounter("counter")
+		own := c.Oracle()
+		poller := Without(c.Storage, own)[0]
+		var e client.Export
+		c.check(own.Call(http.MethodPost, "/v1/exports", `{"table":"counter","idle_s":20}`, &e))
+		_, file, _ := strings.Cut(e.URL, "/download/")
+		for range 5 {
+			own.Restart()
+			for range 12 {
+				time.Sleep(time.Second)
+				c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/exports/"+e.ID, "", &e) })
+				_ = poller.Call(http.MethodHead, "/download/"+file, "", nil) // it fails once the export has ended
+			}
+		}
+		if e.State == "active" {
+			c.Fatalf("an export with an idle limit of 20 s is active after 60 s in which only its state was read")
+		}
+		c.Must(func(m *Machine) error { return m.Call(http.MethodDelete, "/v1/exports/"+e.ID, "", nil) })
 	})
 }

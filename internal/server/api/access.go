@@ -221,7 +221,11 @@ func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx(), lookupTimeout)
 	defer cancel()
-	e, err := s.Cluster.LookupExport(ctx, id)
+	purpose := meta.ToPoll
+	if c.usesExport && (c.key == nil || known == nil || maySee(c.key, known)) {
+		purpose = meta.ToUse
+	}
+	e, err := s.Cluster.LookupExport(ctx, id, purpose)
 	switch owner := c.view.KeyByID(e.Owner); {
 	case err != nil:
 		return e, err

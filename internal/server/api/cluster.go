@@ -77,7 +77,7 @@ type Exports interface {
 	FindExports(ctx context.Context, specs []meta.ExportSpec) ([]meta.Export, error)
 	// LookupExport finds any export that ever existed, or fails with ExportNotFound. It has the meta leader's word for
 	// the export's state, and once it returns, the view has the deletions that were made before the call.
-	LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error)
+	LookupExport(ctx context.Context, id meta.ExportID, purpose meta.Purpose) (meta.Export, error)
 	// ReleaseExport ends an export, and keeps what its client reports of its copy.
 	ReleaseExport(ctx context.Context, id meta.ExportID, sha256 string, verified bool) error
 	Deliveries(ctx context.Context, q meta.DeliveryQuery) (meta.DeliveryPage, error)

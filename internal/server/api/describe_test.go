@@ -18,7 +18,7 @@ func (leaderless) Refresh(context.Context) (*meta.View, error) {
 	return nil, base.Errorf(base.Unavailable, "the meta group has no leader")
 }
 
-func (l leaderless) LookupExport(ctx context.Context, _ meta.ExportID) (meta.Export, error) {
+func (l leaderless) LookupExport(ctx context.Context, _ meta.ExportID, _ meta.Purpose) (meta.Export, error) {
 	_, err := l.Refresh(ctx)
 	return meta.Export{}, err
 }

@@ -173,7 +173,7 @@ func (f *fakeCluster) Deliveries(context.Context, meta.DeliveryQuery) (meta.Deli
 }
 
 // LookupExport also knows one export that has left the catalog.
-func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID) (meta.Export, error) {
+func (f *fakeCluster) LookupExport(_ context.Context, id meta.ExportID, _ meta.Purpose) (meta.Export, error) {
 	if id == longGone.ID {
 		return longGone, nil
 	}

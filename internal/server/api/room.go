@@ -64,7 +64,7 @@ func (s *server) displace(ctx context.Context, may func(*meta.Export, time.Durat
 
 // noteRefusal counts a request for bytes, pieces or parts as use of its export, if it has been told to come back. Its key or signature has been checked.
 func (s *server) noteRefusal(c *call, route *route, err error) {
-	if err == nil || c.r.Method == http.MethodHead || !route.download && route.pattern != piecesPattern && route.pattern != signedPiecesPattern && route.pattern != partsPattern {
+	if err == nil || !c.usesExport {
 		return
 	}
 	if code := base.CodeOf(err); code != base.Busy && code != base.Unavailable {

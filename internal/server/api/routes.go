@@ -42,6 +42,11 @@ func (r *route) administers(req *http.Request) bool {
 	return len(r.roles) == 1 && r.roles[0] == meta.Admin && req.Method != http.MethodGet
 }
 
+// usesExport reports whether a request asks for an export's bytes, pieces or parts.
+func (r *route) usesExport(req *http.Request) bool {
+	return req.Method != http.MethodHead && (r.download || r.pattern == piecesPattern || r.pattern == signedPiecesPattern || r.pattern == partsPattern)
+}
+
 func (s *server) routes() []route {
 	var (
 		admins     = []meta.Role{meta.Admin}

@@ -91,6 +91,8 @@ type call struct {
 	view   *meta.View
 	key    *meta.Key
 	change change // only if the method is not GET
+	// usesExport is as in [route.usesExport].
+	usesExport bool
 	// retries says that [server.onCurrentTables] refreshes the view. Nothing else may, or [server.stillHas] would miss what had changed in the tables found so far.
 	retries bool
 	named   map[string]bool // the tables that its latest try has asked for; nil in the first, which is nearly always the only one
@@ -221,6 +223,7 @@ func (s *server) serve(c *call, route *route) (err error) {
 	default:
 		return route.handle(c)
 	}
+	c.usesExport = route.usesExport(c.r)
 	defer func() { s.noteRefusal(c, route, err) }()
 	conn := listener.ConnOf(c.r)
 	if conn != nil {

@@ -23,7 +23,7 @@ const (
 // Leader is the part of a [control.Client] that a [Client] calls.
 type Leader interface {
 	Call(context.Context, *control.Request) (control.Response, error)
-	LookupExport(context.Context, meta.ExportID) (meta.Export, meta.CatalogVersion, error)
+	LookupExport(context.Context, meta.ExportID, meta.Purpose) (meta.Export, meta.CatalogVersion, error)
 }
 
 // Config is the parts of a node that a [Client] works with.

@@ -53,8 +53,8 @@ func (c *Client) claimExports(ctx context.Context, specs []meta.ExportSpec) ([]m
 }
 
 // LookupExport implements [api.Cluster].
-func (c *Client) LookupExport(ctx context.Context, id meta.ExportID) (meta.Export, error) {
-	e, revoked, err := c.cfg.Meta.LookupExport(ctx, id)
+func (c *Client) LookupExport(ctx context.Context, id meta.ExportID, purpose meta.Purpose) (meta.Export, error) {
+	e, revoked, err := c.cfg.Meta.LookupExport(ctx, id, purpose)
 	if err != nil {
 		return e, err
 	}

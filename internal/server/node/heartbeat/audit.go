@@ -36,7 +36,7 @@ func (s *Sender) logEndings(old, view *meta.View) {
 	for _, was := range old.Exports {
 		if was.Ended == "" && view.Export(was.ID) == nil {
 			go func() {
-				if e, err := s.cfg.Catalog.LookupExport(context.Background(), was.ID); err == nil {
+				if e, err := s.cfg.Catalog.LookupExport(context.Background(), was.ID, meta.ToPoll); err == nil {
 					was = e
 				}
 				s.logEnding(was)
