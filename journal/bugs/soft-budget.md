@@ -35,6 +35,13 @@ The time from a node's last good heartbeat is left out, and a question about the
 
 **Tests.** `whole.TestAnAbandonedExportEndsThoughItsOwnNodeKeepsRestarting` and `control.TestFailuresGiveAnUnusedExportOnlyOneMoreIdleLimit`.
 
+## Polling
+
+The leader could not tell a question about an export's state from one about its bytes. So an unused export whose state was read every second still outlasted nodes that kept failing.
+From version 5 a node says which exports it asks about only to tell their state, and those questions count for nothing. A `HEAD` is one of them. They also no longer wait for an entry of the log.
+
+**Tests.** `whole.TestAnUnusedExportEndsThoughItIsPolledAndItsNodeKeepsRestarting` and `control.TestAnExportCountsAsPolledOnlyIfNoCallerOfItsQuestionMayUseIt`.
+
 ## The wait before a budget acted
 
 An export had to stay over its budget for 1.5 s, since its progress takes that long to show in the nodes' reports. It now ends at the first certain report, unless it has made progress in that time.
@@ -55,5 +62,3 @@ An export can hold more than its storage budget until the meta leader has heard 
 |---|---|
 | Count each write's history in its verdict | No write to the table could take one round, so any partner could slow the live service by setting a budget. |
 | Give each range a share of what is left | A write would wait for a pin whenever its range's share ran out. |
-
-The leader cannot tell a question about an export's state from one about its bytes. So an export that is unused, but whose state is read every second or two, can still outlast nodes that keep failing.
