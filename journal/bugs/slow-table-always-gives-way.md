@@ -38,5 +38,5 @@ A transaction now gives up its place at a leader that has answered a round which
 
 **Tests.** `control.TestASlowTablesExportDoesNotWaitForAStuckOnes`, `control.TestSlowTablesArePinnedBesideEachOtherAndBesideStuckOnes` and `admission.TestARangeThatIsStuckTakesNoPlacesAtAnOverloadedLeader`. The model of pins has the new command too.
 
-**Cost.** Until a slow table has been pinned once, it looks like a stuck one, so other slow tables can make its first pin begin again. A table that was slow and then gets stuck is still waited for once, for up to 8 s.
+**Cost.** Until a slow table has been pinned once, it looks like a stuck one, so other slow tables can make its first pin begin again. A table that was slow and then got stuck was still waited for once, which was [fixed later](stuck-range-delays-others.md).
 A stuck table's request that is passed is refused after up to 24 s, and not 8. Each transaction makes a few more changes to maps under the lock of admission.

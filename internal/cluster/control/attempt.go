@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type attempt struct {
 
 	slow    []base.TableID // those that it waits for aside; changed under the pinner's lock
 	stalled bool           // at some time, for longer than leastStall
+	needed  time.Duration  // to arm its slow tables
+	arming  arming         // changed under the pinner's lock
 }
 
 func (l *Leader) pinLoop() {
@@ -86,13 +89,13 @@ func (a *attempt) run() {
 		results, err = a.complete()
 	}
 	if err != nil {
-		if errors.Is(err, errStalled) {
-			a.pinner.noteAnswered(a.tables, false)
+		if errors.Is(err, errStalled) || a.arming.ts != 0 && a.arming.isOverdue() {
+			a.pinner.noteAnswered(a, false)
 		}
 		a.fail(err)
 		return
 	}
-	a.pinner.noteAnswered(a.tables, a.stalled)
+	a.pinner.noteAnswered(a, a.stalled)
 	if !a.stalled {
 		quick = a.tables
 	}
@@ -117,11 +120,18 @@ func (a *attempt) arm() error {
 	}
 	if len(a.slow) > 0 {
 		a.leaveTurn()
+		began := time.Now()
+		a.pinner.expect(a, open.Lead > asideLead)
 		if err := tell(a.slow); err != nil {
 			return err
 		}
-		// Without Between, a longer lead would not save a lower pin from being passed again.
-		a.awaitLowerPins(func(p meta.Pin) bool { return !open.Between || a.pinner.isOnlySlow(p) })
+		a.needed = time.Since(began)
+		a.pinner.noteArmed(a)
+		if open.Between {
+			a.awaitLowerPins(a.pinner.isWorthWaitingFor)
+		} else { // a longer lead would not save a lower pin from being passed again
+			a.awaitLowerPins(anyPin)
+		}
 		if a.takeTurn(); !a.isOpen() {
 			return errPassed
 		}
@@ -246,25 +256,35 @@ func (a *attempt) fail(err error) {
 	a.pinner.putBack(again)
 	a.pinner.refuse(refused, a.tables, refusal)
 	if !a.hasTurn && a.isOpen() { // the requests do not wait for this
-		a.awaitLowerPins(func(meta.Pin) bool { return true })
+		a.awaitLowerPins(anyPin)
 		a.takeTurn()
 		a.abandon()
 	}
 }
 
-// awaitLowerPins waits for some of the pins that are now being armed below its own, since cutting or abandoning that passes them.
-func (a *attempt) awaitLowerPins(chosen func(meta.Pin) bool) {
-	var last, ceiling base.Timestamp
+// awaitLowerPins waits for the pins that are now being armed below its own, since cutting or abandoning that passes them.
+// It goes on once none of those is worth a longer wait than it has had.
+func (a *attempt) awaitLowerPins(worth func(lower base.Timestamp, waited time.Duration) bool) {
+	lower, began := a.lowerPins(), time.Now()
+	awaited := func(ts base.Timestamp) bool { return slices.Contains(lower, ts) && worth(ts, time.Since(began)) }
+	for slices.ContainsFunc(a.lowerPins(), awaited) {
+		if time.Since(began) >= pinTime || wait.For(a.ctx, searchPause) != nil {
+			return
+		}
+	}
+}
+
+func anyPin(base.Timestamp, time.Duration) bool { return true }
+
+func (a *attempt) lowerPins() (lower []base.Timestamp) {
 	a.inspect(func(m *meta.Machine) {
 		for _, p := range m.Catalog.Pins {
-			if m.Catalog.Ceiling <= p.TS && p.TS < a.ts && chosen(p) {
-				last = p.TS
+			if m.Catalog.Ceiling <= p.TS && p.TS < a.ts {
+				lower = append(lower, p.TS)
 			}
 		}
 	})
-	for began := time.Now(); last != 0 && ceiling <= last && time.Since(began) < pinTime && wait.For(a.ctx, searchPause) == nil; {
-		a.inspect(func(m *meta.Machine) { ceiling = m.Catalog.Ceiling })
-	}
+	return lower
 }
 
 // abandon reports false if the term ends first.

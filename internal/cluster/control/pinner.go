@@ -36,12 +36,12 @@ type pinner struct {
 	wake  chan struct{}
 	ofAll atomic.Int32 // the requests that wait for an instant of every table
 
-	mu       sync.Mutex
-	waiting  []*pinRequest
-	slow     []base.TableID // whose last pin stalled
-	answered []base.TableID // whose last pin stalled, and yet was made
-	aside    []*attempt     // that are under way beside the queue, oldest first
-	sealing  []*attempt     // that have been cut, and so have left their turn
+	mu      sync.Mutex
+	waiting []*pinRequest
+	slow    []base.TableID                 // whose last pin stalled
+	needed  map[base.TableID]time.Duration // to be armed, by those whose last pin stalled and yet was made
+	aside   []*attempt                     // that are under way beside the queue, oldest first
+	sealing []*attempt                     // that have been cut, and so have left their turn
 }
 
 type pinRequest struct {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -15,7 +14,7 @@ import (
 
 // A range can be slow or stuck although its nodes send heartbeats, and the two look alike.
 // So pins take turns, but one that waits for such a table does that aside, while others go on.
-// Those that are aside wait for each other only where a table has shown that it answers in the end.
+// Those that are aside wait for each other only where a table has shown that it answers in the end, and no longer than it has needed.
 
 const (
 	// leastStall is how long a pin may go without an answer from any range before its tables count as slow. It outlasts an election.
@@ -112,21 +111,61 @@ func (p *pinner) stepAside(a *attempt, stalled []base.TableID) {
 	wait.Signal(p.wake)
 }
 
-// noteAnswered records whether some tables' last pin was made in spite of a stall.
-func (p *pinner) noteAnswered(tables []base.TableID, answered bool) {
+// noteAnswered records whether an attempt's tables were pinned in spite of a stall.
+func (p *pinner) noteAnswered(a *attempt, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.answered = without(p.answered, tables); answered {
-		p.answered = append(p.answered, tables...)
+	if p.needed == nil {
+		p.needed = map[base.TableID]time.Duration{}
+	}
+	for _, table := range a.tables {
+		if delete(p.needed, table); answered {
+			p.needed[table] = a.needed
+		}
 	}
 }
 
-// isOnlySlow reports whether all the slow tables of a pin answered the last time.
-func (p *pinner) isOnlySlow(pin meta.Pin) bool {
+// arming is what the pins above it know of one that is armed aside.
+type arming struct {
+	ts     base.Timestamp
+	due    time.Time // when its slow tables should have answered; zero if one did not the last time
+	passed bool      // a request for it has had to begin again
+	done   bool
+}
+
+func (s arming) isOverdue() bool { return !s.done && time.Now().After(s.due) }
+
+// expect records that an attempt begins to arm its slow tables.
+func (p *pinner) expect(a *attempt, passed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	doubtful := without(p.slow, p.answered)
-	return !slices.ContainsFunc(pin.Tables, func(t meta.PinnedTable) bool { return slices.Contains(doubtful, t.Table) })
+	a.arming = arming{ts: a.ts, passed: passed}
+	var longest time.Duration
+	for _, table := range a.slow {
+		needed, answered := p.needed[table]
+		if !answered {
+			return
+		}
+		longest = max(longest, needed)
+	}
+	a.arming.due = time.Now().Add(longest + leastStall)
+}
+
+func (p *pinner) noteArmed(a *attempt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a.arming.done = true
+}
+
+// isWorthWaitingFor reports whether a pin that has waited for some time should go on waiting for a lower one.
+// The lower one may have just become stuck, so it gets only leastStall, unless it has been passed already and might never be made.
+func (p *pinner) isWorthWaitingFor(lower base.Timestamp, waited time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.aside, func(a *attempt) bool {
+		s := a.arming
+		return s.ts == lower && (s.done || !s.isOverdue() && (s.passed || waited < leastStall))
+	})
 }
 
 // finish ends an attempt. quick are the tables that it has shown not to be slow.

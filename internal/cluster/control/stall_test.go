@@ -288,3 +288,85 @@ func TestSlowTablesArePinnedBesideEachOtherAndBesideStuckOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestATableThatWasSlowAndThenSticksHoldsUpOthersOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	const s = time.Second
+	for _, c := range []struct{ needed, otherNeeds time.Duration }{{2 * s, 0}, {7 * s, 0}, {2 * s, 2 * s}, {7 * s, 2 * s}, {3 * s, 5 * s}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newLeaderRig(t)
+			var stuck atomic.Bool
+			r.Cluster = slowRanges{r.tables, func(ctx context.Context, command ranges.Command) error {
+				switch {
+				case command.Arm == 0:
+					return nil
+				case command.Key.Table() == 2:
+					return wait.For(ctx, c.otherNeeds)
+				case stuck.Load():
+					return wait.For(ctx, time.Hour)
+				}
+				return wait.For(ctx, c.needed)
+			}}
+			must.Do(r.Book.Transport.Raise(base.LatestVersion))
+			r.addTable("sticks", 1)
+			r.addTable("other", 1)
+			r.pinner.slow = []base.TableID{1, 2}
+			r.startPinning()
+			must.Equal(t, "the answer while the table is only slow", codeOf(r.ask(exportOf("a", "sticks", ""))), "")
+			stuck.Store(true)
+			var asking sync.WaitGroup
+			defer asking.Wait()
+			asking.Go(func() {
+				must.Equal(t, "the answer once it is stuck", codeOf(r.ask(exportOf("b", "sticks", ""))), base.Unavailable)
+			})
+			time.Sleep(2 * gatherQuiet)
+			count := exportOf("count", "other", "")
+			count.Export.CountOnly = true
+			for began, end := time.Now(), time.Now().Add(3*pinTime); began.Before(end); began = time.Now() {
+				if code := codeOf(r.ask(count)); code != "" || time.Since(began) > c.otherNeeds+leastStall+2*gatherQuiet {
+					t.Errorf("beside a table that needed %v, one that needs %v got %q after %v", c.needed, c.otherNeeds, code, time.Since(began))
+				}
+			}
+		})
+	}
+}
+
+func TestManySlowTablesOfUnlikeSpeedsAreAllPinned(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const tables = 8
+		r := newLeaderRig(t)
+		r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+			if c.Arm == 0 {
+				return nil
+			}
+			return wait.For(ctx, time.Second+time.Duration(c.Key.Table())*801*time.Millisecond)
+		}}
+		must.Do(r.Book.Transport.Raise(base.LatestVersion))
+		for i := range tables {
+			r.addTable(fmt.Sprint("t", i), 1)
+			r.pinner.slow = append(r.pinner.slow, base.TableID(i+1))
+		}
+		r.startPinning()
+		ask := func(i int) base.Code {
+			count := exportOf(meta.ExportID(fmt.Sprint(i)), fmt.Sprint("t", i), "")
+			count.Export.CountOnly = true
+			return codeOf(r.ask(count))
+		}
+		for i := range tables {
+			must.Equal(t, "the answer for one table alone", ask(i), "")
+		}
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		end := time.Now().Add(2 * time.Minute)
+		for i := range tables {
+			asking.Go(func() {
+				for time.Sleep(time.Duration(i) * 1300 * time.Microsecond); time.Now().Before(end); {
+					if code := ask(i); code != "" {
+						t.Errorf("table %d got %q", i, code)
+					}
+				}
+			})
+		}
+	})
+}
