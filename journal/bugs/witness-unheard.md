@@ -31,7 +31,23 @@ A silent storage node delays a rebuilding by two seconds.
 **Fix.** Every 2 s a node greets the addresses in its `--join` that are no member's, and the members of any other history that has answered it. A node of the same cluster asks a stranger that greets it, and so refutes its waiver.
 
 **A wrong guess.** We took the two `e2e.TestStraysStopWhileTheFounderIsDown…` of release 0.3 to show this. Restored, they passed without the fix, since they end within those 30 s. `whole.TestStraysAreHeardOutWhereverTheyReachTheOtherHistory` waits five minutes, and failed in 3 runs of 3.
-The restored tests now vouch for the two sound nodes, which restart without their third, and let each stray be confirmed before the next restarts.
+The restored tests vouch for the two sound nodes, which restart without their third. [That is forced](#why-the-sound-nodes-need-a-vouch), and `e2e.TestSoundNodesServeUnattendedWhileTheFounderOfStraysIsDown` has their first form, which is expected to fail.
+One of them also let each stray be confirmed before the next restarted. It had no need to, and no longer does.
+
+## Evidence that was still not used
+
+The first fix left four cases, of which three are now mended.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A store had its rows, and had lost its log with its identity, or its log soon after a crash. | The marks were only in those two. | Before the store's manifest names new tables, all marks and names are copied to `store/marks`. So no row is on the disk without them. | Two more cases of `whole.TestAWitnessThatIsTooDamagedToStartStillShowsARollback` |
+| A removed node started while its cluster was down. | It asked once, and ended. | It asks every second, until the cluster serves with nothing left to refute, or has stopped. | `whole.TestARemovedWitnessWaitsForAClusterThatIsDown` |
+| A former member returned after 128 restarts. | A waiver that awaited only former members could be dropped. | It is kept for good. | `identity.TestAWaiverOutlastsAnyNumberOfRestartsIfItAwaitsAFormerMember` |
+
+Each test failed before its fix. **A wrong guess:** the second passed at first, since the rig restarts a node that has failed, as systemd does. So that case only ever bit a node without a supervisor.
+
+**Cost.** Each flush, compaction and import syncs one more small file, if the marks have changed. On a full disk the last copy stands. A removed node whose cluster is gone waits, and says why, where it used to end.
+A member that leaves without being heard again costs about 200 bytes for good, for each node and each time that two voters restarted together in its absence.
 
 ## What no rule can tell
 
@@ -44,11 +60,22 @@ On a shared network, as in that test, nothing forces this: the sides could find 
 
 **A witness that is silent, or whose evidence is destroyed.** In one history all power fails at the moment of the images, and the witness dies or loses its disk. In the other the cluster first takes writes and is put back. Every bit that is left is the same, and the first must serve.
 
+### Why the sound nodes need a vouch
+
+In the two tests, the founder F and the sound nodes A and B are killed together. A and B start again, and F's real folder never runs.
+In a second history B is killed at that moment, and A is imaged. A runs on with F, and they acknowledge a write. Both are then killed, A is put back to its image, and everything else happens as in the test.
+A and B hold the same bits in both. So do the strays and F's old copy, which date from before A and B joined, so every message is the same too. If A and B serve in the first history, they lose the write in the second.
+
+Where the sides never meet, A and B have no sign of the copy. The second history is then for them [the plain case of one old disk beside a node that is down](old-disk.md), in which they must not serve. Release 0.3 served, and had that bug.
+Where the strays reach them, they learn that an old copy of F has run. That says nothing of A's disk, nor of whether F's real folder has the write and will return. They could serve only by taking the copy for the one rollback that the fault model allows.
+That is a choice and no proof. We wait, since it would lose a write just where an operator has shown that images are being put back.
+
 ## What is left
 
-These are not forced. In each, the data is kept and the node says so, but the cluster is not stopped.
+These are not shown to be forced. In each, the data is kept and the node says so, but the cluster is not stopped. Each has a marked test.
 
-- A store has its rows, and has lost both its log and its identity, or its log within a minute of the image and without an orderly stop. Its rows could be compared with the cluster's, which was not built.
-- A store has lost its identity, and its log was last written by release 0.4.
-- A removed node asks once and exits. If the cluster is down then, it is heard only when it is started again.
-- A node keeps 128 waivers that await no member. A former member that returns after more restarts than that has nothing to refute.
+| Case | Why | Test |
+|---|---|---|
+| The images are from before the upgrade to version 5 was finished. That is so whenever a witness's log was last written by release 0.4. | A node makes no waiver at version 4, so there is none to refute. | `whole.TestAWitnessShowsARollbackToImagesOfVersionFour` |
+| A store has lost all three copies of its marks, but not its rows. | Its rows could be compared with the cluster's, which was not built. | `whole.TestAWitnessThatHasLostEveryMarkKeepsItsRows` |
+| No waiver awaits the store, since it joined after the images or watched a lone voter, and it returns after 128 more restarts. | A node keeps 128 such waivers. Each restart may be the rollback, so no bounded record covers them all. | `identity.TestAStoreThatNoWaiverAwaitsIsHeardAfterAnyNumberOfRestarts` |

@@ -41,8 +41,16 @@ const (
 	Keep                  // it may have acknowledged writes that the cluster lacks
 )
 
-// Hear compares a store's remains with a round of answers. It returns the store's fate, and the waivers that it refutes.
-func Hear(store Remains, answers Answers) (Fate, Waivers) {
+// Hearing is the outcome of [Hear].
+type Hearing struct {
+	Fate    Fate
+	Refuted Waivers
+	// Over says that the cluster has made its waivers and that the store refutes no more of them, or that the cluster has stopped.
+	Over bool
+}
+
+// Hear compares a store's remains with a round of answers.
+func Hear(store Remains, answers Answers) Hearing {
 	if store.Cluster == "" {
 		store = store.recognised(answers)
 	}
@@ -57,17 +65,18 @@ func Hear(store Remains, answers Answers) (Fate, Waivers) {
 	}
 	forgetful := len(peers.where(forgot))
 	// A storage node is spared only by ranges that serve, and have made their waivers. An export node's may have yet to.
-	settles := func(p heard) bool {
-		silent := slices.DeleteFunc(p.Roster.storage(), func(m meta.Node) bool { return peers.has(m.ID) || slices.Contains(p.Empty, m.ID) })
-		return p.Serving && (r.isStorage() || forgetful+len(silent) < 2)
+	silent := func(p heard) int {
+		return len(slices.DeleteFunc(p.Roster.storage(), func(m meta.Node) bool { return peers.has(m.ID) || slices.Contains(p.Empty, m.ID) }))
 	}
+	settles := func(p heard) bool { return p.Serving && (r.isStorage() || forgetful+silent(p) < 2 || silent(p) == 0) }
+	h := Hearing{Refuted: refuted, Over: len(refuted) == 0 && peers.any(func(p heard) bool { return settles(p) || p.Waivers.Objection() != "" })}
 	switch {
 	case len(refuted) > 0 || forgetful >= 2 || peers.any(func(p heard) bool { return store.mayDisprove(p.Waivers) }):
-		return Keep, refuted
+		h.Fate = Keep
 	case peers.any(settles):
-		return Spare, nil
+		h.Fate = Spare
 	}
-	return Undecided, nil
+	return h
 }
 
 // recognised gives a store without an identity that of the cluster whose members its log names. In any other, its marks count for nothing.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -18,7 +19,7 @@ func (c hearingCase) lostWrites() bool {
 	return !c.foreign && c.wentBack[0] && (c.alone || c.wentBack[1])
 }
 
-func (c hearingCase) hear() (Fate, Waivers) {
+func (c hearingCase) hear() Hearing {
 	roster, w := rosterOf(1, 2, 3, exporter), Waiver{Node: 1, Number: 21, Gaps: waivedGaps, With: []Fellow{{2, waivedGaps}}, Standing: Presumed}
 	if c.alone {
 		roster, w.With, w.Token = rosterOf(1, exporter), nil, memberOf(1).Token
@@ -55,12 +56,14 @@ func TestAStoreIsSparedOnlyIfNothingWasLostAndStopsOnlyAClusterThatLostSomething
 	for bits := range 1 << 8 {
 		has := func(bit int) bool { return bits>>bit&1 == 1 }
 		c := hearingCase{has(0), has(1), has(2), has(3), [2]bool{has(4), has(5)}, has(6), has(7)}
-		switch fate, refuted := c.hear(); {
-		case c.lostWrites() && fate != Keep:
+		switch h := c.hear(); {
+		case h.Over && len(h.Refuted) > 0, !h.Over && len(h.Refuted) == 0 && !c.foreign && (!c.lostIdentity || !c.lostMarks):
+			t.Errorf("%+v: the hearing comes to %+v", c, h)
+		case c.lostWrites() && h.Fate != Keep:
 			t.Errorf("%+v: the only copy is not kept", c)
-		case len(refuted) > 0 != (c.lostWrites() && !c.vouched && !c.lostMarks):
-			t.Errorf("%+v: it refutes %v", c, refuted)
-		case !c.lostWrites() && !c.foreign && !c.lostMarks && !c.vouched && fate != Spare:
+		case len(h.Refuted) > 0 != (c.lostWrites() && !c.vouched && !c.lostMarks):
+			t.Errorf("%+v: it refutes %v", c, h.Refuted)
+		case !c.lostWrites() && !c.foreign && !c.lostMarks && !c.vouched && h.Fate != Spare:
 			t.Errorf("%+v: a store that shows nothing to be lost is not spared", c)
 		}
 	}
@@ -79,8 +82,7 @@ func TestAnExportNodesStoreWaitsForTheDisksThatMayHaveGoneBack(t *testing.T) {
 		"one is, and one went back":    {[]Report{wentBack(serving(4, all))}, Undecided},
 		"one is, and the others whole": {[]Report{with(serving(4, all), func(r *Report) { r.Seq = 500 })}, Spare},
 	} {
-		fate, _ := Hear(store, answersOf(append(c.more, sound...)...))
-		must.Equal(t, name, fate, c.want)
+		must.Equal(t, name, Hear(store, answersOf(append(c.more, sound...)...)), Hearing{Fate: c.want, Over: c.want == Spare})
 	}
 }
 
@@ -91,9 +93,27 @@ func TestAStoreIsKeptIfAWaiverThatItMissedMayHaveBeenDropped(t *testing.T) {
 	}
 	for seen, want := range map[uint64]Fate{5: Keep, 15: Spare} {
 		store.MarksByRun = map[base.NodeID][]uint64{2: {seen}}
-		fate, _ := Hear(store, answersOf(peer))
-		must.Equal(t, "its fate", fate, want)
+		must.Equal(t, "its fate", Hear(store, answersOf(peer)).Fate, want)
 	}
+}
+
+func TestAStoreThatNoWaiverAwaitsIsHeardAfterAnyNumberOfRestarts(t *testing.T) {
+	roster := rosterOf(1, exporter)
+	voter, store := selfOf(serving(1, roster)), Remains{Self: selfOf(starting(exporter, roster)), Whole: true}
+	store.MarksByRun = map[base.NodeID][]uint64{1: {5}}
+	restart := func(n uint64) Hearing {
+		voter.Waivers = voter.WithWaivers(Waivers{WaiveAlone(voter, [2]uint64{10*n + 1, 10*n + 9})})
+		return Hear(store, answersOf(voter.Report))
+	}
+	for n := range uint64(keptWaivers) {
+		must.Equal(t, "the waivers that it refutes", len(restart(n).Refuted), 1)
+	}
+	known.Bug(t, "witness-unheard", func() error {
+		if len(restart(keptWaivers).Refuted) == 0 {
+			return known.Broken("the waiver of the rollback has been dropped")
+		}
+		return nil
+	})
 }
 
 func TestOnlyTheMembersOfAnotherHistoryAreStrangers(t *testing.T) {

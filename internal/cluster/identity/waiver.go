@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
 // A vouch lets a node count without the members that could have corrected it. If its disk had gone back, those have another history,
@@ -174,9 +173,7 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 			return node == s.Node || !slices.Contains(w.Unheard, node)
 		})
 	}
-	isOpen := func(w Waiver) bool {
-		return w.Standing == Refuted || slices.ContainsFunc(s.Roster.Members, func(m meta.Node) bool { return slices.Contains(w.Unheard, m.ID) })
-	}
+	isOpen := func(w Waiver) bool { return w.Standing == Refuted || len(w.Unheard) > 0 } // even a former member's store may yet be heard
 	spent := map[Standing]int{}
 	return slices.DeleteFunc(all, func(w Waiver) bool {
 		if i, given := slices.BinarySearchFunc(more, w, compareWaivers); isOpen(w) || given && isOpen(more[i]) { // whoever gave it has yet to hear

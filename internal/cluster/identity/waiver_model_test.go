@@ -157,6 +157,16 @@ func TestOnlyWaiversThatAwaitNoMemberAreDropped(t *testing.T) {
 	must.Equal(t, "node 2 is awaited", self.Waivers.Awaits(2), true)
 }
 
+func TestAWaiverOutlastsAnyNumberOfRestartsIfItAwaitsAFormerMember(t *testing.T) {
+	const former = 9
+	self := waiverWorld{}.self(1)
+	self.Waivers = Waivers{{Node: 1, Number: 1, Unheard: []base.NodeID{former}, Standing: Presumed}}
+	for number := range uint64(2 * keptWaivers) {
+		self.Waivers = self.WithWaivers(Waivers{{Node: 1, Number: 2 + number, Standing: Presumed}})
+	}
+	must.Equal(t, "it is awaited", self.Waivers.Awaits(former), true)
+}
+
 func TestANodeIsAdmittedHoweverManyVouchesItHasMissed(t *testing.T) {
 	var w waiverWorld
 	for range keptWaivers + 2 {

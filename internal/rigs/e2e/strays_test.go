@@ -164,7 +164,6 @@ func TestStraysStopWhileTheFounderIsDownIfTheirJoinNamesASoundNode(t *testing.T)
 	for _, n := range strays {
 		setJoin(n, sound...)
 		noError(t, n.Restart(t.Context()))
-		r.awaitWhole()
 	}
 	sound[0].Kill()
 	startNodes(t, sound[1:]...)
@@ -173,6 +172,35 @@ func TestStraysStopWhileTheFounderIsDownIfTheirJoinNamesASoundNode(t *testing.T)
 	}
 	r.vouchAt(sound[1])
 	r.keepTheirData(sound[1:]...)
+}
+
+// The two tests around this one vouch for the sound nodes, which restart without their third. Release 0.3 needed no operator for that.
+func TestSoundNodesServeUnattendedWhileTheFounderOfStraysIsDown(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	for _, named := range []bool{true, false} {
+		t.Run(fmt.Sprint("the strays name them: ", named), func(t *testing.T) {
+			t.Parallel()
+			r, sound, strays := strayFromFounder(t, 2)
+			if named {
+				for _, n := range strays {
+					setJoin(n, sound...)
+					noError(t, n.Restart(t.Context()))
+				}
+			}
+			sound[0].Kill()
+			startNodes(t, sound[1:]...)
+			known.Bug(t, "waits-for-operator", func() error {
+				for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					if a, _ := r.try(time.Second, sound[1], http.MethodGet, firstRow, ""); a.status == 200 {
+						r.keepTheirData(sound[1:]...)
+						return nil
+					}
+				}
+				return known.Broken("two of three nodes run on their own folders, and do not serve")
+			})
+		})
+	}
 }
 
 // No node of either side has an address of the other, except the founder's.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
@@ -47,52 +48,93 @@ func (c *Cluster) undoCountsBehind(leave func(witness *Machine)) *Machine {
 	return witness
 }
 
-// mustRejoinAndKeepFive gives the kept store an empty log, since a rescue reports one that it cannot read. An observer has no entries there.
-func (c *Cluster) mustRejoinAndKeepFive(witness *Machine) {
+// mustRejoinAndKeepFive gives the kept store an empty log if the story has harmed that, since a rescue reports one that it cannot read. An observer has no entries there.
+func (c *Cluster) mustRejoinAndKeepFive(witness *Machine, harmedLog bool) {
 	c.AwaitWhole()
 	time.Sleep(5 * time.Second) // for any sweep
-	witness.Stop()
-	witness.EditDisk(func(files vfs.FS) {
-		for _, name := range must.Get(files.List(Dir)) {
-			if log := files.PathJoin(Dir, name, "log"); strings.HasPrefix(name, "outgrown-") {
-				must.Do(files.RemoveAll(log), must.Get(raftlog.Open(files, log, 1<<16)).Close())
+	if harmedLog {
+		witness.Stop()
+		witness.EditDisk(func(files vfs.FS) {
+			for _, name := range must.Get(files.List(Dir)) {
+				if log := files.PathJoin(Dir, name, "log"); strings.HasPrefix(name, "outgrown-") {
+					must.Do(files.RemoveAll(log), must.Get(raftlog.Open(files, log, 1<<16)).Close())
+				}
 			}
-		}
-	})
-	witness.Start()
+		})
+		witness.Start()
+	}
 	c.mustHaveKeptFive(witness)
 }
 
+// stopUnnoted leaves a machine as a crash just after a flush would: the store has its rows, and the identity has no copy of their marks.
+func stopUnnoted(m *Machine) {
+	const path = Dir + "/data/identity.json"
+	before := newDisk(m.Image())
+	m.Stop()
+	m.EditDisk(func(files vfs.FS) { must.Do(vfs.CopyAcrossFS(before, path, files, path)) })
+}
+
 func TestAWitnessThatIsTooDamagedToStartStillShowsARollback(t *testing.T) {
-	for name, harm := range map[string]func(vfs.FS){"no identity": losing("identity.json"), "no log": losing("log"), "a bad log": spoilFirstLogRecord} {
+	for name, fault := range map[string]struct {
+		leave    func(*Machine)
+		harm     func(vfs.FS)
+		harmsLog bool
+	}{
+		"no identity":            {(*Machine).Stop, losing("identity.json"), false},
+		"no log":                 {(*Machine).Stop, losing("log"), true},
+		"a bad log":              {(*Machine).Stop, spoilFirstLogRecord, true},
+		"no log after a crash":   {stopUnnoted, losing("log"), true},
+		"no log and no identity": {(*Machine).Stop, losing("identity.json", "log"), true},
+	} {
 		for _, nodes := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, ", ", nodes, " nodes"), func(t *testing.T) {
 				if nodes != 1 || name != "no identity" {
 					needLongStories(t)
 				}
 				Run(t, Options{Storage: nodes, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
-					witness := c.undoCountsBehind((*Machine).Stop)
-					witness.EditDisk(harm)
+					witness := c.undoCountsBehind(fault.leave)
+					witness.EditDisk(fault.harm)
 					witness.Start()
 					time.Sleep(6 * time.Second)
 					c.mustAskForAVouch(witness)
 					c.Vouch()
 					c.mustCount(c.Storage, 0)
 					witness.Start()
-					c.mustRejoinAndKeepFive(witness)
+					c.mustRejoinAndKeepFive(witness, fault.harmsLog)
 				})
 			})
 		}
 	}
 }
 
+// stopsServing is the promise that a cluster does not go on once a witness of its rollback runs.
+func (c *Cluster) stopsServing() error {
+	time.Sleep(10 * time.Second)
+	if c.Storage[0].Call(http.MethodGet, counterRow, "", nil) == nil {
+		return known.Broken("the cluster serves without five counts, beside a node that has them")
+	}
+	return nil
+}
+
+func TestAWitnessShowsARollbackToImagesOfVersionFour(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3, Export: 1, DeadAfter: neverDead, Tune: func(cfg *node.Config) { cfg.Release = 4 }}, func(c *Cluster) {
+		witness := c.undoCountsBehind((*Machine).Stop)
+		witness.EditDisk(losing("identity.json"))
+		witness.Start()
+		known.Bug(t, "witness-unheard", c.stopsServing)
+		c.mustRejoinAndKeepFive(witness, false)
+	})
+}
+
 func TestAWitnessThatHasLostEveryMarkKeepsItsRows(t *testing.T) {
 	needLongStories(t)
 	Run(t, Options{Storage: 1, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
 		witness := c.undoCountsBehind((*Machine).Stop)
-		witness.EditDisk(losing("identity.json", "log"))
+		witness.EditDisk(losing("identity.json", "log", "store/marks"))
 		witness.Start()
-		c.mustRejoinAndKeepFive(witness)
+		known.Bug(t, "witness-unheard", c.stopsServing)
+		c.mustRejoinAndKeepFive(witness, true)
 	})
 }
 
@@ -149,6 +191,42 @@ func TestAWitnessThatWasRemovedStillShowsARollback(t *testing.T) {
 				if c.Retire(witness); before {
 					c.Remove(id)
 				}
+			})
+		})
+	}
+}
+
+func TestARemovedWitnessWaitsForAClusterThatIsDown(t *testing.T) {
+	needLongStories(t)
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			Run(t, Options{Storage: nodes, Export: 1, DeadAfter: neverDead}, func(c *Cluster) {
+				id := c.ID(c.Export[0])
+				witness := c.undoCountsBehind(func(m *Machine) {
+					c.Remove(id)
+					c.awaitLogged("has been drained and removed")
+					m.Stop()
+				})
+				for _, m := range c.Storage {
+					m.Stop()
+				}
+				witness.Start()
+				if Await(20*time.Second, func() bool { return !witness.Running() }) {
+					c.Fatalf("the removed node has ended unheard, and only a supervisor would start it again")
+				}
+				for _, m := range c.Storage {
+					m.Start()
+				}
+				if !Await(time.Minute, func() bool { return !witness.Running() }) {
+					c.Fatalf("the removed node does not end")
+				}
+				witness.Stop()
+				c.mustAskForAVouch(witness)
+				c.Vouch()
+				c.mustCount(c.Storage, 0)
+				c.awaitLogged("it is kept until you delete it")
+				c.Retire(witness)
+				c.Remove(id)
 			})
 		})
 	}

@@ -29,7 +29,7 @@ func (n *node) openData(ctx context.Context) (*store.Store, error) {
 	id := n.folder.Identity()
 	switch {
 	case id.Removed:
-		n.damage.TestifyAsRemoved(ctx)
+		n.damage.AwaitHearing(ctx)
 		return nil, n.errRemoved()
 	case n.folder.HasBadBlock():
 		if err := n.damage.MindBadBlock(ctx); err != nil {
@@ -55,6 +55,7 @@ func (n *node) openData(ctx context.Context) (*store.Store, error) {
 		db, err = store.Open(store.Config{
 			FS: n.FS, Dir: n.folder.Data("store"), MustExist: id.Node != 0, CacheBytes: n.Memory.Rows, Memory: n.Memory.Scale,
 			HistoryBytes: upkeep.UsableBytes(n.ExportDiskBytes), Damaged: n.damage.Damaged(), Version: n.folder.Version, Logger: n.Logger, Fail: n.damage.Fail,
+			Marks: n.log.Load().CopyOfMarks,
 		})
 	}
 	if err != nil {

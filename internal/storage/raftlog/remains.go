@@ -17,14 +17,35 @@ type Remains struct {
 	Whole     bool // no record is missing or damaged
 }
 
-// ReadRemains reads every intact record in a directory, whatever lies between them. It changes nothing.
-func ReadRemains(fs vfs.FS, dir string) Remains {
+// CopyOfMarks returns all the marks, for [ReadRemains] in case the log is lost.
+func (l *Log) CopyOfMarks() []byte {
+	var e encoder
+	e.begin(0, 0, l.marks.all())
+	return e.buf[recordHeaderSize:]
+}
+
+// ReadRemains reads every intact record in a directory, whatever lies between them, and a [Log.CopyOfMarks] if there is one. It changes nothing.
+func ReadRemains(fs vfs.FS, dir string, copied []byte) Remains {
 	l := newLog(fs, dir, maxRecordSize)
 	defer l.files.close()    //nolint:errcheck // nothing was written
 	names, _ := fs.List(dir) // a log that cannot be listed has no remains
-	ids := segmentsAmong(names)
+	whole := l.readMarks(segmentsAmong(names))
+	if l.record.decode(copied, place{}) == nil {
+		l.marks.saved(l.record.marks)
+	}
+	r := Remains{SeqsByRun: l.SeqsByRun(), Names: map[base.NodeID]uint64{}, Seq: l.Seq(), Whole: whole}
+	for _, m := range l.marks.all() {
+		if m.node&nameMark == nameMark {
+			r.Names[m.node&^nameMark] = l.HighestMark(m.node).Run
+		}
+	}
+	return r
+}
+
+// readMarks takes in those of some segments, and reports whether those are a whole log.
+func (l *Log) readMarks(ids []segmentID) bool {
 	if len(ids) == 0 {
-		return Remains{}
+		return false
 	}
 	var img image
 	_, err := l.replay(ids, &img)
@@ -36,13 +57,7 @@ func ReadRemains(fs vfs.FS, dir string) Remains {
 			l.gleanMarks(id, &img)
 		}
 	}
-	r := Remains{SeqsByRun: l.SeqsByRun(), Names: map[base.NodeID]uint64{}, Seq: l.Seq(), Whole: err == nil}
-	for _, m := range l.marks.all() {
-		if m.node&nameMark == nameMark {
-			r.Names[m.node&^nameMark] = l.HighestMark(m.node).Run
-		}
-	}
-	return r
+	return err == nil
 }
 
 // gleanMarks takes in those of a segment's intact records. If its header is damaged, the first record may still have the salt.

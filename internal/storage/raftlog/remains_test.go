@@ -9,6 +9,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
+func TestACopyOfTheMarksStandsInForALogThatIsLost(t *testing.T) {
+	l := openSmall(vfs.NewMem())
+	defer l.Close()
+	l.NoteName(2, 44, 0)
+	l.Witness(2, 7)
+	must.Equal(t, "what is left", ReadRemains(vfs.NewMem(), "log", l.CopyOfMarks()), Remains{SeqsByRun: map[base.NodeID][]uint64{2: {7}}, Names: map[base.NodeID]uint64{2: 44}})
+}
+
 func TestTheMarksOfALogAreReadPastAnyDamage(t *testing.T) {
 	for _, offset := range []int64{-1, 0, saltOffset, segmentHeaderSize, segmentHeaderSize + recordHeaderSize} {
 		fs := vfs.NewMem()
@@ -24,7 +32,7 @@ func TestTheMarksOfALogAreReadPastAnyDamage(t *testing.T) {
 			must.Get(file.WriteAt([]byte("spoilt"), offset))
 			must.Do(file.Close())
 		}
-		r := ReadRemains(fs, l.files.dir)
+		r := ReadRemains(fs, l.files.dir, nil)
 		must.Equal(t, "whether it is whole", r.Whole, offset < 0)
 		must.Equal(t, "the marks", r.SeqsByRun, map[base.NodeID][]uint64{2: {7}})
 		must.Equal(t, "the names", r.Names, map[base.NodeID]uint64{2: 44})

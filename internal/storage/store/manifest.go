@@ -54,6 +54,11 @@ type manifestWitness struct {
 	dir    string
 	logger *slog.Logger
 
+	// These are for [manifestWitness.keepMarks]. Pebble has one writer of manifests at a time.
+	plain     vfs.FS // which does not wait for room
+	marks     func() []byte
+	keptMarks []byte
+
 	mu      sync.Mutex
 	noted   synced
 	durable synced // what the note should say
@@ -136,6 +141,7 @@ type witnessedFile struct {
 }
 
 func (f *witnessedFile) Write(p []byte) (int, error) {
+	f.witness.keepMarks()
 	n, err := f.File.Write(p)
 	f.written.bytes += int64(max(n, 0))
 	return n, err

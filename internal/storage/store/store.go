@@ -41,7 +41,9 @@ type Config struct {
 	Damaged bool
 	// Version, unless it is nil, returns that of the node's folder.
 	Version func() base.Version
-	Logger  *slog.Logger
+	// Marks, unless it is nil, returns what the node has heard of its peers' logs. See [ReadMarks].
+	Marks  func() []byte
+	Logger *slog.Logger
 	// Fail is called when the store cannot be read or written, other than for want of room. It must not return.
 	Fail func(error)
 
@@ -99,7 +101,7 @@ func isRefusal(err error) bool {
 
 // openDatabase lets Pebble at the files only if it would delete nothing that is needed.
 func (s *Store) openDatabase() (err error) {
-	s.witness = &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger}
+	s.witness = &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger, plain: s.cfg.FS, marks: s.cfg.Marks}
 	if _, err := s.cfg.FS.Stat(s.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
 		if s.witness.noted, err = checkManifest(s.options.FS, s.cfg.Dir); err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // retireAsWitness is [Handler.retire] for a store that does not run. It is heard before each request, so that no cluster which it refutes gives it up.
@@ -35,8 +37,21 @@ func (h *Handler) TestifyAsRemoved(ctx context.Context) {
 	_ = h.preserveIfWitness(ctx, h.cfg.Folder.Remains(h.cfg.Folder.Data())) // its folder is left as it is in any case
 }
 
+// AwaitHearing is [Handler.TestifyAsRemoved] at a start, when the cluster may be down. Nothing need start the process again, so it waits for that.
+func (h *Handler) AwaitHearing(ctx context.Context) {
+	const why = "this node was removed, and ends once its cluster serves and has compared their histories. To add it again, stop it and give it an empty folder"
+	store := h.cfg.Folder.Remains(h.cfg.Folder.Data())
+	for !h.cfg.Folder.IsOutgrown() && !h.cfg.Peers.HearOut(ctx, store).Over {
+		h.cfg.Directory.Refuse(why)
+		if h.cfg.Logger.Warn("waiting for peers", "reason", why); wait.For(ctx, peers.RefusalPause) != nil {
+			return
+		}
+	}
+	h.TestifyAsRemoved(ctx)
+}
+
 func (h *Handler) preserveIfWitness(ctx context.Context, store identity.Remains) error {
-	if h.cfg.Peers.HearOut(ctx, store) != identity.Keep && !h.cfg.Folder.IsPreserved() {
+	if h.cfg.Peers.HearOut(ctx, store).Fate != identity.Keep && !h.cfg.Folder.IsPreserved() {
 		return nil
 	}
 	h.logPreserved()

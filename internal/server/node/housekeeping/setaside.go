@@ -35,7 +35,7 @@ func (k *Keeper) sweepBy(judge func(base.NodeID, string) identity.Fate) error {
 func (k *Keeper) hearOut(ctx context.Context, node base.NodeID, dir string) identity.Fate {
 	store := k.cfg.Folder.Remains(dir)
 	store.Node = node
-	return k.cfg.Peers.HearOut(ctx, store)
+	return k.cfg.Peers.HearOut(ctx, store).Fate
 }
 
 // isSpent reports whether the data that was set aside for a node may go. It stays until all that it held has been rebuilt,
