@@ -12,7 +12,7 @@ The proof had an independent, model-run check. It holds, and covers wider CSVs t
 |---|---|
 | A Unix socket that has one byte unread at the writer's end | **Chosen.** Linux fails the reader's `read` with `ECONNRESET` when such an end is closed, however its process ends. `pull` reads the byte only after it has verified the export. |
 | A loopback TCP connection with `SO_LINGER` of zero | It would work on macOS too. But it needs a port, and any local user could connect to that first. Not built. |
-| Killing the command when `pull` dies | `PR_SET_PDEATHSIG` reaches only the shell, and not a pipeline's programs. A process group of its own would take the terminal from `psql`, which asks for passwords there. Not built. |
+| Killing the command when `pull` dies | `PR_SET_PDEATHSIG` reaches only the shell, and not a pipeline's programs. A process group of its own would take the terminal from `psql`, which asks for passwords there. Later the guard came to [kill only the readers of its pipes](bugs/filter-loses-marker.md). |
 | Verifying a temporary file first | It is what `-o FILE` does, and needs room for the table. |
 
 **The marker and the guard stay,** with `--exec` too. The first plan was to delete them, which would have saved 250 lines. But a read error stops at the first program of a pipeline, and the manual's own

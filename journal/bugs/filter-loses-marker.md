@@ -1,11 +1,34 @@
-# A filter can hide a failed pull from the program that commits
+# A filter could hide a failed pull from the program that commits
 
-**Found by** a model-run tester. It is open, release 0.4 has it too, and no fix was tried.
+**Found by** a model-run tester. Release 0.4 has it too. It is fixed for `--exec` on Linux, and [partly open](#what-is-left) for `-o -`.
 
-**How it shows.** In `pull --exec 'grep -v ,test$ | psql ...'` the export ends midway. `pull` exits with 3, but `psql` has committed 29,776 of 60,000 rows. It is the same after `-o - |`, and with `iconv`. `sed`, `awk`, `cut`, `tr` and `zstd` pass the marker on.
+**How it showed.** In `pull --exec 'grep -v ,test$ | psql ...'` the export ended midway. `pull` exited with 3, but `psql` had committed 29,776 of 60,000 rows. It was the same after `-o - |`, and with `iconv`.
 
-**Cause.** Every line of the CSV marker has a byte that is not UTF-8, and those filters drop such lines or stop at them. `sort` passes nothing on after a read error.
+**Cause.** The read error stops at the first program, whose exit looks like the end of the data to the next. Only the marker went further, and every line of it had a byte that is not UTF-8. `grep` drops such lines, `iconv` stops at them, and `sort` passes nothing on after a read error.
 
-**What might fix it.** No marker can pass every filter. Lines of plain text with the wrong number of fields would pass `grep -v`. With `--exec`, the pull or its guard could kill the command's process group before the stream ends, which would work for any filter.
+**Fix, for `--exec`.** A process of the command that would have seen a pipe end is killed instead. When the pull fails or dies, its guard waits until the command is reading, and opens a writing end of each of its pipes through `/proc`. Then it writes the marker, and closes the input.
+Once a pipe is empty and has no other writer, its readers get SIGKILL. The guard is now a second copy of the program, and the command does not begin until the guard knows its process.
 
-**Test.** `pull.TestTheMarkerPassesAFilterThatDropsLinesWhichAreNotText`, which is expected to fail.
+| Weighed | Why not |
+|---|---|
+| Killing a process group | A group of its own takes the terminal from `psql`, which asks for passwords there. It would also kill a script that cleans up after the read error, as 0.4's manual allows. |
+| Killing before the marker | `ssh` and `docker exec` leave their far ends a clean end, so only the marker can stop those. |
+| Killing after the marker, without holding the pipes | `iconv` exits at the marker, and `psql` commits at once. |
+| Writing the marker into each pipe | A pipe may lead to `sh` or `xargs rm`. |
+
+The first version told the guard of a command that was already running. The new test killed `pull` in between, in seven of its eight cases with SIGKILL.
+
+**Fix, for `-o -`.** The CSV marker begins with plain text: its first line has more fields than any table, and the lines with the bad byte come last. The finder's script now holds with `grep -v`, `iconv` and `sort`, after `--exec` and after `-o -`.
+DuckDB 1.5 still refused all of 79 cut streams.
+
+**Tests.** `e2e.TestAFailedPullFailsTheReaderBehindAnyFilter`, whose 13 cases with a committing reader all failed before, and `pull.TestTheMarkerPassesFiltersThatTakeOnlyText`.
+
+**Cost.** A failed command ends about half a second later for each pipe. Its later programs die by SIGKILL, so they cannot clean up.
+
+## What is left
+
+**After `-o -`, no bytes can fail the reader behind every filter.** Take a filter that passes only the lines of the true table, as a strict `grep` does. Whatever a failed pull writes, the reader gets some true lines and then the end, and that is also what it gets from a whole pull of a smaller table.
+So `pull` would have to keep its output open for ever, which hangs every script that waits for its exit code, or kill programs that it did not start, such as the `less` in `pull -o - | jq . | less`. Writing nothing until all is verified does not help, since no bytes are an empty table.
+Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that fits any text. `pull.TestTheMarkerPassesAFilterThatPicksRows` is expected to fail.
+
+**With `--exec`,** the same holds for a reader that the guard may not kill, on another machine or of another user, for programs that are joined by a socket in place of a pipe, on macOS, and if the guard is killed together with `pull`.

@@ -57,7 +57,8 @@ With --format parquet, each table is a folder of parts in place of a file, and t
 by the cluster. Earlier parts in that folder are removed, and those that are right are not fetched again.
 
 With --exec, sh runs COMMAND and gets the table as its input. If the pull fails or is
-killed, that input ends with a read error, so a part of a table cannot pass for all of it.
+killed, that input ends with a read error, and on Linux the later programs of a pipeline
+are killed before theirs ends, so a part of a table cannot pass for all of it.
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
 run (the next run starts a new export).`,

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,12 @@ import (
 // The death of a pipe's writer looks like the end of the data. But when one end of a Unix socket is closed with bytes
 // unread, Linux fails the other end's read with ECONNRESET. So a command reads from a socket, and this end leaves one byte
 // unread until the whole export has been verified. The kernel closes it however the process ends.
+// The later programs of a pipeline are the work of commandguard.go.
 
 const inputName = "the command's input"
+
+// gateScript runs its argument once it has read gateLine, so that no command begins before its guard knows of it.
+const gateScript, gateLine = `read -r tidemark_gate && [ "$tidemark_gate" = go ] && exec /bin/sh -c "$0"`, "go\n"
 
 // Command is a shell script that reads an export.
 type Command struct {
@@ -43,26 +48,32 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 		return Result{}, fmt.Errorf("cannot make the command's input: %w", err)
 	}
 	defer ours.Close()
-	s := j.newStream(ours, j.markerBeforeError(ours))
+	s, guard := j.newStream(ours, marker{}), startCommandGuard(ours) // the guard writes the marker, whoever fails
 	defer func() { s.end(ctx, export, err) }()
-	process := exec.Command("/bin/sh", "-c", c.Script)
-	process.Stdin, process.Stdout, process.Stderr = theirs, c.Stdout, c.Stderr
-	if err = s.open(ours); err == nil { // first, or a kill in between would leave the marker outside any frame
-		err = process.Start()
-	}
+	shell := exec.Command("/bin/sh", "-c", gateScript, c.Script)
+	shell.Stdin, shell.Stdout, shell.Stderr = theirs, c.Stdout, c.Stderr
+	err = shell.Start()
 	_ = theirs.Close() // so that writes fail once the command has gone
 	if err != nil {
-		return s.deliver(ctx, ours, export, err)
+		guard.dismiss()
+		return Result{}, err
 	}
+	guard.watch(j.failedInputOf(processOf(shell.Process.Pid)))
 	exited := make(chan error, 1)
-	go func() { exited <- process.Wait() }()
+	go func() { exited <- shell.Wait() }()
 
-	result, err := s.deliver(ctx, ours, export, nil)
+	first := bytes.NewBufferString(gateLine) // one write, or a kill in between would leave the marker outside any frame
+	if err = s.open(first); err == nil {
+		_, err = first.WriteTo(ours)
+	}
+	result, err := s.deliver(ctx, ours, export, err)
 	if err == nil {
 		err = endWhole(ours)
 	}
-	if err != nil {
-		_ = ours.Close()
+	if err == nil {
+		guard.dismiss()
+	} else {
+		guard.fail()
 	}
 	var sent atomic.Bool
 	sent.Store(err == nil)
@@ -75,7 +86,7 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 	select {
 	case <-exited: //nolint:errcheck // the interrupt says more than how the command took it
 	case <-time.After(readerGrace):
-		_ = process.Process.Signal(syscall.SIGTERM)
+		_ = shell.Process.Signal(syscall.SIGTERM)
 	}
 	return Result{}, context.Cause(ctx)
 }
@@ -107,8 +118,12 @@ func socketWithAByteUnread() (ours, theirs *os.File, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	err = unix.SetNonblock(fds[0], true) // so that closing it ends a write that waits, which must not follow the guard's
 	ours, theirs = os.NewFile(uintptr(fds[0]), inputName), os.NewFile(uintptr(fds[1]), inputName)
-	if _, err = theirs.Write([]byte{0}); err == nil {
+	if err == nil {
+		_, err = theirs.Write([]byte{0})
+	}
+	if err == nil {
 		err = unix.Shutdown(fds[1], unix.SHUT_WR) // whatever the command wrote there would look like a failure
 	}
 	if err != nil {

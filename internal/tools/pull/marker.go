@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // A program that reads a stream cannot see its writer's exit code. psql, for one, commits whatever came before the end.
@@ -25,17 +27,19 @@ import (
 //   - A guard process writes the marker if the pull dies, even by kill -9.
 //   - If the guard dies too, as when a container is killed, the stream ends just after the start of a row: see shortwrites.go.
 //
-// A command that the pull starts itself also gets a read error: see command.go.
+// A command that the pull starts itself also gets a read error, and has another guard: see command.go.
 
 // A marker must be refused wherever the stream was cut, inside quotes or not. It must also spoil the row that was cut,
 // since a reader that acts row by row would otherwise keep a shortened value.
 const (
-	// The byte 0xff is not UTF-8. The quote stands inside a field, or closes one too early. The last two lines cannot both have
-	// the right number of fields, and have the byte again for a reader that takes the first line for a header.
+	// The quote stands inside a field, or closes one too early. The last two lines cannot both have the right number of fields.
 	// They come twice, so that they stand outside quotes once, even for a reader to which any quote opens or closes a field.
-	csvBadLines                  = "\"\xff\n,\xff\n,,\xff\n"
-	csvMarkerStart, csvMarkerEnd = "\xfftidemark pull failed: this stream is incomplete", csvBadLines + csvBadLines
-	// csvPadding is how many spaces stand between the two. Python's reader refuses nothing by default but a longer field than this.
+	csvBadLines = "\"x\n,x\n,,x\n" + "\"x\n,x\n,,x\n"
+	// The same with the byte 0xff, which is not UTF-8, for a reader that guesses a dialect to fit. They come last,
+	// since grep drops such lines and iconv stops at them.
+	csvBadBytes    = "\"\xff\n,\xff\n,,\xff\n" + "\"\xff\n,\xff\n,,\xff\n"
+	csvMarkerStart = `tidemark pull failed: "this stream is incomplete"`
+	// csvPadding is how many spaces follow the marker's words. Python's reader refuses nothing by default but a longer field than this.
 	csvPadding = 128 << 10
 	// smallestWindow is the most that a block may hold in any zstd frame.
 	smallestWindow = 1 << 10
@@ -43,7 +47,12 @@ const (
 	ndjsonMarker = "{\"tidemark pull failed: this stream is incomplete\n"
 )
 
-var padding = strings.Repeat(" ", csvPadding)
+var (
+	padding = strings.Repeat(" ", csvPadding)
+	// csvMarkerEnd gives the row that was cut more fields than any table has, on either side of a quote.
+	csvMarkerEnd  = tooManyFields + `"` + tooManyFields + csvBadLines + csvBadBytes
+	tooManyFields = strings.Repeat(",", schema.MaxColumns) + "x"
+)
 
 // The types of zstd block (RFC 8878, 3.1.1.2).
 const rawBlock, repeatedByteBlock = 0, 1
@@ -55,35 +64,28 @@ func block(kind, size int, content string) string {
 	return string(binary.LittleEndian.AppendUint32(nil, uint32(size<<sizeShift|kind<<kindShift))[:headerBytes]) + content
 }
 
-func textBlock(text string) string { return block(rawBlock, len(text), text) }
+func textBlocks(text string) string {
+	var blocks strings.Builder
+	for part := range slices.Chunk([]byte(text), smallestWindow) {
+		blocks.WriteString(block(rawBlock, len(part), string(part)))
+	}
+	return blocks.String()
+}
 
 // marker is what ends a failed stream. The zero value adds nothing.
 type marker struct {
 	text   string // follows the export's text
 	stored string // follows the stream's bytes
-	filler string // follows that, fillerRepeats times
-}
-
-// A filter that gets a read error may drop all that it holds, as zstd does with up to 2.5 MiB. So before such an error, 4 MiB of spaces push the marker through.
-const fillerRepeats = 4 << 20 / smallestWindow
-
-// markerBeforeError returns the marker of a stream that then ends with a read error.
-func (j Job) markerBeforeError(w io.Writer) marker {
-	m := j.markerFor(w)
-	if m.filler = padding[:smallestWindow]; j.Container == Zstd {
-		m.filler = textBlock(m.filler)
-	}
-	return m
 }
 
 func (j Job) markerFor(w io.Writer) marker {
 	if file, ok := w.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
 		return marker{} // a person sees the error message
 	}
-	text, blocks := ndjsonMarker, textBlock(ndjsonMarker)
+	text, blocks := ndjsonMarker, textBlocks(ndjsonMarker)
 	if j.format() == base.CSV {
 		text = csvMarkerStart + padding + csvMarkerEnd
-		blocks = textBlock(csvMarkerStart) + strings.Repeat(block(repeatedByteBlock, smallestWindow, " "), csvPadding/smallestWindow) + textBlock(csvMarkerEnd)
+		blocks = textBlocks(csvMarkerStart) + strings.Repeat(block(repeatedByteBlock, smallestWindow, " "), csvPadding/smallestWindow) + textBlocks(csvMarkerEnd)
 	}
 	if j.Container == Zstd {
 		return marker{text: text, stored: blocks}
@@ -103,8 +105,7 @@ func (j Job) format() base.Format {
 }
 
 // guardScript writes the marker if its input ends without a line. Its output keeps the stream open until then.
-const guardScript = `trap '' HUP INT TERM; read -r line && exit; printf "$MARKER"
-while [ -n "$FILLER" ] && [ $((REPEATS -= 1)) -ge 0 ] && printf "$FILLER"; do :; done 2> /dev/null`
+const guardScript = `trap '' HUP INT TERM; read -r line && exit; printf "$MARKER"`
 
 // guard is a process that outlives this one, and ends the stream with the marker unless it is dismissed first.
 type guard struct {
@@ -119,7 +120,7 @@ func startGuard(w io.Writer, m marker) *guard {
 		return nil
 	}
 	process := exec.Command("/bin/sh", "-c", guardScript)
-	process.Stdout, process.Env = stream, []string{"MARKER=" + printfFormat(m.stored), "FILLER=" + printfFormat(m.filler), fmt.Sprint("REPEATS=", fillerRepeats)}
+	process.Stdout, process.Env = stream, []string{"MARKER=" + printfFormat(m.stored)}
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // timeout, for one, kills a whole group
 	input, err := process.StdinPipe()
 	if err != nil || process.Start() != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // unfinishedHead begins a file while it is being overwritten. Readers of every format refuse it.
-const unfinishedHead = ndjsonMarker + csvMarkerEnd
+const unfinishedHead = ndjsonMarker + csvBadBytes
 
 // renameRefused tells a rename that is not allowed from a disk that fails, on which the old file is better left alone.
 func renameRefused(err error) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -128,8 +127,8 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 	if file, ok := w.(interface{ Sync() error }); ok && err == nil {
 		err = durable.Sync(file) // some disks report a failed write only now
 	}
-	if err != nil {
-		_, _ = io.WriteString(w, s.marker.stored+strings.Repeat(s.marker.filler, fillerRepeats)) // if the reader has gone, nobody is misled
+	if err != nil && s.marker.stored != "" {
+		_, _ = io.WriteString(w, s.marker.stored) // if the reader has gone, nobody is misled
 	}
 	return err
 }
@@ -154,8 +153,10 @@ func (s *stream) compress(w io.Writer, head zstdfile.Head, writeText func(w io.W
 		return err
 	}
 	if err = writeText(blocks, blockTextBytes); err != nil {
-		_, _ = io.WriteString(blocks, s.marker.text)
-		_ = blocks.Close(nil)
+		if s.marker.text != "" { // or the frame stays open for a guard's marker
+			_, _ = io.WriteString(blocks, s.marker.text)
+			_ = blocks.Close(nil)
+		}
 		return err
 	}
 	return blocks.Close(head.Tail())

@@ -98,11 +98,11 @@ func TestAMarkerNeverCompletesACutRow(t *testing.T) {
 
 func TestTheGuardWritesTheWholeMarker(t *testing.T) {
 	for _, container := range []Container{Plain, Zstd} {
-		marker := Job{Request: client.ExportRequest{Format: "csv"}, Container: container}.markerBeforeError(nil)
+		marker := Job{Request: client.ExportRequest{Format: "csv"}, Container: container}.markerFor(nil)
 		stream := must.Get(os.Create(filepath.Join(t.TempDir(), "stream")))
 		g := startGuard(stream, marker)
 		must.Do(g.input.Close(), g.process.Wait(), stream.Close())
-		must.Equal(t, "whether the stream is the marker", string(must.Get(os.ReadFile(stream.Name()))) == marker.stored+strings.Repeat(marker.filler, fillerRepeats), true)
+		must.Equal(t, "whether the stream is the marker", string(must.Get(os.ReadFile(stream.Name()))) == marker.stored, true)
 	}
 }
 

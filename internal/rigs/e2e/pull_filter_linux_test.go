@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// Each script ends in a reader that takes any bytes, and commits at the end of its input.
+func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
+	t.Parallel()
+	f := newPullFixture(t)
+	const reader = "sh -c 'touch started; cat >copy; touch committed'"
+	scripts := map[string]string{
+		"drops the marker":    "grep -a '^[0-9]*,' | " + reader,
+		"holds all its input": "sort | " + reader,
+		"dies at the marker":  "sed '/pull failed/Q' | cat | " + reader,
+		"ignores the error":   `while read -r line; do :; done | ` + reader,
+		"starts late":         "touch started; sleep 1; sed '/pull failed/Q' | " + reader,
+		"has a named pipe":    "mkfifo fifo; " + reader + " <fifo & sort >fifo; wait $!",
+	}
+	failures := map[string]func(t *testing.T, pull *os.Process){
+		"SIGTERM": func(t *testing.T, pull *os.Process) { noError(t, pull.Signal(syscall.SIGTERM)) },
+		"SIGKILL": func(t *testing.T, pull *os.Process) { noError(t, pull.Kill()) },
+	}
+	// run returns the folder of a command once all of its processes have ended.
+	run := func(t *testing.T, script string, fail func(*testing.T, *os.Process)) string {
+		pull := command(t, f.cluster, "pull", "ledger", "--format", "csv", "--limit-rate", "20kB", "--exec", script)
+		pull.Dir, pull.Stdout, pull.WaitDelay = t.TempDir(), new(bytes.Buffer), 0 // so Wait waits for all that can write there
+		noError(t, pull.Start())
+		await(t, "the command to start", func() bool { _, err := os.Stat(filepath.Join(pull.Dir, "started")); return err == nil })
+		fail(t, pull.Process)
+		must.Equal(t, "whether the pull succeeded", pull.Wait() == nil, false)
+		return pull.Dir
+	}
+	wantNoCommit := func(t *testing.T, dir string) {
+		_, err := os.Stat(filepath.Join(dir, "committed"))
+		must.Equal(t, "whether the reader committed", err == nil, false)
+	}
+	for filter, script := range scripts {
+		for how, fail := range failures {
+			t.Run(filter+"/"+how, func(t *testing.T) {
+				t.Parallel()
+				wantNoCommit(t, run(t, script, fail))
+			})
+		}
+	}
+
+	t.Run("the guard has died before", func(t *testing.T) {
+		t.Parallel()
+		wantNoCommit(t, run(t, "sort | "+reader, func(t *testing.T, pull *os.Process) {
+			guard := guardOf(t, pull.Pid)
+			noError(t, syscall.Kill(guard, syscall.SIGKILL))
+			await(t, "the guard to end", func() bool { return syscall.Kill(guard, 0) != nil })
+			noError(t, pull.Signal(syscall.SIGTERM))
+		}))
+	})
+
+	t.Run("a slow reader gets the marker first, and the script can clean up", func(t *testing.T) {
+		t.Parallel()
+		dir := run(t, "cat | { touch started; sleep 2; cat >copy; false; } || echo failed | cat >alert", failures["SIGKILL"])
+		must.Equal(t, "whether the copy has the marker", bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "copy"))), []byte("tidemark pull failed")), true)
+		must.Equal(t, "the alert", string(must.Get(os.ReadFile(filepath.Join(dir, "alert")))), "failed\n")
+	})
+}
