@@ -98,5 +98,7 @@ With a small cache, those that fall behind need their pieces rendered again.
 
 **What is left.** Those whose bytes no longer fit still expire. Nothing is saved when an export node's link is what is full, since the weight acts only on paced work, buffers and cores.
 Exports with parts are left out, and so can still expire together: a shard or a reader of some columns takes only a fraction of its file, and the cluster cannot tell how much.
+We built nothing for those two cases. The meta leader cannot tell a node's full link from its partners', and in both cases a wrong guess would end an export that would have finished, which is why the first fix was undone.
+`control.TestOneOfTwoLateDownloadsIsSavedThoughTheyHavePartsOrShareAFullLink` shows both, and is expected to fail.
 
 **Tests.** `forecast.TestAdmittedDownloadsDoNotAllExpireWhenThePaceFalls`, `forecast.TestADipThatPassesCostsNoDownloadOfANight`, `forecast.TestAtASteadyPaceNoDownloadExpiresThatEqualSharesWouldFinish`, `control.TestOnlyALateDownloadThatWaitsForTheClusterYields` and `export.TestADownloadThatIsUnderWayBeginsAndCeasesToYield`.

@@ -16,5 +16,20 @@ Still open in part.
 ## What is left
 
 A slice's rows may lie anywhere in the table. If a node has lost its sorted batches after the slice was measured, they must all be scanned again before its one piece exists. A request that has waited 24 s gets 503, while the scan goes on.
-We tried no fix. Rendering a slice as soon as it is measured would narrow the window, but the piece can be lost too, and that [made partners late](../sorting-first.md#wrong-guesses). Holding the request for longer would only turn the 503 into a client's timeout.
+Holding the request for longer would only turn the 503 into a client's timeout.
+
+**An attempt that failed.** Once a slice of up to 1 MiB had been measured, its home, and the node that would follow that, each rendered it as text and as columns, at the last rank.
+We ran that on the made-up clock, with one storage node, two export nodes, and ten slices of a table of 20,000 rows. After a fault, each scan took 10 s.
+
+| Before the downloads begin | Without it | With it |
+|---|--:|--:|
+| An export node is killed a minute after the measurement: slices that get 503 | 10 | 0 |
+| It is killed at once | 10 | 10 |
+| Both export nodes lose their caches, a minute apart, as in a rolling restart | 10 | 10 |
+| No fault, but a cache too small for the sorted batches: rows scanned | 41,800 | 522,800 and 726,000 |
+
+So it cures one case of three, and where the cache is small it has the table scanned over 12 times as much, for pieces that nobody has asked for. We did not keep it.
+Renewing lost copies would add more such scans. Rendering larger slices early has also [made partners late](../sorting-first.md#wrong-guesses).
+A whole fix needs a slice's rows or keys in storage that outlives a restart, which no cache is.
+
 `export.TestASmallSliceIsServedAtOnceThoughItsBatchesWereLost` is expected to fail.
