@@ -34,9 +34,4 @@ They also showed that a bad block among the outcomes failed the scan for their f
 **Tests.** `upkeep.TestARecoveredRowIsCurrentOrIsLeftOutAndNamed` recovers each history 48 times from real bad blocks, and compares the rows and outcomes with a sound range's. It passed with `-histories 20000`.
 `whole.TestARecoveryKeepsACommitThatWaitsBehindARefusedPrepare` and `whole.TestARecoveryKeepsTheLogOfARangeThatSplitOffPastABadBlock` use whole nodes.
 
-## What is left
-
-A transaction of one phase is refused as too heavy if the rows that it replaces pass its allowance, which is 64 KiB at least. Its coordinator then tries again, and the replay sees that.
-If the coordinator instead dies or finds no room, and one of those rows is unreadable, the replay takes the puts to have passed. `upkeep.TestARecoveryAppliesNoPutThatWasRefusedForTheSizeOfAnUnreadableRow` shows that, and is expected to fail.
-
-Doubting every such put would leave out each acknowledged write over a bad block, with the other rows of its transaction. The segment's totals might bound the hidden bytes, but they do not count dropped columns. That was not built.
+A put that was refused for the size of an unreadable row [was still applied](recovery-keeps-heavy-put.md) after this fix.

@@ -54,7 +54,9 @@ func (all records) Scan(start, end string, yield func(key, value []byte) bool) {
 type history struct {
 	*rand.Rand
 	onePhase, splits, pins bool
+	abandons               bool // the transactions that are too heavy for one phase
 
+	table     *schema.Table
 	rightHalf base.RangeID
 	store     records
 	machines  map[base.RangeID]*ranges.Range
@@ -74,15 +76,18 @@ type transaction struct {
 
 // moment is a history as it was between two steps.
 type moment struct {
+	table    *schema.Table
 	store    records
 	states   map[base.RangeID][]byte
 	logs     map[base.RangeID][]raftpb.Entry
 	verdicts map[ranges.TxnID]base.Timestamp
 }
 
-func newHistory(seed uint64) *history {
-	h := &history{Rand: rand.New(rand.NewPCG(seed, 1)), store: records{}, logs: map[base.RangeID][]raftpb.Entry{}, verdicts: map[ranges.TxnID]base.Timestamp{}}
-	state := ranges.EmptyState(base.Descriptor{ID: leftHalf, Generation: 1, Span: base.TableSpan(1)}, counters.Definition(), 60)
+func newHistory(seed uint64) *history { return newHistoryOf(seed, counters, 60) }
+
+func newHistoryOf(seed uint64, table *schema.Table, segmentBytes int64) *history {
+	h := &history{Rand: rand.New(rand.NewPCG(seed, 1)), table: table, store: records{}, logs: map[base.RangeID][]raftpb.Entry{}, verdicts: map[ranges.TxnID]base.Timestamp{}}
+	state := ranges.EmptyState(base.Descriptor{ID: leftHalf, Generation: 1, Span: base.TableSpan(1)}, table.Definition(), segmentBytes)
 	h.machines, h.now = map[base.RangeID]*ranges.Range{leftHalf: must.Get(ranges.Open(state, h.store))}, base.Time(time.Hour)
 	return h
 }
@@ -107,7 +112,7 @@ func (h *history) run(steps int) moment {
 			step()
 		}
 	}
-	m := moment{maps.Clone(h.store), map[base.RangeID][]byte{}, maps.Clone(h.logs), maps.Clone(h.verdicts)}
+	m := moment{h.table, maps.Clone(h.store), map[base.RangeID][]byte{}, maps.Clone(h.logs), maps.Clone(h.verdicts)}
 	for id, machine := range h.machines {
 		m.states[id] = machine.AppendState(nil)
 	}
@@ -196,7 +201,13 @@ func (h *history) begin() {
 	}
 	ts := h.timestamp()
 	if txn.age = ranges.Age(ts); h.onePhase && h.oneIn(2) {
-		h.then(func() { h.commitAlone(txn, ts, int64(h.IntN(3)*20)) })
+		h.then(func() {
+			allowance := int64(h.IntN(3) * 20)
+			if h.abandons { // a row has two bytes
+				allowance = []int64{1, 3, 5, 60, 1000}[h.IntN(5)]
+			}
+			h.commitAlone(txn, ts, allowance)
+		})
 	} else {
 		h.attempt(txn)
 	}
@@ -205,7 +216,7 @@ func (h *history) begin() {
 func (h *history) commitAlone(txn transaction, ts base.Timestamp, allowance int64) {
 	alone := &ranges.OnePhase{TS: ts, Age: txn.age, Repeat: txn.repeat, Writes: txn.writes, Began: h.now, Allowance: allowance}
 	switch status := h.send(ranges.Command{Key: txn.writes[0].Key, OnePhase: alone}).Status; {
-	case status == ranges.Heavy:
+	case status == ranges.Heavy && !h.abandons:
 		h.commitAlone(txn, h.timestamp(), 0)
 	case (status == ranges.Wait || status == ranges.Stale) && !h.oneIn(4):
 		h.attempt(txn)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -91,7 +91,7 @@ func (d disk) replay(until moment) *replay.Result {
 }
 
 // recovered returns the range that is made of some replicas, and the keys that its recovery names.
-func recovered(t *testing.T, left ...*replay.Result) (moment, []base.Span) {
+func recovered(t *testing.T, table *schema.Table, left ...*replay.Result) (moment, []base.Span) {
 	var parts []*replay.Result
 	var replicas []recovery.Replica
 	for _, m := range left {
@@ -103,7 +103,7 @@ func recovered(t *testing.T, left ...*replay.Result) (moment, []base.Span) {
 	}
 	d, made := base.Descriptor{ID: 9, Span: base.TableSpan(1)}, records{}
 	a := recovery.Assembly{
-		Stretches: recovery.Stretches(d.Span, replicas), State: ranges.NewRebuild(d, counters, 1<<20),
+		Stretches: recovery.Stretches(d.Span, replicas), State: ranges.NewRebuild(d, table, 1<<20),
 		Read: func(c *recovery.Replica, start, end string) (recovery.Page, error) {
 			in := statemachine.Interval{Start: start, End: end}
 			page, unsure := parts[c.Node].Sift(in)
@@ -119,7 +119,7 @@ func recovered(t *testing.T, left ...*replay.Result) (moment, []base.Span) {
 // checkRecovery returns the records of the rows that are left out.
 func checkRecovery(t *testing.T, truth moment, left ...*replay.Result) (lacking []string) {
 	t.Helper()
-	made, named := recovered(t, left...)
+	made, named := recovered(t, truth.table, left...)
 	made.verdicts = truth.verdicts
 	got, want := made.settled(), truth.settled()
 	for id := range historyKeys {
@@ -140,12 +140,16 @@ func checkRecovery(t *testing.T, truth moment, left ...*replay.Result) (lacking 
 	return lacking
 }
 
-func TestARecoveredRowIsCurrentOrIsLeftOutAndNamed(t *testing.T) {
+func TestARecoveredRowIsCurrentOrIsLeftOutAndNamed(t *testing.T) { recoverHistories(t, false) }
+
+func TestARecoveredRowIsCurrentThoughNoHeavyPutIsTriedAgain(t *testing.T) { recoverHistories(t, true) }
+
+func recoverHistories(t *testing.T, abandons bool) {
 	for seed := range *histories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(seed)
-			h.onePhase = seed%3 > 0
+			h.onePhase, h.abandons = seed%3 > 0 || abandons, abandons
 			early, behind, saved := h.run(30), h.run(h.IntN(30)), h.run(h.IntN(20))
 			someOf := func(m moment) []string {
 				keys := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(m.store)), maps.Keys(early.store)))))
@@ -174,21 +178,47 @@ func (d disk) reads(key string) bool {
 	return err == nil
 }
 
+var memos = must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{
+	{Name: "id", Type: schema.Int64}, {Name: "memo", Type: schema.String, Nullable: true},
+}}))
+
+// The log does not say whether such a put was refused, and its coordinator may never have tried again.
 func TestARecoveryAppliesNoPutThatWasRefusedForTheSizeOfAnUnreadableRow(t *testing.T) {
-	known.Bug(t, "recovery-keeps-heavy-put", func() error {
-		h, record := newHistory(1), statemachine.RowSpace+string(counterKey(1))
-		put := func(n int, allowance int64) {
-			row, ts := must.Get(counters.ParseRow(nil, fmt.Appendf(nil, `{"id":1,"n":%d}`, n))), h.timestamp()
-			writes := []ranges.Write{{Key: counterKey(1), Replace: true, Row: row}}
-			h.send(ranges.Command{Key: counterKey(1), OnePhase: &ranges.OnePhase{TS: ts, Age: ranges.Age(ts), Writes: writes, Allowance: allowance}})
-		}
-		empty := h.run(0)
-		put(1, 0)
-		saved := h.run(0)
-		put(2, 1)
-		if made, _ := recovered(t, newDisk(t, empty, saved, []string{record}).replay(h.run(0))); made.store[record] != nil {
-			return known.Broken("the row has the refused put")
-		}
-		return nil
-	})
+	const allowance = 1000
+	for name, c := range map[string]struct {
+		hidden, readable int // the lengths of two rows that the put replaces
+		dropped, served  bool
+	}{
+		"a short row":                   {hidden: 10, served: true},
+		"a long row":                    {hidden: 2 * allowance},
+		"two that are long together":    {hidden: allowance * 2 / 3, readable: allowance * 2 / 3},
+		"a row whose length is dropped": {hidden: 2 * allowance, dropped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, record := newHistoryOf(1, memos, 1<<20), statemachine.RowSpace+string(counterKey(1))
+			var revision base.Revision
+			put := func(allowance int64, lengths ...int) {
+				ts := h.timestamp()
+				alone := &ranges.OnePhase{TS: ts, Age: ranges.Age(ts), Allowance: allowance, Revision: revision}
+				for i, length := range lengths {
+					row := must.Get(memos.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"memo":%q}`, 1+i, strings.Repeat("x", length))))
+					alone.Writes = append(alone.Writes, ranges.Write{Key: counterKey(1 + i), Replace: true, Row: row})
+				}
+				h.send(ranges.Command{Key: counterKey(1), OnePhase: alone})
+			}
+			empty := h.run(0)
+			put(0, c.hidden, c.readable, 5*allowance)
+			if c.dropped { // an instant keeps the values from being erased
+				h.tellAll(ranges.Command{Arm: h.timestamp()})
+				h.tellAll(ranges.Command{Alter: []schema.Change{{Drop: []string{"memo"}}}, Convert: 1 << 20})
+				revision++
+			}
+			saved := h.run(0)
+			put(allowance, 0, 0)
+			now := h.run(0)
+			must.Equal(t, "whether the put has passed", !slices.Equal(now.store[record], saved.store[record]), c.served)
+			lacking := checkRecovery(t, now, newDisk(t, empty, saved, []string{record}).replay(now))
+			must.Equal(t, "whether its row is served", !slices.Contains(lacking, record), c.served)
+		})
+	}
 }

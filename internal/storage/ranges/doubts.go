@@ -27,6 +27,7 @@ type doubts struct {
 	veto          base.Time
 	highestDelete base.Timestamp
 	highestSaved  base.Timestamp // no row in a bad block is later
+	hiddenTexts   hiddenTexts
 }
 
 // mostVersions bounds those that are kept of an unsure row: its first, and its latest.
@@ -35,12 +36,15 @@ const mostVersions = 8
 type unsureRow struct {
 	versions []Version
 	guessed  base.Timestamp // of the latest write that may have been made, and that the guesser has left out
+	hidden   bool           // it may still have texts that are in a bad block
+	longest  int            // of all its versions, kept or not
 }
 
 func (u *unsureRow) add(v Version) {
 	if v.Row == nil {
 		return
 	}
+	u.longest = max(u.longest, len(v.Row))
 	if u.versions = append(u.versions, v); len(u.versions) > mostVersions {
 		u.versions = slices.Delete(u.versions, 1, 2)
 	}
@@ -69,7 +73,7 @@ func (d *doubts) Get(record string) []byte {
 		d.unreadable[record] = true
 	}
 	if key, isRow := strings.CutPrefix(record, statemachine.RowSpace); isRow && d.rows[base.Key(key)] == nil {
-		d.rows[base.Key(key)] = &unsureRow{}
+		d.rows[base.Key(key)] = &unsureRow{hidden: true}
 	}
 	d.failures++
 	return nil

@@ -67,7 +67,7 @@ func commandIn(encoded []byte) *Command {
 func (Guessing) Open(state []byte, store statemachine.DamagedStore, commands statemachine.Commands) (statemachine.Guesser, error) {
 	g, err := openGuesser(state, newDoubts(store), commands)
 	if err == nil {
-		g.doubts.highestSaved = g.state.HighestWrite
+		g.doubts.highestSaved, g.doubts.hiddenTexts = g.state.HighestWrite, g.hiddenTextsIn(store)
 	}
 	return g, err
 }
@@ -206,10 +206,9 @@ func (g *guesser) foreseesOnePhase(term uint64, anchor base.Key, c *OnePhase) bo
 	if repeated || g.bars(term, c) != nil || slices.ContainsFunc(c.Writes, g.isSurelyLocked) {
 		return true
 	}
-	mayBeHeavy := g.log.triedAgain(g.done, c)
 	return sure && !slices.ContainsFunc(c.Writes, func(w Write) bool {
-		return g.isContested(w.Key) || g.isUnsure(w.Key) && (w.tests() || mayBeHeavy) || g.mayBeStale(w.Key, c.TS)
-	})
+		return g.isContested(w.Key) || g.isUnsure(w.Key) && w.tests() || g.mayBeStale(w.Key, c.TS)
+	}) && !g.doubtsWeight(c)
 }
 
 func (g *guesser) foreseesPrepare(c *Prepare) bool {

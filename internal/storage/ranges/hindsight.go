@@ -11,7 +11,6 @@ import (
 type hindsight struct {
 	passed      map[TxnID]bool // all of their prepares
 	lastPrepare map[attemptPart]int
-	lastTry     map[transactionPart]int
 	lastSplit   map[base.RangeID]int
 	logged      map[base.RangeID]bool
 }
@@ -29,18 +28,15 @@ type (
 )
 
 func hindsightOf(commands statemachine.Commands) hindsight {
-	h, n := hindsight{map[TxnID]bool{}, map[attemptPart]int{}, map[transactionPart]int{}, map[base.RangeID]int{}, map[base.RangeID]bool{}}, 0
+	h, n := hindsight{map[TxnID]bool{}, map[attemptPart]int{}, map[base.RangeID]int{}, map[base.RangeID]bool{}}, 0
 	for id, encoded := range commands {
 		h.logged[id] = true
 		c := commandIn(encoded)
 		switch n++; {
-		case c.OnePhase != nil:
-			h.lastTry[transactionPart{c.OnePhase.Age, c.OnePhase.Writes[0].Key}] = n
 		case c.Split != nil:
 			h.lastSplit[c.Split.Right] = n
 		case c.Prepare != nil:
-			first := c.Prepare.Writes[0].Key
-			h.lastTry[transactionPart{c.Prepare.Age, first}], h.lastPrepare[attemptPart{c.Prepare.Txn, first}] = n, n
+			h.lastPrepare[attemptPart{c.Prepare.Txn, c.Prepare.Writes[0].Key}] = n
 		}
 		for _, v := range c.verdicts() {
 			h.passed[v.Txn] = h.passed[v.Txn] || v.TS != 0
@@ -53,11 +49,6 @@ func hindsightOf(commands statemachine.Commands) hindsight {
 func (h hindsight) fateOf(n int, c *Prepare) (passed, refused bool) {
 	refused = h.lastPrepare[attemptPart{c.Txn, c.Writes[0].Key}] > n
 	return !refused && h.passed[c.Txn], refused
-}
-
-// triedAgain reports whether the coordinator of the nth command went on to another attempt.
-func (h hindsight) triedAgain(n int, c *OnePhase) bool {
-	return h.lastTry[transactionPart{c.Age, c.Writes[0].Key}] > n
 }
 
 // splitOff reports whether the nth command is known to have split the range.

@@ -10,6 +10,8 @@ import (
 type DamagedStore interface {
 	Store
 	TryGet(key string) ([]byte, error)
+	// Saved yields the values in an interval that TryGet would have returned before the first command.
+	Saved(in Interval) iter.Seq[[]byte]
 }
 
 // Commands yields some, each with the range whose log has it.

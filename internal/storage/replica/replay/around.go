@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
@@ -58,6 +59,28 @@ func entriesBefore(entries iter.Seq[raftpb.Entry], end uint64) iter.Seq[raftpb.E
 	}
 }
 
+// damagedStore implements [statemachine.DamagedStore].
+type damagedStore struct {
+	*machinestore.Store
+	saved *store.Store
+}
+
+func (s damagedStore) Saved(in statemachine.Interval) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		saved := s.saved.NewBuffer()
+		defer saved.Discard()
+		for rest := in; rest.Start < rest.End; {
+			page := saved.Page(rest, wire.PageBytes)
+			for _, key := range page.Keys { // a page also has the versions that lie beneath a bad block
+				if value, _ := saved.TryGet(key); value != nil && !yield(value) {
+					return
+				}
+			}
+			rest.Start = page.Next
+		}
+	}
+}
+
 // detour is a replay by guessers.
 type detour struct {
 	Replayer
@@ -72,7 +95,7 @@ func (d detour) run(strict *Result, rec record.Record, end uint64) *Result {
 		stops := len(d.stops)
 		err := contain.Call(func() error {
 			defer m.unsaved.Discard()
-			scratch := &machinestore.Store{Buffer: m.unsaved, OnBadBlock: func(error) {}}
+			scratch := damagedStore{&machinestore.Store{Buffer: m.unsaved, OnBadBlock: func(error) {}}, d.Store}
 			open := func(commands statemachine.Commands) (statemachine.Guesser, error) {
 				return d.guessing.Open(rec.State, scratch, commands)
 			}
