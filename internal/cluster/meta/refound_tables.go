@@ -55,7 +55,7 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 	before.Tables, m.Catalog.Loads = slices.Clone(before.Tables), nil
 	for _, id := range slices.Sorted(maps.Keys(seen)) {
 		if m.Catalog.LastTable = max(m.Catalog.LastTable, id); !deleted[id] && !slices.ContainsFunc(before.Tables, hasID(id)) {
-			fates = append(fates, m.adopt(id, seen, !before.Deleted(id))...)
+			fates = append(fates, m.adopt(id, seen, before.showsNamed(id, seen))...)
 		}
 	}
 	for i := range m.Catalog.Tables {
@@ -81,12 +81,26 @@ func (m *Machine) unname(t Table) {
 	m.noteChange(&Origin{}, subject("table", name), true)
 }
 
-// adopt enters a table that has replicas and no name. Only a table with a name is sent commands, so it gets its own if it has had one since any other of that name.
-func (m *Machine) adopt(id base.TableID, seen map[base.TableID]ranges.Summary, mayHaveName bool) (fates []TableFate) {
+// showsNamed reports whether the replicas of a table that has no name in the catalog show that it has had one since.
+// Only such a table is told the time. But release 0.4 told a load's parts too, so a load that is listed must have been written, pinned or altered.
+func (c *Catalog) showsNamed(id base.TableID, seen map[base.TableID]ranges.Summary) bool {
+	own := find(c.Loads, func(l HiddenTable) bool { return l.Table.ID == id })
+	if own == nil || own.ID == "" { // the latter stands for a table whose creation the catalog lacks
+		return !c.Deleted(id) && seen[id].Now != 0
+	}
+	return slices.ContainsFunc(c.Loads, func(l HiddenTable) bool { // the tables of a restore get their names together
+		s := seen[l.Table.ID]
+		return (l.ID == own.ID || own.Restore != "" && l.Restore == own.Restore) &&
+			sameEncoding(new(l.Table.First()), &s.Table) && (s.Highest > l.Table.Loaded || len(s.Changes) > 0)
+	})
+}
+
+// adopt enters a table that has replicas and no name. It gets its own if it has had one, unless another of that name has had a later command.
+func (m *Machine) adopt(id base.TableID, seen map[base.TableID]ranges.Summary, named bool) (fates []TableFate) {
 	t := Table{ID: id, Definition: seen[id].Table, Created: m.Now, Loaded: seen[id].Highest}
 	m.Catalog.Closing = slices.DeleteFunc(m.Catalog.Closing, hasID(id))
 	rival := m.table(t.Definition.Name)
-	if !mayHaveName || seen[id].Now == 0 || rival != nil && seen[rival.ID].Now >= seen[id].Now {
+	if !named || rival != nil && seen[id].Now != 0 && seen[rival.ID].Now >= seen[id].Now {
 		return []TableFate{m.setAside(t)}
 	}
 	if rival != nil {

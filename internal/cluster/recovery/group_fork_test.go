@@ -123,3 +123,17 @@ func TestNoRetryIsToldOfASuccessThatMayNeverHaveCommitted(t *testing.T) {
 		must.Equal(t, "a new request is taken for done", m.Screen(&again) != nil, applied.Now == dead.Now)
 	}
 }
+
+// Release 0.4 sent each part of a load a command that had a time.
+func TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished(t *testing.T) {
+	named, _ := firstMoment().after(groupChanges["create"])
+	loading, _ := named.after(groupChanges["load"])
+	hidden := loading.Catalog.Loads[0].Table
+	for highest, want := range map[base.Timestamp]base.TableID{0: named.Catalog.LastTable, hidden.Loaded: named.Catalog.LastTable, hidden.Loaded + 1: hidden.ID} {
+		tables := loading.clone()
+		part := tables.replicas[hidden.ID]
+		part.Now, part.Highest = loading.Now+1, highest
+		tables.replicas[hidden.ID] = part
+		must.Equal(t, "the table that has the name", meta.NewView(recovered(loading, loading, tables).Catalog).Table("t").ID, want)
+	}
+}

@@ -105,7 +105,7 @@ func (m moment) after(change func(moment) bool) (moment, bool) {
 		first.Name = view.TableByID(id).Schema.Definition().Name
 		s := ranges.Summary{Table: first, Changes: view.TableByID(id).Schema.History(), Closed: view.Deleted(id)}
 		if view.Serves(id) {
-			s.Now = next.Now
+			s.Now, s.Highest = next.Now, base.Timestamp(next.Now)
 		}
 		next.replicas[id] = meta.Sighting{Range: r, Summary: s}
 	}

@@ -192,3 +192,31 @@ func TestRowsAreRescuedFromAStoreThatHasLostAMarker(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		live := c.beginBulkLoad(1, 2, 0)
+		defer live.Close()
+		live.must("the first load", live.run())
+		unfinished := c.beginBulkLoad(2, 2, 0)
+		defer unfinished.Close()
+		unfinished.must("half of the second", unfinished.send(unfinished.parts[0]))
+		c.AwaitWhole()
+		time.Sleep(20 * time.Second)
+		defer c.Clients.Recovering()()
+		lost := slices.Clone(c.Storage[1:])
+		ids := c.idsOf(lost)
+		for _, m := range lost {
+			m.PowerOff()
+		}
+		time.Sleep(10 * time.Second)
+		if plan := c.recoverMeta(ids...); len(plan.TableChanges) != 1 || plan.TableChanges[0].Change != "set_aside" {
+			c.Fatalf("the plan was %+v", plan)
+		}
+		c.replaceAndHeal(lost)
+		c.change(http.MethodGet, "/v1/tables/bulk", "", nil)
+		live.check()
+		c.Clients.Rest(false)
+	})
+}

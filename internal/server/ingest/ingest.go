@@ -24,7 +24,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
-	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
@@ -40,7 +39,7 @@ type Config struct {
 	Host     *replica.Host
 	Ranges   *route.Map
 	Book     *route.Book
-	Cluster  txn.Cluster
+	Router   *route.Router
 	Governor *governor.Governor
 	Logger   *slog.Logger
 

@@ -40,7 +40,8 @@ func (s *Service) store(ctx context.Context, load meta.LoadID, part *builder) er
 	}
 	first, cancel := context.WithTimeout(ctx, electionTime)
 	defer cancel()
-	if err := s.Cluster.Send(first, electionTime, ranges.Command{Key: part.Span.Start})[0].Err; err != nil {
+	// It carries no time, since a recovery of the meta group takes a range that has been told one to have had a name.
+	if err := s.Router.Send(first, 0, electionTime, []ranges.Command{{Key: part.Span.Start}})[0].Err; err != nil {
 		return base.Errorf(base.Unavailable, "too few of the part's nodes have taken it: %v", cmp.Or(missed, err))
 	}
 	led, _ := s.Ranges.Find(part.Span.Start)

@@ -146,7 +146,7 @@ func (n *node) memberID() base.NodeID {
 
 func (n *node) startIngest(m *member) *ingest.Service {
 	return ingest.Start(n.life, ingest.Config{
-		Host: m.host, Ranges: &n.ranges, Book: n.book, Cluster: m.link, Governor: n.governor, Logger: n.Logger,
+		Host: m.host, Ranges: &n.ranges, Book: n.book, Router: m.router, Governor: n.governor, Logger: n.Logger,
 		View: n.directory.View, Refresh: n.directory.Refresh, HasRoom: m.keeper.HasRoom,
 		Propose: func(ctx context.Context, c *meta.Command) (meta.Result, error) {
 			resp, err := n.catalog.Ask(ctx, &control.Request{Command: c})

@@ -16,7 +16,7 @@ var tableFates = map[string]string{
 	"found":     "is entered, since its replicas show that it had been created or loaded",
 	"altered":   "takes the columns that its replicas have, and loses its grants on slices",
 	"unaltered": "keeps its columns, since their last change may never have committed, and loses its grants on slices",
-	"set_aside": "has the rows of an unfinished load, or of a table that may have been deleted",
+	"set_aside": "has the rows of a load that may not have finished, or of a table that may have been deleted or replaced. It has no grants or schedules",
 }
 
 func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listing io.Writer, yes bool) error {

@@ -1,0 +1,16 @@
+# A recovered meta group gave an unfinished load the live table's name
+
+**Found by** a model-run tester, on real nodes. No release has this recovery.
+
+**How it showed.** A `load --replace` or `restore --replace` had stored some of its parts when the meta group was lost. After `ranges recover --secret-file` those parts were the table.
+The live table was set aside as "an unfinished load", and lost its grants and schedules.
+
+**The cause.** A range that had been told the time was taken to have had a name. But each part was sent an empty command to make it elect a leader, and every command was stamped with the time.
+The model had the same wrong belief as the code, and no test of whole nodes recovered during a load.
+
+**The fix.** That command carries no time. Release 0.4 did stamp its parts, so a load that the catalog lists as unfinished takes its name only if it has been written, pinned or altered.
+That shows it for all the tables of its restore, since they get their names together. The plan no longer says that a table which is set aside is unfinished.
+
+**The cost.** A load that had finished, unknown to every running node, is set aside unless it was used. Its rows are kept.
+
+**Tests.** `whole.TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName` and `recovery.TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished`. In the model, a table that serves now has a write as well as a time.
