@@ -135,7 +135,7 @@ func TestTheRecipesMergeChanges(t *testing.T) {
 			recipe := codeUnder(t, "changes.md", heading)
 			merge := "{ " + recipe + "} || exit 1\n"
 			// The job is killed once the database has committed. By the next night, its change has been undone.
-			const killed = `psql() { command psql "$@"; [ "$1" != --single-transaction ] || kill -9 $$; }; duckdb() { command duckdb "$@"; kill -9 $$; }; `
+			const killed = `psql() { command psql "$@"; [ "$1" != --single-transaction ] || kill -9 $$; }; duckdb() { command duckdb "$@"; case "$*" in *MERGE*) kill -9 $$;; esac; }; `
 			env = append(env, "KILLED="+killed+strings.ReplaceAll(recipe, "tuesday", "wednesday"))
 			got := shell(t, cluster, env, "load() { "+load+"; }\nload monday ledger\n"+merge+merge+"load tuesday later\n"+compare+`
 				tidemark pull ledger -o undo.csv

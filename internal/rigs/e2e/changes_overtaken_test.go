@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+// nights has scripts make snapshots in which row 1 changes and changes back, so that changes from the wrong one miss it.
+const nights = `night() { printf 'id,memo,amount\n1,m,%s\n2,m,%s\n' $2 $3 > rows.csv; tidemark load ledger rows.csv; tidemark snapshots create $1 --tables ledger; } >/dev/null
+	echo '{"name":"ledger","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"memo","type":"string"},{"name":"amount","type":"int64"}]}' | tidemark tables create - >/dev/null
+	night monday 100 1
+`
+
+func TestThePostgresRecipeAppliesChangesOnlyToTheirSnapshot(t *testing.T) {
+	t.Parallel()
+	recipe := codeUnder(t, "changes.md", "Into PostgreSQL")
+	// Thursday's job has its changes from Monday, and is about to merge them, when Tuesday's runs.
+	const overtaken = `psql() { [ "$1" != --single-transaction ] || sh -c "$TUESDAY" </dev/null; command psql "$@"; }; `
+	env := append(startPostgres(t), "TUESDAY="+recipe, "THURSDAY="+strings.ReplaceAll(recipe, "tuesday", "thursday"), "OVERTAKEN="+overtaken)
+	got := shell(t, startCluster(t, 1), env, nights+`
+		psql -qc "CREATE TABLE ledger (id bigint PRIMARY KEY, memo text, amount bigint); INSERT INTO ledger VALUES (1, 'm', 100), (2, 'm', 1); COMMENT ON TABLE ledger IS 'monday'"
+		night tuesday 70 2; night thursday 100 4
+		sh -c "$OVERTAKEN$THURSDAY" 2>&1 || echo refused
+		sh -c "$THURSDAY"
+		psql -Atc "SELECT 'amounts ' || string_agg(amount::text, ' ' ORDER BY id) FROM ledger"`)
+	if !strings.Contains(got, "\nrefused\n") || !strings.Contains(got, "amounts 100 4\n") {
+		t.Errorf("the jobs said:\n%s", got)
+	}
+}
+
+func TestTheDuckDBRecipeAppliesChangesOnlyToTheirCopy(t *testing.T) {
+	t.Parallel()
+	needTool(t, "duckdb")
+	const reload = `tidemark pull ledger -o ledger.ndjson.zst && command duckdb books.db -c "CREATE OR REPLACE TABLE ledger AS FROM 'ledger.ndjson.zst'"`
+	for name, beforeMerge := range map[string]string{
+		"the merge fails, and the table is loaded afresh": `sh -c "$NIGHTS"; sh -c "$RELOAD"; return 1`,
+		"the table is loaded afresh just before":          `sh -c "$NIGHTS"; sh -c "$RELOAD"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			env := []string{
+				"JOB=" + codeUnder(t, "changes.md", "Into DuckDB"), "RELOAD=" + reload, `NIGHTS=printf 'id,memo,amount\n1,m,55\n' > rows.csv; tidemark load ledger rows.csv`,
+				`DISTURBED=duckdb() { case "$*" in *MERGE*) ` + beforeMerge + `;; esac; command duckdb "$@"; }; `,
+			}
+			got := shell(t, startCluster(t, 1), env, nights+`
+				sh -c "$RELOAD"; sh -c "$JOB"
+				night tuesday 70 2
+				sh -c "$DISTURBED$JOB" 2>&1 || :
+				amounts() { duckdb books.db -list -c "SELECT 'amounts ' || string_agg(amount, ' ' ORDER BY id) AS a FROM ledger"; }
+				amounts; sh -c "$JOB"; amounts`)
+			if strings.Count(got, "amounts 55 2\n") != 2 {
+				t.Errorf("the jobs said:\n%s", got)
+			}
+		})
+	}
+}
