@@ -1,6 +1,6 @@
 # Reads of a table larger than memory slow down in a night
 
-**Partly fixed.** Two causes in the store are gone, and the governor now notices a quick disk that slows. But **no night on nearly full storage cores has passed**: one had 5.15 times its baseline's read p99, and one on a crowded host 27. The rest is listed as [read-latency](read-latency.md).
+**Partly fixed.** Two causes in the store are gone. A limit for a quick disk that slows [was taken out again](#a-disk-that-slows-without-a-queue). And **no night on nearly full storage cores has passed**: one had 5.15 times its baseline's read p99, and one on a crowded host 27. The rest is listed as [read-latency](read-latency.md).
 
 **Found by** [a night with wide rows](../one-machine.md#wide-rows-and-many-nodes-with-release-04), in which read p99 rose 2.9 times.
 
@@ -70,9 +70,8 @@ The others are `store.TestCompactionsThatWerePutOffAreMadeUp`, `store.TestLeeway
 
 ## A disk that slows without a queue
 
-The governor has a third limit for the fifth cause. While a node reads from its disk, it compares each second's median sync with the usual one, and cuts the pace if that is over 1.25 times as long.
-The floor is 0.05 of a core. If the disk is still slow after 3 s there, something else is blamed, such as the pin, and the pace grows again.
-`governor.TestExportsSlowReadsFromAQuickDiskByAtMostAHalf` is no longer marked, and now judges every moment after the first 5 s. `governor.TestADiskThatOthersHaveSlowedDoesNotStarveExports` is its counterpart.
+For a while the governor had a third limit, for the fifth cause (`b812a92b`). While a node read from its disk, it compared each second's median sync with the usual one, and cut the pace if that was over 1.25 times as long.
+The floor was 0.05 of a core. If the disk was still slow after 3 s there, something else was blamed, such as the pin, and the pace grew again. That cured a model of such a disk.
 
 We ran the two builds in turn, with one disk and cores to spare: `--dev 3 --export-nodes 1 --rows 600000 --reads 4000 --writes 2000 --partners 10 --warmup 10s --baseline 10s --after 3s --give-up-after 25s`.
 
@@ -83,6 +82,16 @@ We ran the two builds in turn, with one disk and cores to spare: `--dev 3 --expo
 
 **So the gain shows only in the model, and these nights show only the cost.** The first five passed. In the last, the host took up to 8% of the CPU, and reads stayed slow after the exports had ended.
 But its rate had already fallen to 20 MB/s, a tenth of the usual, while read p99 was within 1.2 times its baseline. We guess that a disk which hovers at the threshold keeps the limit near its floor.
+
+We then compared `f66a156c` with itself less the limit, in turn, on a fresh guest: `--dev 3 --export-nodes 1 --rows 1000000 --reads 4000 --writes 2000 --partners 10 --warmup 15s --baseline 15s --after 5s --give-up-after 45s`.
+
+| Build | Read p99 over the night, against its baseline | Longest wait, s |
+|---|---|---|
+| With the limit | 1.22, **1.24**, 1.17 | 19.9, **26.3**, 14.4 |
+| Without it | **1.21**, 1.14, and 0.69 in a void night | **12.4**, 12.4, 12.1 |
+
+**So we took it out.** In six pairs of nights it showed no gain, and it made the longest wait 1.2 to 2.1 times as long, or worse. None of the nights without it broke the promise, so they do not show what it would do in one that does.
+The fifth cause is thus open, and its model, `governor.TestExportsSlowReadsFromAQuickDiskByAtMostAHalf`, is expected to fail again.
 
 ## What is left
 
@@ -101,7 +110,20 @@ The host took 4% of the CPU in the second night, whose read p99 as a whole was 2
 
 We also tried dropping history's files from the page cache as they are written. The host took 5 to 22% of the CPU in that night and its controls, whose baselines were 11 to 111 ms. They say nothing, and we did not keep the change.
 
-**Not built:** refusing a pin while the storage cores are nearly full. The night above was 71% busy before its pin, and [nights that pass](../cost-of-the-fixes-after-0.4.md) are about 62% busy, so idle time tells them apart poorly.
-A cluster that is always that busy would also never export. **Not tried:** keeping compactions' rests when only history makes the memtables fill fast.
+**Can admission tell such a pin beforehand?** We ran pins alone at three loads, on 5 + 2 nodes with 1,200,000 rows, a warm-up of 25 s, a baseline of 10 s and a hold of 15 s. Each line is one run.
+
+| Reads and writes a second, each | Storage cores busy before the pin, % | Read p99 against its baseline: the night, its worst 5 s, and afterwards | Verdict |
+|--:|--:|---|---|
+| 10,000 | 75 | 1.26, 1.56, 1.41 | failed |
+| 10,000 | 69 | 1.33, 1.77, 1.60 | failed |
+| 7,000 | 61 | 1.12 | passed |
+| 7,000 | 53 | 1.05 | passed |
+| 4,000 | 37 | 1.06 | passed |
+| 4,000 | | 11.6 | void, as the host took CPU time away |
+
+So the gates begin to fail at about two thirds, which agrees with the night above, at 71%, and with [others that pass](../cost-of-the-fixes-after-0.4.md) at about 62%.
+**We did not build a refusal at that level.** The same load has given whole nights of 1.26 and of 27 times, so a rule would also refuse exports that keep the promise. Reads were still slow after these two pins, and with no control we cannot tell that from the baseline's own drift.
+And the load does not pass as a rush of exports does, so a cluster that is always that busy would make no export, no scheduled instant and no backup. Refusing only once reads have slowed comes too late, since the first pin does the harm.
+**Not tried:** keeping compactions' rests when only history makes the memtables fill fast. In these nights the rows alone fill them fast.
 
 `store.TestAPinAddsAtMostAHalfToWhatTheStoreWrites` is marked as expected to fail. It counts work, not latency: with the compactions that were put off, a pin makes the store write 1.95 times as much.

@@ -1,8 +1,7 @@
 // Package governor sets the pace of background work, which is exports and replica repair, beside live traffic.
 //
-// There is one pace, in cores' worth of work, and it is the lowest of three limits. The CPU limit leaves most of the
+// There is one pace, in cores' worth of work, and it is the lower of two limits. The CPU limit leaves most of the
 // machine's idle time unused. The I/O limit rises slowly, and falls when a queue builds up at the node's link or disk.
-// The drag limit falls when work that reads from the disk makes it slower, though no queue shows.
 // Sending passes a second I/O limit too, which only sending can raise. On a dedicated node, writing to the disk has a third.
 // Background work asks for permission in slices of under a millisecond, and consumers that wait take fair turns.
 // Repairs have a rate of their own besides. With no live traffic there is no limit. The reasons are in journal/one-pace.md.
@@ -20,7 +19,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -225,12 +223,11 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		for i := range taken {
 			taken[i] = g.samples[i].take(taken[i])
 		}
-		o.latency, o.medianSync = periodLatencies(taken), base.Quantile(taken[Sync], 0.5)
-		before := diskReads
-		diskReads = g.machine.DiskReads()
-		o.readsDisk = diskReads-before > lightReadBytes
+		o.latency = periodLatencies(taken)
 		if g.streams != nil {
-			o.stored = float64(g.disk.account()) / float64(now.Sub(last))
+			before := diskReads
+			diskReads = g.machine.DiskReads()
+			o.stored, o.readsDisk = float64(g.disk.account())/float64(now.Sub(last)), diskReads-before > lightReadBytes
 			if o.narrow(g.Shared()); givingWay == o.ownCores {
 				givingWay = !o.ownCores
 				g.machine.GiveWay(givingWay)

@@ -46,7 +46,7 @@ func (o *observation) narrow(shared Sharing) {
 		o.latency[Read], o.latency[Peer] = 0, 0
 	}
 	if shared&SharesDisk == 0 {
-		o.latency[Sync], o.medianSync = 0, 0
+		o.latency[Sync] = 0
 	}
 }
 

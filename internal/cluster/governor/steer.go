@@ -51,16 +51,14 @@ type observation struct {
 	sent     float64                // the part of that which was sending
 	refusing bool                   // a write was turned away, because its leader could not keep up
 
-	medianSync time.Duration // zero if there was none
-	readsDisk  bool          // the process did, and not just lightly
-
 	idle      float64 // cores, since the last observation that knew them
 	idleKnown bool
 	cores     float64 // that the node may use, idle or not
 	ownCores  bool    // the live traffic runs on others
 
-	dedicated bool          // the live traffic is that of other nodes on the machine; only then is the next known
-	stored    float64       // the part of used which was writing to the disk
+	dedicated bool    // the live traffic is that of other nodes on the machine; only then are the next two known
+	stored    float64 // the part of used which was writing to the disk
+	readsDisk bool
 	excused   [signals]bool // the work cannot have slowed these
 }
 
@@ -70,22 +68,20 @@ type steering struct {
 	io      ioLimit
 	link    ioLimit // for sending alone, since a pace that rendering has filled says nothing about the link
 	disk    ioLimit // for writing alone, on a dedicated node
-	drag    dragLimit
-	starved int // periods in a row in which work was held near the lowest pace
+	starved int     // periods in a row in which work was held near the lowest pace
 }
 
 func newSteering(loopback bool) *steering {
-	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback), link: newIOLimit(loopback), disk: newIOLimit(true), drag: newDragLimit()}
+	return &steering{cpu: newCPULimit(), io: newIOLimit(loopback), link: newIOLimit(loopback), disk: newIOLimit(true)}
 }
 
 // step returns the pace for the next period, in cores.
 func (s *steering) step(o observation) float64 {
 	if !o.live {
-		s.starved, s.cpu, s.disk, s.drag = 0, newCPULimit(), newIOLimit(true), newDragLimit() // the next traffic may be nothing like the last
+		s.starved, s.cpu, s.disk = 0, newCPULimit(), newIOLimit(true) // the next traffic may be nothing like the last
 		return unlimited
 	}
 	s.cpu.note(o)
-	s.drag.note(o)
 	all, sending, storing := o.byUse()
 	s.io.note(all, s.cpu.full)
 	s.link.note(sending, s.cpu.full)
@@ -96,14 +92,13 @@ func (s *steering) step(o observation) float64 {
 	if !s.io.knowsUsual() {
 		return minPace // traffic has begun in mid-export, and its usual latency has yet to be seen
 	}
-	limit := min(s.io.limit, s.drag.limit)
 	switch {
 	case !o.ownCores:
-		return min(s.cpu.limit, limit)
-	case math.IsInf(limit, 1):
+		return min(s.cpu.limit, s.io.limit)
+	case math.IsInf(s.io.limit, 1):
 		return unlimited
 	}
-	return limit
+	return s.io.limit
 }
 
 // partnerPace returns the limit on sending to partners. Without a link they are on the node's machine, and may run on the live traffic's cores.
@@ -142,7 +137,7 @@ func (s *steering) explain(r *Report, pace float64) {
 	}
 	r.Share, r.Crowded = pace, s.crowded()
 	r.Saturated = pace > 0 && (r.Used >= fullUse*pace || binding == &s.link)
-	r.DiskBound = r.Saturated && (pace == s.drag.limit || binding.atDisk && binding.limit < s.cpu.limit)
+	r.DiskBound = r.Saturated && binding.atDisk && binding.limit < s.cpu.limit
 	if s.disk.used >= fullUse*s.disk.limit {
 		r.Saturated, r.DiskBound = true, true
 	}
