@@ -1,9 +1,13 @@
-# The status page shows a killed download as running
+# The status page showed a killed download as running
 
-This bug is open, and no fix was tried. It was left over from [another bug of the page](status-page-hides-outage.md).
+**Found by** a model-run tester, with [another bug of the page](status-page-hides-outage.md).
 
-**How it shows.** For 20 s after a node has reported that a download stands still, the page says "downloading", or "will miss its lease".
+**How it showed.** For 20 s after a node had reported that a download stood still, the page said "downloading", or "will miss its lease".
 
-**Cause.** The page takes an export's state from its mean speed over ten polls, which are 2 s apart.
+**Cause.** The page took an export's state from its mean speed over ten polls, which are 2 s apart.
 
-**Test.** `e2e.TestStatusPageSoonShowsThatADownloadHasStopped` hands the page's script a node's answers from before and after a download stops. It expects "waiting" after five polls without a byte, which is the marked step, and checks that the page says so after ten.
+**Fix.** Three polls in a row without a byte show it as waiting. One is not enough, since a node reports no speed when the meta leader is slow to answer. The mean still gives the speed of a download that moves.
+
+**Test.** `e2e.TestStatusPageSoonShowsThatADownloadHasStopped`.
+
+**Cost.** A partner that reads in bursts over 6 s apart shows as waiting between them.

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
-
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 // The page has no key, and so does not poll. The test hands it a node's answers, and counts polls in place of seconds.
@@ -38,13 +36,13 @@ func TestStatusPageSoonShowsThatADownloadHasStopped(t *testing.T) {
 	if state := stateAfter(10, running); state == "waiting" {
 		t.Fatalf("a running download shows as %q", state)
 	}
-	known.Bug(t, "killed-download-shows-running", func() error {
-		if state := stateAfter(5, stopped); state != "waiting" {
-			return known.Broken("after five polls without a byte, the page shows %q", state)
-		}
-		return nil
-	})
-	if state := stateAfter(5, stopped); state != "waiting" {
-		t.Errorf("after ten polls without a byte, the page shows %q", state)
+	if state := stateAfter(1, stopped); state == "waiting" {
+		t.Error("one poll without a byte shows as a stop")
+	}
+	if state := stateAfter(2, stopped); state != "waiting" {
+		t.Errorf("after three polls without a byte, the page shows %q", state)
+	}
+	if state := stateAfter(1, running); state == "waiting" {
+		t.Error("a download that has gone on shows as waiting")
 	}
 }

@@ -25,6 +25,7 @@ const deliveriesPollMs = 6000; // there is a look-up for each partner
 const silenceMs = 3000; // after which what the page shows is out of date
 const chartMs = 5 * 60 * 1000;
 const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps about
+const stillPolls = 3; // without a byte, after which a download has stopped; one answer may be too low
 const endedShown = 5;
 const certificateWarningMs = 14 * 24 * 3600 * 1000;
 const keyItem = "tidemark-key";
@@ -299,7 +300,8 @@ function preparingCells(e) {
 function activeCells(e, { sent, rates }) {
   const done = Math.min(e.bytes, sent);
   const recent = rates.slice(Math.max(0, rates.findIndex((r) => r > 0))); // since it began to move
-  const rate = recent.reduce((sum, r) => sum + r) / recent.length;
+  const stopped = recent.slice(-stillPolls).every((r) => r === 0);
+  const rate = stopped ? 0 : recent.reduce((sum, r) => sum + r) / recent.length;
   const secondsLeft = rate > 0 && done < e.bytes ? (e.bytes - done) / rate : null;
   const late = secondsLeft !== null && secondsLeft > e.lease_left_s;
   let state = badge("good", "downloading");
