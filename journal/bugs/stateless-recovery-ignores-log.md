@@ -33,8 +33,26 @@ That try also took a finding without a timestamp for an abort, although it only 
 
 **The test** is `ranges.TestARowIsUnsavedUnlessEachLoggedWriteIsShownToBeStoredOrRefused`.
 
-## What it does not cover
+## A replica that lagged outranked those without a state
 
-- A write whose prepare has left every log leaves its row as it was. The plan lists that transaction as [torn](recovery-tears.md).
-- A deletion that has left every log does not keep out the row of a replica that lags.
-- If some replica still has its state and is certain of a row, that one decides, even if a stateless log goes further.
+**Found by** a model's reading of the code.
+
+**How it showed.** Two voters lost a range's state, and a third voter or an observer had an older one. The recovery took that one's rows alone, deleted ones included, and named no row as out of date.
+The later rows and the logs were then deleted, although they were the only copies of acknowledged writes.
+
+**The cause.** A stateless replica did not say how far it had come, so it ranked last, and was not read.
+
+**The fix.** It now says which entries its logs have, and which range the map gives its keys to. If it has come further than the best replica with a state, it is a source too, and the keys are named.
+Each row of that replica is then brought forward (`recovery/ahead.go`). A later stored version takes its place. It is left out, and goes to the file, if the stateless replica lacks it, may have a later version in a bad block, or has logged a later write.
+The outcomes come from both, so a retry is not applied again. The locks still come from the replica with a state, and only for the rows that it decides.
+
+**What the random histories found** in the first draft, once in 6,000: a prepared put of the replica that lagged brought back a row which the other had since written and deleted.
+
+**The cost.** A row is left out if the replica that lags has a lock on it, and the other has a later version. Before `upgrade finish`, nodes cannot say how far their logs go, so the old ranking holds.
+
+**Tests.** `whole.TestAReplicaThatLagsOutranksNoneThatHasOnlyLostItsState`, and `upkeep.TestARowIsCurrentOrIsLeftOutBesideAStatelessReplicaThatIsAhead`, which passed with `-histories 12000`.
+
+## What is left
+
+A write that was prepared in the lost state, and whose prepare is in no log, leaves its row as it was. The plan names all of the range's keys, and lists that transaction as [torn](recovery-tears.md).
+`upkeep.TestARecoveryServesNoRowWhosePreparedWriteIsOnlyInALostState` shows that, and is expected to fail.

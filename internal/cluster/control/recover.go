@@ -80,6 +80,9 @@ func (l *Leader) planRecoveries(s recovery.Situation) (p plan, _ *base.Error) {
 	question, through := recovery.Question{Terms: s.Terms}, l.lastCommit()
 	for _, d := range s.Suspects() {
 		question.Examine = append(question.Examine, d.Span)
+		if l.Book.Transport.Version() >= recovery.DoubtsSince {
+			question.Ranges = append(question.Ranges, d.ID)
+		}
 	}
 	var mu sync.Mutex
 	var replicas []recovery.Replica

@@ -62,7 +62,7 @@ func (a Assembly) copyRows() (map[base.Key]*Replica, error) {
 			return page, err
 		}
 		in := ranges.RowsOf(s.Span)
-		err := merge(read, s.Sources(), in.Start, in.End, ranges.IsLater, func(record string, c choice) error {
+		err := merge(read, s.Sources(), len(s.Ahead), in.Start, in.End, ranges.IsLater, func(record string, c choice) error {
 			key := base.Key(record[len(statemachine.RowSpace):])
 			if c.from.locks(record) {
 				if sources[key] = c.from; c.unknown {
@@ -92,11 +92,8 @@ func (a Assembly) copyOutcomes() error {
 	for _, prefix := range a.State.OutcomePrefixes() {
 		for _, s := range a.Stretches {
 			// An outcome is written once, so any replica will do, and those of a damaged one may be in a bad block.
-			sources := s.Replicas
-			if sound := slices.IndexFunc(sources, func(c *Replica) bool { return !c.Damaged }); sound >= 0 {
-				sources = sources[:sound+1]
-			}
-			if err := merge(a.Read, sources, prefix+string(s.Start), prefix+string(s.End), func(_, _ []byte) bool { return false }, set); err != nil {
+			sources := s.downTo(func(c *Replica) bool { return !c.Damaged })
+			if err := merge(a.Read, sources, 0, prefix+string(s.Start), prefix+string(s.End), func(_, _ []byte) bool { return false }, set); err != nil {
 				return err
 			}
 		}

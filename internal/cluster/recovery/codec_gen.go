@@ -848,6 +848,122 @@ func (z Interval) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Log) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Range"
+	o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Marks"
+	o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+	for za0001 := range z.Marks {
+		// map header, size 2
+		// string "Term"
+		o = append(o, 0x82, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Marks[za0001].Term)
+		// string "Index"
+		o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+		o = msgp.AppendUint64(o, z.Marks[za0001].Index)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Marks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks")
+				return
+			}
+			if cap(z.Marks) >= int(zb0002) {
+				z.Marks = (z.Marks)[:zb0002]
+			} else {
+				z.Marks = make([]Entry, zb0002)
+			}
+			for za0001 := range z.Marks {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Marks", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Term":
+						z.Marks[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Marks", za0001, "Term")
+							return
+						}
+					case "Index":
+						z.Marks[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Marks", za0001, "Index")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Marks", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Log) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Marks) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1230,8 +1346,8 @@ func (z *Page) Msgsize() (s int) {
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Examine == nil {
 		zb0001Len--
@@ -1249,9 +1365,13 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Owed == nil {
+	if z.Ranges == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Owed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1308,13 +1428,25 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Ranges"
+			o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+			for za0003 := range z.Ranges {
+				o, err = z.Ranges[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Ranges", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Owed"
 			o = append(o, 0xa4, 0x4f, 0x77, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Owed)))
-			for za0003 := range z.Owed {
-				o, err = z.Owed[za0003].MarshalMsg(o)
+			for za0004 := range z.Owed {
+				o, err = z.Owed[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Owed", za0003)
+					err = msgp.WrapError(err, "Owed", za0004)
 					return
 				}
 			}
@@ -1408,22 +1540,41 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Owed":
+		case "Ranges":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges")
+				return
+			}
+			if cap(z.Ranges) >= int(zb0004) {
+				z.Ranges = (z.Ranges)[:zb0004]
+			} else {
+				z.Ranges = make([]base.RangeID, zb0004)
+			}
+			for za0003 := range z.Ranges {
+				bts, err = z.Ranges[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ranges", za0003)
+					return
+				}
+			}
+		case "Owed":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Owed")
 				return
 			}
-			if cap(z.Owed) >= int(zb0004) {
-				z.Owed = (z.Owed)[:zb0004]
+			if cap(z.Owed) >= int(zb0005) {
+				z.Owed = (z.Owed)[:zb0005]
 			} else {
-				z.Owed = make([]ranges.Verdict, zb0004)
+				z.Owed = make([]ranges.Verdict, zb0005)
 			}
-			for za0003 := range z.Owed {
-				bts, err = z.Owed[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Owed {
+				bts, err = z.Owed[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Owed", za0003)
+					err = msgp.WrapError(err, "Owed", za0004)
 					return
 				}
 			}
@@ -1455,9 +1606,13 @@ func (z *Question) Msgsize() (s int) {
 	for za0002 := range z.Terms {
 		s += z.Terms[za0002].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Ranges {
+		s += z.Ranges[za0003].Msgsize()
+	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Owed {
-		s += z.Owed[za0003].Msgsize()
+	for za0004 := range z.Owed {
+		s += z.Owed[za0004].Msgsize()
 	}
 	return
 }
@@ -1558,8 +1713,8 @@ func (z *Read) Msgsize() (s int) {
 func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.States == nil {
 		zb0001Len--
@@ -1572,6 +1727,10 @@ func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unconfirmed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Logs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1651,6 +1810,40 @@ func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Logs"
+			o = append(o, 0xa4, 0x4c, 0x6f, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+			for za0005 := range z.Logs {
+				// map header, size 2
+				// string "Range"
+				o = append(o, 0x82, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+				o, err = z.Logs[za0005].Range.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs", za0005, "Range")
+					return
+				}
+				// string "Marks"
+				o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Logs[za0005].Marks)))
+				for za0006 := range z.Logs[za0005].Marks {
+					// map header, size 2
+					// string "Term"
+					o = append(o, 0x82, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+					o = msgp.AppendUint64(o, z.Logs[za0005].Marks[za0006].Term)
+					// string "Index"
+					o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+					o = msgp.AppendUint64(o, z.Logs[za0005].Marks[za0006].Index)
+				}
+			}
+		}
+		// string "Of"
+		o = append(o, 0xa2, 0x4f, 0x66)
+		o, err = z.Of.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Of")
+			return
 		}
 	}
 	return
@@ -1798,6 +1991,102 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Logs":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logs")
+				return
+			}
+			if cap(z.Logs) >= int(zb0006) {
+				z.Logs = (z.Logs)[:zb0006]
+			} else {
+				z.Logs = make([]Log, zb0006)
+			}
+			for za0005 := range z.Logs {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs", za0005)
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Logs", za0005)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Logs[za0005].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs", za0005, "Range")
+							return
+						}
+					case "Marks":
+						var zb0008 uint32
+						zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs", za0005, "Marks")
+							return
+						}
+						if cap(z.Logs[za0005].Marks) >= int(zb0008) {
+							z.Logs[za0005].Marks = (z.Logs[za0005].Marks)[:zb0008]
+						} else {
+							z.Logs[za0005].Marks = make([]Entry, zb0008)
+						}
+						for za0006 := range z.Logs[za0005].Marks {
+							var zb0009 uint32
+							zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Logs", za0005, "Marks", za0006)
+								return
+							}
+							for zb0009 > 0 {
+								zb0009--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", za0005, "Marks", za0006)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "Term":
+									z.Logs[za0005].Marks[za0006].Term, bts, err = msgp.ReadUint64Bytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Logs", za0005, "Marks", za0006, "Term")
+										return
+									}
+								case "Index":
+									z.Logs[za0005].Marks[za0006].Index, bts, err = msgp.ReadUint64Bytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Logs", za0005, "Marks", za0006, "Index")
+										return
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Logs", za0005, "Marks", za0006)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs", za0005)
+							return
+						}
+					}
+				}
+			}
+		case "Of":
+			bts, err = z.Of.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Of")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1828,6 +2117,11 @@ func (z *Replica) Msgsize() (s int) {
 	for za0004 := range z.Unconfirmed {
 		s += z.Unconfirmed[za0004].Msgsize()
 	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0005 := range z.Logs {
+		s += 1 + 6 + z.Logs[za0005].Range.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Logs[za0005].Marks) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	}
+	s += 3 + z.Of.Msgsize()
 	return
 }
 
@@ -2297,9 +2591,9 @@ func (z *Testimony) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Key"
-	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x85, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendString(o, z.Key)
 	// string "Versions"
 	o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
@@ -2313,6 +2607,13 @@ func (z *Unsure) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Latest"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 	o = msgp.AppendBytes(o, z.Latest)
+	// string "Range"
+	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
 	return
 }
 
@@ -2371,6 +2672,12 @@ func (z *Unsure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Latest")
 				return
 			}
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2389,6 +2696,6 @@ func (z *Unsure) Msgsize() (s int) {
 	for za0001 := range z.Versions {
 		s += msgp.BytesPrefixSize + len(z.Versions[za0001])
 	}
-	s += 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Latest)
+	s += 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Latest) + 6 + z.Range.Msgsize()
 	return
 }

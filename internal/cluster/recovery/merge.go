@@ -16,8 +16,9 @@ type choice struct {
 	from     *Replica // whose prepared writes go with it
 }
 
-// merge yields in order the records of an interval, from some replicas of which the best comes first. later says whether one version replaces another.
-func merge(read Reader, replicas []*Replica, start, end string, later func(a, than []byte) bool, yield func(key string, c choice) error) error {
+// merge yields in order the records of an interval, from some replicas of which the best comes first, and so many at the end are [Stretch.Ahead].
+// later says whether one version replaces another.
+func merge(read Reader, replicas []*Replica, ahead int, start, end string, later func(a, than []byte) bool, yield func(key string, c choice) error) error {
 	for start < end && len(replicas) > 0 {
 		var keys []string
 		pages, next := make([]Page, len(replicas)), end
@@ -39,7 +40,12 @@ func merge(read Reader, replicas []*Replica, start, end string, later func(a, th
 			if key >= next {
 				break
 			}
-			if err := yield(key, choose(key, replicas, pages, later)); err != nil {
+			behind := len(replicas) - ahead
+			c := choose(key, replicas[:behind], pages[:behind], later)
+			if ahead > 0 {
+				c = c.broughtForward(key, replicas[behind:], pages[behind:], later)
+			}
+			if err := yield(key, c); err != nil {
 				return err
 			}
 		}
@@ -65,7 +71,7 @@ func choose(key string, replicas []*Replica, pages []Page, later func(a, than []
 		own, shadowed, certain := page.find(key)
 		certain = certain && !c.Stateless // nothing says how far that had come
 		switch level := compare(*c, *best) <= 0; {
-		case certain && !pages[0].namesAfter(key, c.Index) && (level || c.Descriptor.ID == best.Descriptor.ID && pages[0].follows(c) && !c.locks(key)):
+		case certain && !pages[0].namesAfter(key, c.Index) && (level || c.Descriptor.ID == best.Descriptor.ID && follows(pages[0].Log, c) && !c.locks(key)):
 			return choice{versions: own, from: c}
 		case own == nil:
 		case latest == nil || later(own[0], latest[0]):
@@ -79,12 +85,19 @@ func choose(key string, replicas []*Replica, pages []Page, later func(a, than []
 	}
 	stands := func(u *Unsure) bool { return len(u.Latest) == 0 || later(u.Latest, latest[0]) }
 	c := choice{versions: latest, unknown: latest == nil || doubted || slices.ContainsFunc(unsure, stands) || best.locks(key), from: best}
-	for _, version := range guessed {
-		if c.unknown && !slices.ContainsFunc(c.versions, func(v []byte) bool { return slices.Equal(v, version) }) {
-			c.versions = append(c.versions, version)
-		}
+	if c.unknown {
+		c.versions = withVersions(c.versions, guessed)
 	}
 	return c
+}
+
+func withVersions(versions, more [][]byte) [][]byte {
+	for _, version := range more {
+		if !slices.ContainsFunc(versions, func(v []byte) bool { return slices.Equal(v, version) }) {
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }
 
 func (p *Page) namesAfter(key string, index uint64) bool {
@@ -92,9 +105,9 @@ func (p *Page) namesAfter(key string, index uint64) bool {
 	return u != nil && u.Index > index
 }
 
-// follows reports whether the page's log goes on from a replica's last entry.
-func (p *Page) follows(c *Replica) bool {
-	return slices.ContainsFunc(p.Log, func(e Entry) bool { return e.Term == c.Term && e.Index >= c.Index }) && p.Log[0].Index <= c.Index
+// follows reports whether a log goes on from a replica's last entry.
+func follows(marks []Entry, c *Replica) bool {
+	return slices.ContainsFunc(marks, func(e Entry) bool { return e.Term == c.Term && e.Index >= c.Index }) && marks[0].Index <= c.Index
 }
 
 func (c *Replica) locks(key string) bool {

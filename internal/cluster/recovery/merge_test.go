@@ -29,7 +29,7 @@ func TestAMergeHasTheLatestVersionOfEachRecordWhereverThePagesEnd(t *testing.T) 
 			return page, nil
 		}
 		var keys []string
-		must.Do(merge(read, replicas, "a", "z", func(a, than []byte) bool { return a[0] > than[0] }, func(key string, c choice) error {
+		must.Do(merge(read, replicas, 0, "a", "z", func(a, than []byte) bool { return a[0] > than[0] }, func(key string, c choice) error {
 			keys = append(keys, key)
 			must.Equal(t, key, c.versions[0][0], want[key])
 			return nil
@@ -82,7 +82,7 @@ func TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt(t *testing
 		if c.index == locking {
 			second.locked = key
 		}
-		must.Do(merge(read, []*Replica{{Index: 9}, second}, "a", "z", func(a, than []byte) bool { return a[0] > than[0] },
+		must.Do(merge(read, []*Replica{{Index: 9}, second}, 0, "a", "z", func(a, than []byte) bool { return a[0] > than[0] },
 			func(_ string, c choice) error { got[c.unknown] += string(slices.Concat(c.versions...)); return nil }))
 		if got[false] != c.served || got[true] != c.aside {
 			t.Errorf("%s: it serves %q, and sets aside %q", name, got[false], got[true])

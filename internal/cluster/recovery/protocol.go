@@ -25,8 +25,17 @@ type Replica struct {
 
 	Knows       []ranges.Knowledge   `msg:",omitempty" since:"5"` // one for each of its states
 	Unconfirmed []ranges.Unconfirmed `msg:",omitempty" since:"5"`
+	// A stateless replica has the Logs of all the ranges whose states its node has lost. The map gives its keys to the range Of.
+	Logs []Log        `msg:",omitempty" since:"5"`
+	Of   base.RangeID `msg:",omitempty" since:"5"`
 
 	locked []string `msg:"-"` // the rows to which its States have prepared writes, in order
+}
+
+// Log says which entries a node has of a range.
+type Log struct {
+	Range base.RangeID
+	Marks []Entry // as in [Page]
 }
 
 // Question is for a node. One of Examine, Read and Found is set.
@@ -40,6 +49,8 @@ type Question struct {
 
 	// Terms goes with Examine, if there is no recovery yet to have them.
 	Terms []meta.RangeTerms `msg:",omitempty" since:"5"`
+	// Ranges goes with Terms, and has the id that the map gives each span.
+	Ranges []base.RangeID `msg:",omitempty" since:"5"`
 	// Owed goes with Found; see [meta.Account].
 	Owed []ranges.Verdict `msg:",omitempty" since:"5"`
 }
@@ -89,6 +100,8 @@ type Unsure struct {
 	Index    uint64   // of the last entry that asks to write it, or zero
 	// Latest, from a stateless replica, is a record without a row. No version that its log may have written is later.
 	Latest []byte
+	// Range, from a stateless replica, is the one in whose log Index lies. It is zero if several logs ask to write the row.
+	Range base.RangeID
 }
 
 // Report says what has been recovered of a table, and what a recovery would do now.

@@ -38,21 +38,31 @@ type Stretch struct {
 	base.Span
 	// Replicas has all that hold it, the best first. Of two that have come equally far, one that can read it is the better.
 	Replicas []*Replica
+	// Ahead has the stateless ones among those that have come further than the best, which then has a state. The furthest is first.
+	Ahead []*Replica
 }
 
 func (c *Replica) doubts(key base.Key) bool {
 	return slices.ContainsFunc(c.Doubtful, func(s base.Span) bool { return s.Contains(key) })
 }
 
-// Whole reports whether the best replica can read all of the stretch.
-func (s Stretch) Whole() bool { return len(s.Replicas) > 0 && !s.Replicas[0].doubts(s.Start) }
+// Whole reports whether the best replica can read all of the stretch, and none has come further.
+func (s Stretch) Whole() bool {
+	return len(s.Replicas) > 0 && !s.Replicas[0].doubts(s.Start) && len(s.Ahead) == 0
+}
 
-// Sources returns the replicas that its rows come from: all down to the first that can read all of it. Of each row, the latest version is taken.
+// Sources returns the replicas that its rows come from: all down to the first that can read all of it, and then those that are ahead.
 func (s Stretch) Sources() []*Replica {
-	if i := slices.IndexFunc(s.Replicas, func(c *Replica) bool { return !c.doubts(s.Start) }); i >= 0 {
-		return s.Replicas[:i+1]
+	return s.downTo(func(c *Replica) bool { return !c.doubts(s.Start) })
+}
+
+// downTo returns the replicas down to the first that is enough, and then those that are ahead.
+func (s Stretch) downTo(enough func(*Replica) bool) []*Replica {
+	all := s.Replicas
+	if i := slices.IndexFunc(all, enough); i >= 0 {
+		all = all[:i+1]
 	}
-	return s.Replicas
+	return slices.Concat(slices.DeleteFunc(slices.Clone(all), func(c *Replica) bool { return slices.Contains(s.Ahead, c) }), s.Ahead)
 }
 
 // Stretches tiles a span.
@@ -75,6 +85,7 @@ func Stretches(span base.Span, replicas []Replica) (all []Stretch) {
 		slices.SortFunc(s.Replicas, func(a, b *Replica) int {
 			return cmp.Or(compare(*a, *b), oneIf(a.doubts(start))-oneIf(b.doubts(start)), cmp.Compare(a.Node, b.Node))
 		})
+		s.Ahead = aheadAmong(s.Replicas)
 		all = append(all, s)
 	}
 	return all

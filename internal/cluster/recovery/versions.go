@@ -16,7 +16,8 @@ func (a Answer) At(version base.Version) Answer {
 	}
 	a.Replicas = slices.Clone(a.Replicas)
 	for i := range a.Replicas {
-		a.Replicas[i].Knows, a.Replicas[i].Unconfirmed = nil, nil
+		c := &a.Replicas[i]
+		c.Knows, c.Unconfirmed, c.Logs, c.Of = nil, nil, nil, 0
 	}
 	page := Page{Next: a.Page.Next}
 	for i, key := range a.Page.Keys {

@@ -183,3 +183,67 @@ func TestARecoveryWithoutAStateServesNoRowThatItsLogHasChangedAndKeepsThoseWrite
 		})
 	}
 }
+
+// spoilState spoils the blocks that have the state of a wide table's range, but not those of the meta group, which has another's mark too.
+func spoilState(m *Machine, mark, other string) {
+	for _, b := range blocksOf(m) {
+		if slices.ContainsFunc(b.records, func(r storedRecord) bool { return strings.Contains(r.value, mark) && !strings.Contains(r.value, other) }) {
+			b.spoil()
+		}
+	}
+}
+
+func TestAReplicaThatLagsOutranksNoneThatHasOnlyLostItsState(t *testing.T) {
+	const ifNew, firstDeleted = `{"op":"put","table":"wide","row":{"id":1,"n":2},"if_version":"0"}`, `{"op":"delete","table":"wide","key":{"id":0}}`
+	for name, s := range map[string]struct {
+		Options
+		flushed bool
+		want    [3]int
+	}{
+		"a voter":                  {Options{Storage: 3}, true, [3]int{0, 2, 1}},
+		"an observer":              {Options{Storage: 1, Export: 1}, true, [3]int{0, 2, 1}},
+		"an observer, and the log": {Options{Storage: 1, Export: 1}, false, [3]int{0, 0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, s.Options, func(c *Cluster) {
+				c.Clients.Rest(true)
+				mark, other := c.wideTable("wide"), c.wideTable("other")
+				c.AwaitWhole()
+				c.CutLogs(outageTime)
+				c.commit(putOp("wide", 0, 1), putOp("wide", 2, 1))
+				time.Sleep(10 * time.Second)
+				lagging := c.Machines()[len(c.Machines())-1]
+				ahead := Without(c.Storage, lagging)
+				lagging.Stop()
+				time.Sleep(20 * time.Second)
+				_, err := commitOnce(ahead, "last", firstDeleted, ifNew)
+				c.check(err)
+				if s.flushed {
+					c.CutLogs(outageTime)
+				}
+				for _, m := range ahead {
+					if s.flushed {
+						m.Stop()
+					} else {
+						m.Kill()
+					}
+					spoilState(m, mark, other)
+				}
+				for _, m := range c.Machines() {
+					m.Start()
+				}
+				time.Sleep(outageTime)
+				lost := c.recoverTable("wide", func() {})
+				c.recoverTables(func() {})
+				if got := c.column("wide"); got != s.want || len(lost) != 1 || len(lost[0].Unreadable) == 0 {
+					c.Fatalf("the table has %v, after the recovery %+v", got, lost)
+				}
+				if _, err := commitOnce(c.Storage, "last", firstDeleted, ifNew); s.flushed && err != nil {
+					c.Fatalf("a retry: %v", err)
+				} else if !s.flushed && !strings.Contains(c.rescued(ahead[0], "wide"), `"n":2`) {
+					c.Fatalf("no file has the logged write")
+				}
+			})
+		})
+	}
+}

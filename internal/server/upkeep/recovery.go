@@ -132,7 +132,7 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 		for i := range answer.Replicas {
 			answer.Replicas[i].States = nil
 		}
-		return answer, cmp.Or(err, k.addLeftovers(&answer, q.Examine))
+		return answer, cmp.Or(err, k.addLeftovers(&answer, q.Examine, q.Ranges))
 	}
 	view, err := k.View()
 	if err != nil {
@@ -152,7 +152,8 @@ func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recov
 		answer.Page, err = k.read(ctx, plan, retired, q.Read)
 	default:
 		answer.Replicas, err = k.examine(ctx, retired, func(r *replica.Replica) *replay.Result { return k.replayOf(plan, r) })
-		err = cmp.Or(err, k.addLeftovers(&answer, q.Examine), k.addLeftoverEpochs(answer.Replicas))
+		spans, ids := replacedBy(plan)
+		err = cmp.Or(err, k.addLeftovers(&answer, spans, ids), k.addLeftoverEpochs(answer.Replicas))
 	}
 	return answer, err
 }
@@ -284,10 +285,15 @@ func pageToSend(in statemachine.Interval, page store.Page, unsure []replay.Unsur
 	for _, u := range unsure {
 		sent.Unsure = append(sent.Unsure, recovery.Unsure{Key: u.Key, Versions: u.Versions, Index: u.Last})
 	}
-	for _, mark := range log {
-		sent.Log = append(sent.Log, recovery.Entry{Term: mark.Term, Index: mark.Index})
-	}
+	sent.Log = entriesOf(log)
 	return sent
+}
+
+func entriesOf(marks []raftlog.Position) (entries []recovery.Entry) {
+	for _, mark := range marks {
+		entries = append(entries, recovery.Entry{Term: mark.Term, Index: mark.Index})
+	}
+	return entries
 }
 
 // pace holds the reading of pages to the pace of a repair.

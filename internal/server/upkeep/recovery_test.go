@@ -90,24 +90,37 @@ func (d disk) replay(until moment) *replay.Result {
 	}.Around(record.Record{Applied: applied, State: d.saved.states[leftHalf]}, math.MaxUint64, ranges.Guessing{})
 }
 
-// recovered returns the range that is made of some replicas, and the keys that its recovery names.
-func recovered(t *testing.T, table *schema.Table, left ...*replay.Result) (moment, []base.Span) {
-	var parts []*replay.Result
-	var replicas []recovery.Replica
+// source is a replica that a recovery can read.
+type source struct {
+	recovery.Replica
+	read func(statemachine.Interval) recovery.Page
+}
+
+func sourcesOf(t *testing.T, left ...*replay.Result) (all []source) {
+	k := Keeper{Config: Config{Host: &replica.Host{Config: replica.Config{Damaged: true, Network: unpaced{}}}}}
 	for _, m := range left {
-		parts = append(parts, m.WithParts()...)
+		for _, part := range m.WithParts() {
+			all = append(all, source{must.Get(k.describe(t.Context(), part)), func(in statemachine.Interval) recovery.Page {
+				page, unsure := part.Sift(in)
+				return pageToSend(in, page, unsure, part.Marks())
+			}})
+		}
 	}
-	for i, m := range parts {
-		k := Keeper{Config: Config{Host: &replica.Host{Config: replica.Config{Node: base.NodeID(i), Damaged: true, Network: unpaced{}}}}}
-		replicas = append(replicas, must.Get(k.describe(t.Context(), m)))
+	return all
+}
+
+// recovered returns the range that is made of some replicas, and the keys that its recovery names.
+func recovered(table *schema.Table, left []source) (moment, []base.Span) {
+	var replicas []recovery.Replica
+	for i, s := range left {
+		s.Node = base.NodeID(i)
+		replicas = append(replicas, s.Replica)
 	}
 	d, made := base.Descriptor{ID: 9, Span: base.TableSpan(1)}, records{}
 	a := recovery.Assembly{
 		Stretches: recovery.Stretches(d.Span, replicas), State: ranges.NewRebuild(d, table, 1<<20),
 		Read: func(c *recovery.Replica, start, end string) (recovery.Page, error) {
-			in := statemachine.Interval{Start: start, End: end}
-			page, unsure := parts[c.Node].Sift(in)
-			return pageToSend(in, page, unsure, parts[c.Node].Marks()), nil
+			return left[c.Node].read(statemachine.Interval{Start: start, End: end}), nil
 		},
 		Set:      func(key string, value []byte) error { made[key] = value; return nil },
 		SetAside: func([]byte) error { return nil },
@@ -117,9 +130,14 @@ func recovered(t *testing.T, table *schema.Table, left ...*replay.Result) (momen
 }
 
 // checkRecovery returns the records of the rows that are left out.
-func checkRecovery(t *testing.T, truth moment, left ...*replay.Result) (lacking []string) {
+func checkRecovery(t *testing.T, truth moment, left ...*replay.Result) []string {
 	t.Helper()
-	made, named := recovered(t, truth.table, left...)
+	return checkSources(t, truth, sourcesOf(t, left...))
+}
+
+func checkSources(t *testing.T, truth moment, left []source) (lacking []string) {
+	t.Helper()
+	made, named := recovered(truth.table, left)
 	made.verdicts = truth.verdicts
 	got, want := made.settled(), truth.settled()
 	for id := range historyKeys {

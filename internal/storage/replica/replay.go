@@ -45,14 +45,22 @@ func (h *Host) logStart(id base.RangeID) raftlog.Position {
 	return raftlog.Position{Index: first - 1, Term: term}
 }
 
-// StatelessLogs returns the commands in the log of each range that is [Host.Stateless].
-func (h *Host) StatelessLogs() (logs [][][]byte) {
+// StatelessLog is the log of a range that is [Host.Stateless].
+type StatelessLog struct {
+	Range    base.RangeID
+	Marks    []raftlog.Position // see [replay.Result.Marks]
+	Commands [][]byte           // one for each entry
+}
+
+// StatelessLogs reads them all.
+func (h *Host) StatelessLogs() (logs []StatelessLog) {
 	for _, id := range h.Stateless() {
-		var commands [][]byte
-		for e := range h.logOf(id).EntriesAfter(record.Record{ID: h.Log.Group(id).Replica(), Applied: h.logStart(id)}) {
-			commands = append(commands, wire.Command(&e))
+		start := h.logStart(id)
+		log := StatelessLog{Range: id, Marks: []raftlog.Position{start, start}}
+		for e := range h.logOf(id).EntriesAfter(record.Record{ID: h.Log.Group(id).Replica(), Applied: start}) {
+			log.Marks, log.Commands = replay.Mark(log.Marks, &e), append(log.Commands, wire.Command(&e))
 		}
-		logs = append(logs, commands)
+		logs = append(logs, log)
 	}
 	return logs
 }

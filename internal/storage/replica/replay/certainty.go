@@ -38,15 +38,21 @@ type history struct {
 func historyOf(start raftlog.Position, entries iter.Seq[raftpb.Entry], guessing statemachine.Guessing) history {
 	h := history{[]raftlog.Position{start, start}, map[string]uint64{}}
 	for e := range entries {
-		if h.marks[len(h.marks)-1].Term != e.Term {
-			h.marks = append(h.marks, raftlog.Position{Term: e.Term})
-		}
-		h.marks[len(h.marks)-1].Index = e.Index
+		h.marks = Mark(h.marks, &e)
 		for _, key := range guessing.Rows(wire.Command(&e)) {
 			h.last[key] = e.Index
 		}
 	}
 	return h
+}
+
+// Mark adds the next entry to the marks of a log.
+func Mark(marks []raftlog.Position, e *raftpb.Entry) []raftlog.Position {
+	if marks[len(marks)-1].Term != e.Term {
+		marks = append(marks, raftlog.Position{Term: e.Term})
+	}
+	marks[len(marks)-1].Index = e.Index
+	return marks
 }
 
 // Marks returns the entry after which the log begins, and then the last entry of each of its terms.
