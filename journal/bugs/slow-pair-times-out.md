@@ -1,9 +1,32 @@
-# Writes time out while one node is dead and another takes seconds to sync
+# Writes timed out while one node was dead and another took seconds to sync
 
-**Found by** a model-run tester. It is open, and no fix was tried.
+**Found by** a model-run tester.
 
-**How it shows.** Of three nodes one is off, and another takes 4 s for each sync. Writes get 504, with an unknown outcome. None that is acknowledged is lost.
+**How it showed.** Of three nodes one was off, and another took 4 s for each sync. Writes got 504, with an unknown outcome, or 503. None that was acknowledged was lost.
 
-**Cause.** Every commit then needs the slow disk. We suppose that it waits for several syncs in turn, which pass the node's 10 s, but did not trace it.
+**Cause.** Every commit then needs the slow disk. A Raft round waits for the sync that is under way and then for its own, which is 8 s. A trace of the syncs showed what added to that, and which limits were shorter.
 
-**Test.** `whole.TestAWriteIsAnsweredWhileOneNodeIsDeadAndAnotherTakesSecondsToSync`, which is expected to fail.
+| Cause | Fix |
+|---|---|
+| The slow node handed over what it led. The election needed its vote, and the new term its log, which took three more syncs. | A node whose sync takes over 1.5 s keeps a range that has no quorum without it. Once one sync has taken 5 s it hands over as before, since a successor may reach a voter that it does not. |
+| Each second the log synced its marks by themselves, ahead of the next write. | A log that slow does so only after 5 s without a slow sync. Every write stores them too. |
+| A job that needs the log to itself, such as a look at its extents, split a batch into two syncs. | On such a log it goes last. |
+| A coordinator gave up on a leader after 5 s, and on a verdict after 8 s. | It waits 10 s for each. A leader that has handed over already says so much sooner. |
+| A transaction across ranges has two rounds, and had 10 s for both. | If the first took 2 s or more, the verdict has 10 s of its own. |
+| A node had at most four requests for verdicts under way, so the fifth waited for a whole round. | Another goes every 0.5 s. |
+
+**Measured** once each on three real nodes, with `strace` holding each `fdatasync` of one for 4 s, and five writes a second for 40 s, of which half were across two ranges.
+
+| | 200 | 429 | 503 | 504 | The slowest |
+|---|--:|--:|--:|--:|--:|
+| Before | 24 | 0 | 141 | 35 | 10 s |
+| After | 159 | 41 | 0 | 0 | 23 s |
+
+The 429s are the node's [queue](../../docs/overload.md) refusing what it cannot keep up with. They change nothing.
+
+**A wrong guess.** The first four fixes that we made passed the test in one range, and not across ranges. The split batch and the fifth verdict showed only in further traces.
+
+**Cost.** A transaction can take 20 s after its turn has come, where it took 10 s at most. A leader whose disk has stopped, and that cannot hand over, holds a write for 10 s and not 5. A node with such a disk may keep its marks unsaved for 5 s.
+A disk that takes 5 s or more for a sync still counts as stopped, and writes that need it time out.
+
+**Tests.** `whole.TestAWriteIsAnsweredWhileOneNodeIsDeadAndAnotherTakesSecondsToSync`, whose four cases all failed before, and `logwriter.TestOnADiskThatCrawlsAllTheJobsThatWaitShareOneWrite`.

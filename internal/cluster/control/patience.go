@@ -16,7 +16,8 @@ const (
 
 // logPatience is the limit on a try that waits for the meta group's log, while its leader goes on answering other requests.
 // Another try would only queue behind the same disks, so with a shorter limit than those need, no answer would ever be heard.
-const logPatience = 8 * time.Second
+// It allows for a sync that is under way and then its own, each of which may take 5 s before its disk counts as stopped.
+const logPatience = 10 * time.Second
 
 // patience follows how long the meta leader takes to answer. With a fixed limit, a node would drop every answer of
 // a leader that is only slow, and refuse all calls. Only answers raise it, so a leader that says nothing gets no more time.

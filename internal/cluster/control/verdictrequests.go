@@ -17,8 +17,10 @@ import (
 const (
 	// leastGap is the least time between two of a node's batches of one kind, unless the first has been answered.
 	leastGap = time.Millisecond
-	// mostUnderWay bounds those batches while the leader is slow.
+	// Once mostUnderWay of those are under way, the next waits for an answer, or for slowGap. So a log that takes seconds to
+	// sync does not keep a verdict from its next write. Each batch ends within logPatience, which bounds their number.
 	mostUnderWay = 4
+	slowGap      = 500 * time.Millisecond
 	// finishTime outlasts an election. A commit whose end is never reported waits for the next sweep of the verdicts.
 	finishTime = 10 * time.Second
 )
@@ -29,7 +31,8 @@ type batcher struct {
 	next     *sharedRequest
 	underWay int
 	lastSent time.Time
-	timed    bool // a timer will call flush
+	// These say that a timer will call flush, after the usual gap and after slowGap.
+	timed, timedSlowly bool
 }
 
 type sharedRequest struct {
@@ -71,11 +74,13 @@ func (shared *sharedRequest) await(ctx context.Context) (*Response, error) {
 
 // flush sends the next request if it is due. The caller holds b.mu.
 func (c *Client) flush(b *batcher) {
-	if b.next == nil || b.underWay == mostUnderWay {
+	if b.next == nil {
 		return
 	}
-	gap := time.Duration(c.batchEvery.Load())
-	if b.underWay > 0 {
+	gap, timed := time.Duration(c.batchEvery.Load()), &b.timed
+	if b.underWay >= mostUnderWay {
+		gap, timed = max(gap, slowGap), &b.timedSlowly
+	} else if b.underWay > 0 {
 		gap = max(gap, leastGap)
 	}
 	then := func(change func()) {
@@ -85,12 +90,12 @@ func (c *Client) flush(b *batcher) {
 		c.flush(b)
 	}
 	if early := gap - time.Since(b.lastSent); early > 0 {
-		if !b.timed {
-			b.timed = true
+		if !*timed {
+			*timed = true
 			time.AfterFunc(early, func() {
 				c.combiner.Hold()
 				defer c.combiner.Release()
-				then(func() { b.timed = false })
+				then(func() { *timed = false })
 			})
 		}
 		return

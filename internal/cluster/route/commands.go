@@ -17,6 +17,10 @@ import (
 // notices a dead one much sooner; this is for one whose disk has stopped.
 const commandTime = 5 * time.Second
 
+// firstCommandTime is the same for a transaction's first command, which would be left in doubt. It may wait for a sync that is under way, and then for its own.
+// A leader that the range can do without hands over much sooner, and says so.
+const firstCommandTime = 2 * commandTime
+
 // timePerByte adds to that what a command and its two copies need on a link of about 25 Mbit/s.
 const timePerByte = time.Microsecond
 
@@ -39,9 +43,13 @@ func newCommandCall(c *ranges.Command) call {
 	case c.Unhurried:
 		action = actUnhurried
 	}
+	timeout := commandTime
+	if begins {
+		timeout = firstCommandTime
+	}
 	return call{
 		request: request{Action: action, Key: c.Key, Body: body, Weight: weight, Intent: c.Intent()},
-		timeout: commandTime + time.Duration(len(body))*timePerByte, timed: begins,
+		timeout: timeout + time.Duration(len(body))*timePerByte, timed: begins,
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 const (
 	maxBackoff = 16 * time.Millisecond // well under the time for which a range keeps a claim
 	ageNoise   = 1 << 16               // nanoseconds, to tell apart transactions that start together
+	slowRound  = 2 * time.Second       // see [Request.Overtime]
 )
 
 // transaction is what all attempts at one request share.
@@ -31,6 +32,7 @@ type transaction struct {
 	expires  base.Time
 	check    func(base.TableID) error
 	makeRoom func(int64) error
+	overtime func() (context.Context, context.CancelFunc)
 	refused  *Refusal
 	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
 	receipts []base.Key
@@ -74,7 +76,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, allowance: firstAllowance(req.Ops), refused: req.Refusal,
+		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, overtime: req.Overtime, allowance: firstAllowance(req.Ops), refused: req.Refusal,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts, t.altered = receiptKeys(req.Ops), alteredIn(req.Ops)
@@ -252,6 +254,11 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	if err := t.recheck(); err != nil {
 		a.abort()
 		return 0, err
+	}
+	if t.overtime != nil && a.round >= slowRound {
+		var cancel context.CancelFunc
+		ctx, cancel = t.overtime()
+		defer cancel()
 	}
 	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked, Ranges: a.marks})
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -75,4 +76,6 @@ type Request struct {
 	// MakeRoom, if not nil, is called with no locks held, before an attempt that may hold more bytes of stored rows
 	// than the operations' own size suggests. Each call replaces the last. An error refuses the transaction.
 	MakeRoom func(rowBytes int64) error
+	// Overtime, if not nil, gives the context for the verdict on an attempt whose ranges took seconds to prepare it. The meta group's disks may need as long.
+	Overtime func() (context.Context, context.CancelFunc)
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -52,6 +53,9 @@ func (g *group) handOver(to base.NodeID) bool {
 	if g.raft.BasicStatus().LeadTransferee != raft.None {
 		return true
 	}
+	if g.leadsDespiteLog() {
+		return false
+	}
 	var best base.ReplicaID
 	var furthest uint64
 	g.eachCaughtUp(func(id base.ReplicaID, p tracker.Progress) {
@@ -65,6 +69,22 @@ func (g *group) handOver(to base.NodeID) bool {
 	g.proposeGathered()
 	g.raft.TransferLeader(uint64(best))
 	return true
+}
+
+// leadsDespiteLog reports whether this node's only fault is a log that takes seconds to sync, and the range has no quorum without it.
+// A successor would wait for that log too, and its election would stop the range for three more syncs.
+// A log that hangs is another matter, since the successor may reach a voter that this node does not.
+func (g *group) leadsDespiteLog() bool {
+	if !g.host.writer.Crawls() || g.host.writer.Hangs() || g.stepper.storeHangs || g.sitsOut() || g.host.Damaged || g.host.leaving.Load() {
+		return false
+	}
+	heard := g.heardWithin(electionTicks * tick)
+	return !g.isQuorum(func(p *peer) quorum.State {
+		if p.id == g.id {
+			return quorum.Silent
+		}
+		return heard(p)
+	})
 }
 
 // passToAnyVoter hands over even to a voter that would rather not lead. It is for a leader whose copy cannot be read whole:

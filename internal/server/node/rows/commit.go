@@ -20,6 +20,10 @@ const (
 	answerTime, leastLockWait = 3 * time.Second, time.Second
 )
 
+func withCommitTime() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), commitTime)
+}
+
 func spansTables(ops []txn.Op) bool {
 	return slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Key.Table() != ops[0].Key.Table() })
 }
@@ -58,7 +62,8 @@ func (s *Service) Commit(client context.Context, req txn.Request) (base.Timestam
 		turn.Leave(false)
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
+	req.Overtime = withCommitTime
+	ctx, cancel := withCommitTime()
 	defer cancel()
 	s.cfg.Governor.NoteTraffic()
 	req.Waited = turn.Waited

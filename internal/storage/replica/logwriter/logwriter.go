@@ -97,6 +97,7 @@ type Writer[G Group] struct {
 	slowInRow atomic.Int32
 	busySince atomic.Int64 // zero when idle
 	callSince atomic.Int64 // the same, for one call of the log
+	crawledTo atomic.Int64 // when the last call that took over stallTime ended
 	full      atomic.Bool
 }
 
@@ -120,6 +121,12 @@ func (w *Writer[G]) Stalled(now time.Duration) bool {
 	return since != 0 && now-since > stallTime || w.slowInRow.Load() >= slowWrites
 }
 
+// Crawls reports whether a write to the log is taking seconds, or has done so a moment ago.
+func (w *Writer[G]) Crawls() bool {
+	now, since, ended := w.cfg.Now(), time.Duration(w.callSince.Load()), time.Duration(w.crawledTo.Load())
+	return since != 0 && now-since > stallTime || ended != 0 && now-ended < HangTime
+}
+
 // Hangs reports whether a write to the log has had no answer for a long time. A full disk does answer.
 func (w *Writer[G]) Hangs() bool {
 	since := time.Duration(w.callSince.Load())
@@ -131,9 +138,14 @@ func (w *Writer[G]) Full() bool { return w.full.Load() }
 
 // call runs f, which writes to the log.
 func (w *Writer[G]) call(f func() error) error {
-	w.callSince.Store(int64(max(w.cfg.Now(), 1)))
+	began := max(w.cfg.Now(), 1)
+	w.callSince.Store(int64(began))
 	defer w.callSince.Store(0)
-	return f()
+	err := f()
+	if now := w.cfg.Now(); now-began > stallTime {
+		w.crawledTo.Store(int64(now))
+	}
+	return err
 }
 
 // Cut runs f, which cuts the log, and reports whether that made it shorter.
@@ -203,13 +215,18 @@ func (w *Writer[G]) Run() {
 		case <-w.ctx.Done():
 			return
 		case <-marks.C:
-			if w.Append(nil); w.cfg.StoreFull() {
+			if !w.Crawls() { // or else the next job would wait for seconds, and it stores the marks too
+				w.Append(nil)
+			}
+			if w.cfg.StoreFull() {
 				w.cfg.YieldRoom()
 			}
 		case <-w.jobs.Ready():
 		}
 		began := time.Now()
-		jobs = w.jobs.Take(jobs)
+		if jobs = w.jobs.Take(jobs); w.Crawls() {
+			putAloneLast(jobs)
+		}
 		for rest := jobs; len(rest) > 0; {
 			rest = rest[w.runSome(rest):]
 		}
@@ -219,6 +236,18 @@ func (w *Writer[G]) Run() {
 			time.Sleep(busySyncs.Reserve().Delay())
 		}
 	}
+}
+
+// putAloneLast keeps a job that needs the log to itself from parting the others, of which the later would wait for one more sync.
+// Its caller is waiting, so nothing shows that it came before any of them.
+func putAloneLast[G Group](jobs []Job[G]) {
+	rank := func(job Job[G]) int {
+		if job.alone != nil {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(jobs, func(a, b Job[G]) int { return rank(a) - rank(b) })
 }
 
 // runSome does the first job, and as many more as can share its write. It returns their number.

@@ -48,6 +48,19 @@ func TestJobsShareAWriteUpToOneThatNeedsTheLogToItself(t *testing.T) {
 	})
 }
 
+func TestOnADiskThatCrawlsAllTheJobsThatWaitShareOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, responses := notingWriter(t.Context(), t)
+		began := time.Now()
+		w.cfg.Now = func() time.Duration { return time.Since(began) }
+		must.Do(w.call(func() error { time.Sleep(2 * stallTime); return nil }))
+		w.Submit(appending(2), Job[follower]{alone: func() {}}, appending(3))
+		go w.Run()
+		must.Do(w.Exclusively(func() {}))
+		must.Equal(t, "the responses", *responses, [][2]int{{2, 3}})
+	})
+}
+
 func TestAHostThatStopsAcknowledgesNoEntryThatItHasNotWritten(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	w, responses := notingWriter(ctx, t)
