@@ -54,3 +54,29 @@ func TestTheDuckDBRecipeAppliesChangesOnlyToTheirCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRecipesStopAtOtherColumns(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct{ page, heading, tool, first, alter, refusal string }{
+		"another order": {
+			"partners.md", "Into PostgreSQL", "psql", `psql -qc 'CREATE TABLE ledger (id bigint, memo text, amount text)'`,
+			"--drop memo --add memo:string", "column name mismatch",
+		},
+		"another type": {
+			"changes.md", "Into DuckDB", "duckdb", `tidemark pull ledger -o first.parquet; duckdb books.db -c "CREATE TABLE ledger AS FROM 'first.parquet'"`,
+			"--drop amount --add 'amount:decimal(4)'", "other columns or types",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			env := []string{"JOB=" + codeUnder(t, tc.page, tc.heading)}
+			if needTool(t, tc.tool); tc.tool == "psql" {
+				env = append(env, startPostgres(t)...)
+			}
+			got := shell(t, startCluster(t, 1), env, nights+tc.first+`; sh -c "$JOB"; tidemark tables alter ledger `+tc.alter+`; sh -c "$JOB" 2>&1 || echo refused`)
+			if !strings.Contains(got, tc.refusal) || !strings.HasSuffix(got, "\nrefused\n") {
+				t.Errorf("the jobs said:\n%s", got)
+			}
+		})
+	}
+}

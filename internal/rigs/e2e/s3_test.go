@@ -189,7 +189,9 @@ func TestTheRecipesForParquetPartsWork(t *testing.T) {
 				}
 				holds("/current", first)
 			}
-			mustRun(t, f.shell(t, dir, night))
+			// A second run begins while this one copies, and must not remove its folder.
+			noError(t, os.WriteFile(dir+"/second.sh", []byte(night), 0o600))
+			mustRun(t, f.shell(t, dir, strings.Replace(night, copier, copier+"; sh second.sh || :", 1)))
 			holds("/current", f.content())
 			must.Equal(t, "the copies that are kept", len(must.Get(os.ReadDir(dir+"/tidemark-copies"))), 1)
 		})

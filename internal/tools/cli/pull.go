@@ -73,7 +73,7 @@ run (the next run starts a new export).`,
   tidemark pull ledger -o lake/ --format parquet --snapshot nightly@2027-01-06T01:00:00Z --shard 2/8
   tidemark pull ledger --format csv --exec 'gzip > new.csv.gz && mv new.csv.gz ledger.csv.gz'
   tidemark pull ledger -o ledger.csv && f=$(mktemp filtered.XXXXXX) && perl -pe 's/^\\\./"$&"/; s/\0/\xff/' ledger.csv > "$f" &&
-    { rm "$f"; psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER, ENCODING 'UTF8')"; } < "$f"`,
+    { rm "$f"; psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER MATCH, ENCODING 'UTF8')"; } < "$f"`,
 		Args: tableArgs,
 		RunE: p.run,
 	}
