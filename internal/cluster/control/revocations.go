@@ -46,6 +46,20 @@ func (l *Leader) hearers(members []meta.Node, version meta.CatalogVersion) func(
 	}
 }
 
+// withStrangers adds, as given up, the nodes that some ranges name and that are no members. Only a recovery of the meta group leaves such ranges,
+// for keys that have no replica, and for nodes that had joined unseen. None of those is ever let in.
+func withStrangers(members []meta.Node, ranges []base.Descriptor) []meta.Node {
+	members = slices.Clip(members)
+	for _, d := range ranges {
+		for _, r := range d.Replicas {
+			if !slices.ContainsFunc(members, func(n meta.Node) bool { return n.ID == r.ID.Node() }) {
+				members = append(members, meta.Node{ID: r.ID.Node(), Lost: true})
+			}
+		}
+	}
+	return members
+}
+
 // awaitedBy returns the voters that have not heard, of the ranges in which no quorum has.
 func awaitedBy(ranges []base.Descriptor, hearers func(base.RangeID, base.NodeID) quorum.State) (nodes []base.NodeID) {
 	for _, d := range ranges {
@@ -110,7 +124,7 @@ func (l *Leader) reviewRevocations() {
 	awaited, earlier := map[meta.CatalogVersion][]base.NodeID{}, map[base.TableID][]base.NodeID{}
 	for _, r := range pending {
 		if earlier[r.Table] == nil { // or else it waits for those nodes too
-			earlier[r.Table] = awaitedBy(concerned[r.Table], l.hearers(members, r.Version))
+			earlier[r.Table] = awaitedBy(concerned[r.Table], l.hearers(withStrangers(members, concerned[r.Table]), r.Version))
 		}
 		if awaited[r.Version] = earlier[r.Table]; awaited[r.Version] != nil {
 			continue

@@ -220,3 +220,29 @@ func TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName(t *testing.T) {
 		c.Clients.Rest(false)
 	})
 }
+
+// The load's second part was never sent, so no node has those keys.
+func TestNoDeletionWaitsForKeysThatARecoveredMetaGroupFoundNoReplicaOf(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		c.change(http.MethodPost, "/v1/keys", `{"name":"unwanted","role":"reader"}`, nil)
+		b := c.beginBulkLoad(1, 2, 0)
+		defer b.Close()
+		b.must("half of a load", b.send(b.parts[0]))
+		c.AwaitWhole()
+		time.Sleep(20 * time.Second)
+		defer c.Clients.Recovering()()
+		lost := slices.Clone(c.Storage[1:])
+		ids := c.idsOf(lost)
+		for _, m := range lost {
+			m.PowerOff()
+		}
+		time.Sleep(10 * time.Second)
+		setAside := c.recoverMeta(ids...).TableChanges[0].Table
+		c.change(http.MethodDelete, "/v1/keys/unwanted", "", nil)
+		c.change(http.MethodDelete, "/v1/tables/"+setAside, "", nil)
+		c.addCounter(setAside)
+		c.replaceAndHeal(lost)
+		c.Clients.Rest(false)
+	})
+}
