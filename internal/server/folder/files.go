@@ -1,7 +1,10 @@
 package folder
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -44,4 +47,31 @@ func (f *Folder) syncDir(path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// saveChecked durably replaces a file of the data directory, and ends it with a checksum.
+func (f *Folder) saveChecked(name string, body []byte) error {
+	draft := f.Data(name + ".new")
+	if err := f.writeFile(draft, binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(draft, f.Data(name)); err != nil {
+		return err
+	}
+	return f.syncDir(f.Data())
+}
+
+// readChecked returns what [Folder.saveChecked] last saved, or nil.
+func (f *Folder) readChecked(name string) ([]byte, error) {
+	text, err := f.readFile(f.Data(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	end := len(text) - crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(text[:end]) != binary.BigEndian.Uint32(text[end:]) {
+		return nil, fmt.Errorf("%s does not match its checksum", name)
+	}
+	return text[:end], nil
 }

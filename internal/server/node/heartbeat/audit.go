@@ -1,48 +1,124 @@
 package heartbeat
 
 import (
-	"context"
+	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// storedExports returns a view of the exports in the node's own replica of the meta group, or nil. Leases that ran out in an outage
+// Every node logs every export's end. If only the meta leader did, the line would be lost when a leader died just after committing it.
+// An end counts as logged only once its line has been written, so a crash can repeat a line, and cannot lose it.
+
+// auditPause is the time between two saves of what has been logged, and between two tries at looking an export up.
+const auditPause = time.Second
+
+// audit is what a node has logged of the exports' ends.
+type audit struct {
+	mu     sync.Mutex
+	logged folder.Endings         // nil until its first view, on a node that knows of nothing earlier
+	sought map[meta.ExportID]bool // those that have left the catalog, and are being looked up
+}
+
+// resumeAudit adds the exports in the node's own replica of the meta group to those that it had saved. Leases that ran out in an outage
 // may be ended before the node has its first view, but not before most voters have sent a heartbeat, and so have called this.
-func (s *Sender) storedExports() (stored *meta.View) {
+func (s *Sender) resumeAudit() {
+	logged, err := s.cfg.Folder.Endings()
+	if err != nil {
+		s.cfg.Logger.Warn("could not read which exports' ends were logged", "error", err)
+	}
+	recorded := logged != nil || err != nil
 	if r := s.cfg.Host.Replica(base.MetaRange); r != nil {
 		r.InspectUncommitted(func(m statemachine.Machine) {
 			if m, ok := m.(*meta.Machine); ok {
-				stored = meta.NewView(meta.Catalog{Exports: slices.Clone(m.Catalog.Exports)})
+				stored := folder.Endings{}
+				for _, e := range m.Catalog.Exports {
+					stored[e.ID] = e.Ended != "" && !recorded // an earlier release kept no record
+				}
+				maps.Copy(stored, logged)
+				logged = stored
 			}
 		})
 	}
-	return stored
+	s.audit.logged, s.audit.sought = logged, map[meta.ExportID]bool{}
 }
 
-// logEndings writes an audit line for each export that has ended. Every node logs every ending. If only
-// the meta leader did, the line would be lost when a leader died just after committing the ending.
+// saveAudit runs until the node stops. It has a goroutine to itself, since no heartbeat may wait for the disk.
+func (s *Sender) saveAudit() {
+	var saved folder.Endings
+	for wait.For(s.life, auditPause) == nil {
+		s.audit.mu.Lock()
+		logged := maps.Clone(s.audit.logged)
+		s.audit.mu.Unlock()
+		if logged == nil || saved != nil && maps.Equal(saved, logged) {
+			continue
+		}
+		if done, err := s.cfg.Folder.SaveEndings(logged); err != nil {
+			s.cfg.Logger.Debug("could not save which exports' ends were logged", "error", err)
+		} else if done {
+			saved = logged
+		}
+	}
+}
+
+// logEndings writes an audit line for each export that has ended, and has none yet. old is the view before, or nil.
 func (s *Sender) logEndings(old, view *meta.View) {
+	a := &s.audit
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	first := a.logged == nil
+	if first {
+		a.logged = folder.Endings{}
+	}
 	for _, e := range view.Exports {
-		if was := old.Export(e.ID); e.Ended != "" && (was == nil || was.Ended == "") {
+		if e.Ended != "" && !a.logged[e.ID] && !first {
 			s.logEnding(e)
 		}
+		a.logged[e.ID] = e.Ended != ""
 	}
 	// When hundreds end at once, the catalog does not keep them all.
-	for _, was := range old.Exports {
-		if was.Ended == "" && view.Export(was.ID) == nil {
-			go func() {
-				if e, err := s.cfg.Catalog.LookupExport(context.Background(), was.ID, meta.ToPoll); err == nil {
-					was = e
-				}
-				s.logEnding(was)
-			}()
+	for _, id := range slices.Collect(maps.Keys(a.logged)) {
+		switch {
+		case view.Export(id) != nil || a.sought[id]:
+		case a.logged[id]:
+			delete(a.logged, id)
+		case old != nil && old.Export(id) != nil:
+			a.sought[id] = true
+			go s.logUnlisted(*old.Export(id))
+		default:
+			a.sought[id] = true
+			go s.logUnlisted(meta.Export{ID: id})
 		}
 	}
+}
+
+// logUnlisted logs the end of an export that has left the catalog, with what the meta leader knows of it.
+func (s *Sender) logUnlisted(e meta.Export) {
+	found, err := s.cfg.Catalog.LookupExport(s.life, e.ID, meta.ToPoll)
+	for err != nil && base.CodeOf(err) != base.ExportNotFound {
+		if wait.For(s.life, auditPause) != nil {
+			return
+		}
+		found, err = s.cfg.Catalog.LookupExport(s.life, e.ID, meta.ToPoll)
+	}
+	switch {
+	case err == nil && found.Ended != "":
+		s.logEnding(found)
+	case err != nil && e.TableName != "": // one that no view has shown may never have been committed
+		s.logEnding(e)
+	}
+	s.audit.mu.Lock()
+	defer s.audit.mu.Unlock()
+	delete(s.audit.logged, e.ID)
+	delete(s.audit.sought, e.ID)
 }
 
 func (s *Sender) logEnding(e meta.Export) {

@@ -1,7 +1,6 @@
 package heartbeat
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -53,10 +52,7 @@ func (s *Sender) absorb(b *control.Briefing) {
 	s.cfg.Directory.Publish(view)
 	s.cfg.Exports.Prune(view)
 	s.cfg.Host.Store.ShredDeletionsIf(mustShred(view))
-	if before := cmp.Or(old, s.atStart); before != nil {
-		s.logEndings(before, view)
-	}
-	s.atStart = nil
+	s.logEndings(old, view)
 	if old == nil || !sameTables(old, view) {
 		s.cfg.Router.Map.Prune(b.Catalog)
 		s.news.briefed.Prune(b.Catalog)

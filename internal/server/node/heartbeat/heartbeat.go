@@ -72,11 +72,11 @@ type Sender struct {
 	cfg     Config
 	life    context.Context
 	mapSeen atomic.Uint64
+	audit   audit
 
 	// Only [Sender.Run] uses these.
 	assembly   control.Assembly
 	news       mapNews
-	atStart    *meta.View // until the first view: see [Sender.storedExports]
 	wasCurrent bool
 }
 
@@ -98,7 +98,8 @@ const (
 
 // Run sends a heartbeat whenever one is due or wanted.
 func (s *Sender) Run() {
-	s.atStart = s.storedExports()
+	s.resumeAudit()
+	go s.saveAudit()
 	for {
 		answered := s.cfg.Directory.BeginHeartbeat()
 
