@@ -6,16 +6,37 @@
 
 **Cause.** Only the meta leader ends an instant, and a replica hears of that through its log. A node that the leader does not hear, or that is far behind, has to take more writes first.
 
-**What was weighed.** None of these was built.
+**What was only weighed.**
 
 | Option | Against |
 |---|---|
 | Hold the writes up for as long as it takes | One follower that is cut off from the meta leader would stop all of its ranges, for an export's sake. |
 | Let only that replica stop applying | The entry that ends the instant comes later in its log, so it would never go on. |
-| Let the replica drop the instant's history by itself, and refuse to serve that | This would work. But the replica would differ from its peers until it applied the end, so it could give them no Raft snapshot and no blocks. An instant that all its replicas had dropped would also have to end. |
 
-A second look at the last option found more to do. The record that marks a replica as lacking history names a committed index, and here there is none yet. Splits, scans and cuts of the log all save a buffer without asking for room.
-An arriving replica can also bring the history of an instant that its node cannot yet name for ending. A mistake in any of these would turn a want of room into a wrong export.
+## An attempt that failed
+
+We built a prototype in which a node drops an instant's history by itself. Once history has lacked room for 4 s, the node picks the instants that it would have the meta leader end.
+Each replica marks those in its own saved state, deletes the buckets that only they see, keeps no more of those, and refuses to serve them. The mark goes with splits and Raft snapshots.
+
+We ran it on three nodes in the whole-node simulation, with a limit of 16 MiB on one follower, while 80 MB of rows were replaced under an export. Each figure is the peak of history's files on that node in one run, as a part of the limit.
+
+| Case | Without it | With it | With it, acting at once |
+|---|--:|--:|--:|
+| The node is cut off from the meta leader, whom it still reaches through the third | 95% | | |
+| The node is stopped during the writes, and then catches up | 89% | | |
+| The node's request to end an instant is suppressed, by a patch | 452% | 95% | 91% |
+| Likewise, and it is stopped during the writes | 401% | 440% | 427% |
+
+In the third case the writes took 25 s in place of 337 s, since large ones wait 2 s each while a follower has no room. No fault that we tried passed the limit without that patch.
+
+It was not kept, for two reasons.
+
+- **It does nothing for a repair.** An arriving replica's history is in files before the node can name its instants. We take the last row to show that.
+- **It can leave a replica that lacks history and does not know.** A replica with bad blocks is mended from several peers, and may take its state from one and some history from another.
+  In a unit test, the state of a whole peer with the records of one that had dropped an instant passed every audit, since a split had made the bucket's size inexact. That instant then had 4 rows of its 8. Only the check of an export against its totals would be left to notice.
+  Keeping such a peer out of mendings would instead stall a range for an export's sake.
+
+The marks would also have to be saved without the rest of the buffer, which may itself have no room, and an instant that all replicas had dropped would have to end. We built neither.
 
 The guard for [a disk that fills](../../docs/sizing.md#when-a-disk-fills) does not depend on this limit.
 

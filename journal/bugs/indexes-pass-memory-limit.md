@@ -6,7 +6,21 @@
 
 **Cause.** The limit bounds a node's replicas and instants, each at a fixed size. It does not bound the rows, and a range that may not split goes on growing.
 
-**What was weighed.** Neither of these was built.
+**Two attempts that failed.** Both were prototypes, and neither was kept.
+
+*Coarser segments.* A range with over 256 segments doubled their size and merged the small ones. That keeps the stored format, and the marked test then found no fault. With 4,722 segments' worth of rows, the index had 232 segments in 19 KB.
+But a segment is also a piece of an export, and the largest was 40 times the usual size. At the real size that is 160 MiB, where a client refuses a piece over 64 MiB and rendering takes many times a piece's length. It also does nothing for many ranges of ordinary size.
+
+*A row cache that gives way.* One process had a full row cache and the node's setting of the collector, and was given segments until it passed its limit. At seven eighths of the limit, it gave most of the cache back to the system.
+
+| Limit | Row cache | Segments at which it was passed | With the cache giving way |
+|---|--:|--:|--:|
+| 512 MiB | 72 MiB | 4.3 million | 4.9 million |
+| 2 GiB | 288 MiB | 17.5 million | 20.3 million |
+
+That puts the moment off by a seventh, at the cost of the cache, and bounds nothing. The process served no requests, so a real node passes its limit far sooner in both columns.
+
+**What was only weighed.**
 
 | Option | Against |
 |---|---|
