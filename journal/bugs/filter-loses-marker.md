@@ -32,3 +32,6 @@ So `pull` would have to keep its output open for ever, which hangs every script 
 Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that fits any text. `pull.TestTheMarkerPassesAFilterThatPicksRows` is expected to fail.
 
 **With `--exec`,** the same holds for a reader that the guard may not kill, on another machine or of another user, for programs that are joined by a socket in place of a pipe, on macOS, and if the guard is killed together with `pull`.
+
+A filter that dies first, by itself or by a signal to the whole process group, also ends its pipe before the guard holds it. Ctrl-C normally reaches `psql` too, which cancels its load. But on a terminal, `sort | su postgres -c psql` committed an empty table, since `su` gives its child another session.
+One case of the e2e test shows that, and is marked. Two fixes were weighed and not built. Having the command ignore SIGINT would take Ctrl-C from password prompts and from scripts that trap it. Holding the pipes from the start would put the guard in the way of every pull that succeeds.

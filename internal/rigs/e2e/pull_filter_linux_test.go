@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -31,6 +32,7 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 	run := func(t *testing.T, script string, fail func(*testing.T, *os.Process)) string {
 		pull := command(t, f.cluster, "pull", "ledger", "--format", "csv", "--limit-rate", "20kB", "--exec", script)
 		pull.Dir, pull.Stdout, pull.WaitDelay = t.TempDir(), new(bytes.Buffer), 0 // so Wait waits for all that can write there
+		pull.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		noError(t, pull.Start())
 		await(t, "the command to start", func() bool { _, err := os.Stat(filepath.Join(pull.Dir, "started")); return err == nil })
 		fail(t, pull.Process)
@@ -58,6 +60,19 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 			await(t, "the guard to end", func() bool { return syscall.Kill(guard, 0) != nil })
 			noError(t, pull.Signal(syscall.SIGTERM))
 		}))
+	})
+
+	// The signal kills the filter before the guard holds its pipe, and misses a reader in another session, as under su.
+	t.Run("the whole group is signalled", func(t *testing.T) {
+		t.Parallel()
+		needTool(t, "setsid")
+		dir := run(t, "sort | setsid "+reader, func(t *testing.T, pull *os.Process) { noError(t, syscall.Kill(-pull.Pid, syscall.SIGTERM)) })
+		known.Sometimes(t, "filter-loses-marker", func() error {
+			if _, err := os.Stat(filepath.Join(dir, "committed")); err == nil {
+				return known.Broken("the reader committed")
+			}
+			return nil
+		})
 	})
 
 	t.Run("a slow reader gets the marker first, and the script can clean up", func(t *testing.T) {

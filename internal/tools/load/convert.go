@@ -165,7 +165,7 @@ func (r *reading) newConverter() *converter {
 
 // parse sets c.row, and reports whether the server would take the record as it is.
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
-	if c.exactJSON {
+	if c.exactJSON && !c.hasDoubtfulTime(record) {
 		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
 			return true, c.checkTimes(record)
 		}
@@ -191,6 +191,11 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 		return false, err
 	}
 	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(fields), c.refuseStray(record, fields), c.refuseSwallowedRows(record, fields))
+}
+
+// hasDoubtfulTime reports whether some NDJSON may have a time that a node takes and a load does not.
+func (r *reading) hasDoubtfulTime(text []byte) bool {
+	return slices.ContainsFunc(r.def.Columns, func(c schema.Column) bool { return c.Type == schema.Timestamp }) && hasLargeOffset(text)
 }
 
 // checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. Release 0.1 stored such times.
@@ -230,7 +235,7 @@ func (c *converter) set(i int, f field) error {
 		return nullOrText([]byte(column.Name), f.text)
 	case column.Type == schema.JSON, column.Type == schema.Bytes:
 		return adviseNull(column, f, c.builder.Set(i, bytes.TrimSpace(f.text)))
-	case c.exact[i] && c.builder.Set(i, f.text) == nil:
+	case c.exact[i] && (column.Type != schema.Timestamp || !hasLargeOffset(f.text)) && c.builder.Set(i, f.text) == nil:
 		c.noteAmount(i, f.text)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"time"
@@ -61,6 +62,26 @@ func plainSpace(r rune) rune {
 		return ' '
 	}
 	return r
+}
+
+// hasLargeOffset reports whether a value, or a string in some JSON, looks like an RFC 3339 time whose offset is [maxOffset] or more.
+// The nodes would take that, so it must be left to [conventions.instant].
+func hasLargeOffset(text []byte) bool {
+	for _, sign := range []byte("+-") {
+		for at := 0; ; {
+			next := bytes.IndexByte(text[at:], sign)
+			if at += next + 1; next < 0 || len(text)-at < len("17:00") {
+				break
+			}
+			if text[at+2] != ':' || time.Duration(10*(text[at]-'0')+text[at+1]-'0')*time.Hour < maxOffset {
+				continue
+			}
+			if before := text[bytes.LastIndexByte(text[:at], '"')+1 : at]; len(before) > len(time.DateTime) && before[len("2027")] == '-' {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // cutInstant divides text into its date, time of day and zone. The last two may be empty.

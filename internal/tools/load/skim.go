@@ -47,6 +47,9 @@ type skimmed struct {
 }
 
 func (p *part) skim(c chunk) (skimmed, error) {
+	if p.reading.hasDoubtfulTime(c.text) {
+		return skimmed{}, errUnknownZone // the check then finds the line, if there is one
+	}
 	rows, first, last := objectsIn(c.text)
 	return skimmed{stretch{mark{p.reading.keyOf(first), int64(len(c.text))}, c.extent(), p, true}, rows, p.reading.keyOf(last)}, nil
 }

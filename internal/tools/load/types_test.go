@@ -79,3 +79,18 @@ func TestCreateKeepsObjectsAndArraysAsJSON(t *testing.T) {
 	must.Equal(t, "columns", describe(report.Table.Columns), "id int64, tags json?")
 	must.Equal(t, "the table", c.export(base.NDJSON), rows)
 }
+
+func TestAnOffsetOfSixteenHoursIsRefusedHoweverTheFileIsRead(t *testing.T) {
+	const fine = "2027-01-31T09:00:00-15:59"
+	line := func(id, at string) string { return `{"id":` + id + `,"at":"` + at + `"}` + "\n" }
+	for _, at := range []string{fine, "2027-01-31T09:00:00-17:00", "2027-01-31T09:00:00.5+16:00", "2027-01-31T09:00:00-23:00"} {
+		for _, text := range []string{"id,at\n1," + at + "\n", line("1", at), line("1", fine) + line("2", at) + line("3", fine)} {
+			for _, opts := range []Options{{}, replacing} {
+				_, err := loadOne(t.Context(), newCluster("*id int64", "at timestamp"), file(t, text), opts)
+				if at == fine && err != nil || at != fine && (err == nil || !strings.Contains(err.Error(), "has a zone that is not")) {
+					t.Errorf("%q: got %v", text, err)
+				}
+			}
+		}
+	}
+}
