@@ -21,7 +21,7 @@ We first thought of leaving the end of the log out. But a follower learns of a c
 
 **Cost.** None outside a recovery.
 
-**A gap in the fix.** A second tester found that the discarded entries' outcomes stayed. The retry of a deletion got 204, and the key worked on. Now an outcome that the founder has not applied as committed is forgotten, so that the retry is carried out.
+**A gap in the fix.** A second tester found that the discarded entries' outcomes stayed. The retry of a deletion got 204, and the key worked on. Now an outcome that the founder has not applied as committed is not believed. At first it was forgotten, so that the retry was carried out, which was [a worse bug](meta-recovery-repeats-deletion.md).
 The test is `recovery.TestNoRetryIsToldOfASuccessThatMayNeverHaveCommitted`.
 
 **What is left.** The verdicts still come from all of the log. The transactions that they could affect are listed as in doubt.

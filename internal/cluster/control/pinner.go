@@ -170,27 +170,6 @@ func partnerOf(m *meta.Machine, c meta.Claim) *meta.Key {
 	return nil
 }
 
-// outageIn returns an error if a range of some tables is known to lack a majority.
-func (l *Leader) outageIn(tables []base.TableID) (outage *base.Error) {
-	members := l.members()
-	l.mu.Lock()
-	live := l.liveness(members)
-	l.mu.Unlock()
-	if !slices.ContainsFunc(members, func(n meta.Node) bool { return !live.Up[n.ID] }) {
-		return nil
-	}
-	down := func(r meta.Range) bool { return !live.Serves(r.Descriptor) }
-	l.inspect(func(m *meta.Machine) {
-		for _, t := range m.Catalog.Tables {
-			if slices.Contains(tables, t.ID) && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(t.ID)), down) {
-				outage = base.Errorf(base.Unavailable, "could not pin an instant: most replicas of a range of table %q are on nodes that are down", t.Definition.Name)
-				return
-			}
-		}
-	})
-	return outage
-}
-
 func (p *pinner) add(w *pinRequest) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -149,7 +149,9 @@ func (l *Leader) apply(ctx context.Context, c *meta.Command) (meta.Result, error
 			return meta.Result{}, err
 		}
 	case c.FinishRestore != nil:
-		refusal.Err = l.date(&c.FinishRestore.WallTime)
+		refusal.Err = cmp.Or(l.outageInLoads(c.FinishRestore.Loads...), l.date(&c.FinishRestore.WallTime))
+	case c.FinishLoad != "":
+		refusal.Err = l.outageInLoads(c.FinishLoad)
 	case c.AddPart != nil:
 		return l.addPart(ctx, c)
 	case c.CreateSchedule != nil:

@@ -47,6 +47,9 @@ type Catalog struct {
 	SigningKey []byte `msg:",omitempty"`
 
 	Doubt *Doubt `msg:",omitempty"` // only in format 3
+
+	// Recent has the [Origin] ids of the last changes by name, oldest first.
+	Recent [][]byte `msg:",omitempty" since:"5"`
 }
 
 // Node is a member of the cluster.

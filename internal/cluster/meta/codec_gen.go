@@ -1230,8 +1230,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -1268,6 +1268,10 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Doubt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Recent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1480,6 +1484,14 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Doubt")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Recent"
+			o = append(o, 0xa6, 0x52, 0x65, 0x63, 0x65, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
+			for za0014 := range z.Recent {
+				o = msgp.AppendBytes(o, z.Recent[za0014])
 			}
 		}
 	}
@@ -1847,6 +1859,25 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Recent":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recent")
+				return
+			}
+			if cap(z.Recent) >= int(zb0017) {
+				z.Recent = (z.Recent)[:zb0017]
+			} else {
+				z.Recent = make([][]byte, zb0017)
+			}
+			for za0014 := range z.Recent {
+				z.Recent[za0014], bts, err = msgp.ReadBytesBytes(bts, z.Recent[za0014])
+				if err != nil {
+					err = msgp.WrapError(err, "Recent", za0014)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1918,6 +1949,10 @@ func (z *Catalog) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Doubt.Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0014 := range z.Recent {
+		s += msgp.BytesPrefixSize + len(z.Recent[za0014])
 	}
 	return
 }
@@ -13302,6 +13337,34 @@ func (z *Progress) Msgsize() (s int) {
 	for za0001 := range z.Exports {
 		s += z.Exports[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Purpose) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Purpose) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Purpose(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Purpose) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -65,6 +65,7 @@ func (m *Machine) giveUp(id base.NodeID) Result {
 			m.Catalog.Replicas = m.staying() - 1
 		}
 		n.Lost, n.Draining, n.Presumed = true, true, false
+		m.endLostLoads()
 		m.changed()
 	case id > m.LastNode:
 		return failure(base.NotFound, "there is no node %d", id)

@@ -71,6 +71,21 @@ func (m *Machine) hurryLoadsOn(node base.NodeID) {
 	}
 }
 
+// endLostLoads goes with a node's loss. A part that has no quorum without the lost nodes would pass for stored, so its load must begin again.
+func (m *Machine) endLostLoads() {
+	if m.Format < 5 {
+		return
+	}
+	remains := func(id base.NodeID) bool {
+		return !slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Lost })
+	}
+	for _, l := range slices.Clone(m.Catalog.Loads) {
+		if slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(l.Table.ID)), func(r Range) bool { return !r.Descriptor.HasQuorum(remains) }) {
+			m.endLoads(m.goesWith(l.ID))
+		}
+	}
+}
+
 // gapIn returns why a load's parts do not make a table, or nil.
 func (m *Machine) gapIn(l *HiddenTable) *Result {
 	gap := base.TableSpan(l.Table.ID)

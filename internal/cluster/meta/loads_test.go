@@ -33,6 +33,24 @@ func (r *rig) storePart(part Command) {
 
 func (r *rig) fill(id LoadID) { r.storePart(r.part(id, 9, "", "")) }
 
+func TestALoadEndsOnceAPartOfItIsLost(t *testing.T) {
+	r := newRig(t)
+	r.expect("", beginning("t~1", "t", false, true))
+	r.expect("", beginning("u~1", "u", true, false))
+	for _, addr := range []string{"b", "c"} {
+		r.expect("", Command{Join: &Node{Addr: addr, Token: addr}})
+	}
+	wide := r.part("t~1", 10, "", "")
+	wide.AddPart.Range.Replicas = FirstReplicas([]base.NodeID{1, 2, 3}, nil)
+	r.storePart(wide)
+	r.fill("u~1")
+	r.expect("", Command{GiveUp: 2})
+	must.Equal(t, "with a quorum left, the load goes on", r.Catalog.Load("t~1") != nil, true)
+	r.expect("", Command{GiveUp: 3})
+	r.expect(base.NotFound, Command{FinishLoad: "t~1"})
+	r.expect("", Command{FinishLoad: "u~1"})
+}
+
 func TestALoadFinishesOnlyOnceEveryKeyIsInARangeThatHasBegun(t *testing.T) {
 	r := newRig(t)
 	r.expect("", beginning("t~1", "t", false, true))

@@ -163,6 +163,7 @@ func (n Node) HasStopped() bool { return n.Lost && !n.Presumed }
 func (m *Machine) lose(id base.NodeID) {
 	if n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id }); n != nil {
 		n.Lost = true
+		m.endLostLoads()
 		m.changed()
 	}
 }

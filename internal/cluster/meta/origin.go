@@ -184,6 +184,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		if m.noteChange(c.Origin, s, deletes); deletes && c.Origin.IfMatch != nil {
 			m.setOutcome(c.Origin.Key, deletionKey(c.Origin.Key, s, doomed), &Done{})
 		}
+		m.noteRecent(c.Origin, s)
 		m.replayAnswer(c, &result)
 	}
 	if m.Catalog.Version != before || m.MustRecord(c.Origin, result) || m.Format < 5 && c.Origin.Doubted {

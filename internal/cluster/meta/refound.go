@@ -2,7 +2,6 @@ package meta
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -53,6 +52,7 @@ func (m *Machine) Refound(d base.Descriptor, e Evidence) []TableFate {
 	m.State.Descriptor, m.GapTerm, m.DoubtTerm, m.Sent = d, 0, 0, nil
 	own := m.Catalog.Stored()
 	m.takeCatalog(e.Catalogs, reached)
+	m.takeRecent()
 	m.takeMembers(e)
 	m.passTimestamps(e)
 	m.takeEndings(e.Catalogs)
@@ -103,15 +103,6 @@ func (m *Machine) takeEndings(catalogs []Catalog) {
 				m.Catalog.Exports = append(m.Catalog.Exports, e)
 				m.endExports(reason, func(Export) bool { return true })
 			}
-		}
-	}
-}
-
-// DoubtOutcomes forgets those that are not known to have committed, since the recovery may leave their changes out. A retry is then judged afresh.
-func (m *Machine) DoubtOutcomes(committed func(key string) bool) {
-	for _, place := range m.places(doneSpace, "", math.MaxInt) {
-		if !committed(doneSpace + place) {
-			m.store.Delete(doneSpace + place)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -117,11 +119,51 @@ func TestNoRetryIsToldOfASuccessThatMayNeverHaveCommitted(t *testing.T) {
 	for _, applied := range []moment{dead, fork} {
 		m := dead.clone()
 		m.DoubtOutcomes(func(key string) bool { return applied.records.values[key] != nil })
-		must.Equal(t, "the retry is taken for done", m.Screen(&deletion) != nil, applied.Now == dead.Now)
+		must.Equal(t, "the retry is taken for done", m.Screen(&deletion).Err == nil, applied.Now == dead.Now)
 		again := deletion
 		again.Origin = &meta.Origin{ID: []byte("second"), Key: 1, Sent: m.Now, IfMatch: deletion.Origin.IfMatch}
 		must.Equal(t, "a new request is taken for done", m.Screen(&again) != nil, applied.Now == dead.Now)
 	}
+}
+
+// retried recovers the group after a key's deletion and some later changes, and then sends the deletion again. It reports whether that takes a later key of the name.
+func retried(t *testing.T, laterChanges int, recoverFrom func(before, after moment) moment) bool {
+	before, _ := firstMoment().after(groupChanges["key"])
+	after := before.clone()
+	change := func(m moment, id string, c meta.Command) bool {
+		c.Origin = &meta.Origin{ID: []byte(id), Key: 1, Sent: m.Now, Doubted: true}
+		return m.apply(c)
+	}
+	create := func(m moment, name string) {
+		must.Equal(t, "a key is created", change(m, "create "+name, meta.Command{CreateKey: &meta.Key{Name: name, Role: meta.Monitor}}), true)
+	}
+	must.Equal(t, "the key is deleted", change(after, "delete", meta.Command{DeleteKey: "k"}), true)
+	for i := range laterChanges {
+		create(after, fmt.Sprint("later", i))
+	}
+	m := recoverFrom(before, after)
+	create(m, "k")
+	return change(m, "delete", meta.Command{DeleteKey: "k"})
+}
+
+func fromACache(before, after moment) moment { return recovered(before, before, before, after) }
+
+func TestNoRetryRepeatsAChangeThatARecoveryHasKept(t *testing.T) {
+	fromTheLog := func(before, after moment) moment {
+		after.DoubtOutcomes(func(key string) bool { return before.records.values[key] != nil })
+		return recovered(after, before, after)
+	}
+	must.Equal(t, "a change at the end of the log is repeated", retried(t, 300, fromTheLog), false)
+	must.Equal(t, "a change that only a cache had is repeated", retried(t, 255, fromACache), false)
+}
+
+func TestNoRetryRepeatsAChangeThatTheFounderLaggedFarBehind(t *testing.T) {
+	known.Bug(t, "meta-recovery-repeats-deletion", func() error {
+		if retried(t, 256, fromACache) {
+			return known.Broken("the retry of a deletion took a later key")
+		}
+		return nil
+	})
 }
 
 // Release 0.4 sent each part of a load a command that had a time.
