@@ -25,16 +25,30 @@ A node that has not been given up after 20 s repairs itself in place, as one of 
 
 **Cost.** A node of a larger cluster may now keep a disk that has had a bad block, where it would have been emptied and filled again. Each try stops the replica for as long as it reads the range.
 
+## A row beneath a bad block
+
+**How it showed.** The only readable version of a row lay beneath a bad block that might have had a later one. The file's filter rules that out for 99 rows in 100, and for none if the filter is bad too.
+With up to twelve bad blocks on each node, 4 runs of 56 did not heal, and the one that we looked into was of this kind. We did not repeat those runs.
+
+**The cause.** A segment's totals could show that such a row's values were right, but not that its version was. A hidden write of the same values changed nothing that could be read.
+
+**The fix.** From version 5, each segment of a new range also has a sum of its rows' versions (`ranges/versionsum.go`). A mending that is left with holes tries the versions beneath them, as they are and brought forward through the log (`mend/guess.go`).
+It takes them only if the segment then has both its totals and that sum. No command depends on the sum, and a wrong one can only make a guess fail.
+
+Taking the version from the log, and only the values from the totals, was rejected. It does nothing for a row that the log does not write, which is the usual case.
+
+**The cost.** Each write makes four more multiplications, and each segment has nine more bytes in the state. A mending that cannot fill a hole traces the log up to three times more.
+
+**Tests.** `whole.TestARowIsMendedFromBeneathABadBlockThatNeverHadIt`, `replica.TestAVersionBeneathABadBlockIsBroughtForwardAndTakenOnlyIfTheSumsProveIt` and `ranges.TestOnlyTheRowsAtTheirOwnVersionsAreProved`.
+
 ## What is left
 
-A replica takes only what is certain. In these cases the disks may have enough, and it stays stalled all the same.
+A replica takes only what is certain. In these cases the disks may have enough, and it stays stalled all the same. No proof covers them, and no fix was tried.
 
-- The only readable version of a row lies beneath a bad block that may have a later one. The file's filter rules that out for 99 rows in 100. For the rest, the totals could show that the values are right, but not that the version is.
-  `replica.TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock` shows this, and is expected to fail. With up to twelve bad blocks on each node, placed without regard to that, 4 runs of 56 did not heal. The one that we looked into fits this case.
+- A table that was made before `upgrade finish` has no sums of versions until it is loaded again or restored, since each segment would have to be scanned for one.
+  `replica.TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock` shows this, and is expected to fail.
+- The right versions lie beneath bad blocks on several nodes, which also have older ones of each other's rows. Each node's versions are preferred in turn, and no other mixture is tried.
 - The copy that is ahead cannot read an outcome or a list of pieces that it wrote after the others had stopped, and that the trace cannot make again.
 - The entries in between cannot be traced: they erase a dropped column, split the range after sealing an instant, or are in no log any more.
 
 Where bad blocks of outcomes overlap on every replica, the range serves on. But a transaction whose lookup fails on the leader is refused, and the nodes stay damaged, until those outcomes expire, within 24 minutes under writes.
-
-No proof covers these cases, and no fix was tried. The first follows only from today's format: a hidden write of the same values changes nothing that can be read, so a rule that takes the row may give it a version that is not its own.
-A sum of the versions in each segment's totals would tell the two apart. Every write would have to keep it up, and every existing segment would have to be scanned for it once.

@@ -2,12 +2,16 @@ package whole
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -87,4 +91,49 @@ func TestAMendedPairOutlastsItsSecondNode(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		return serves(first, counterRow)
 	})(), nil)
+}
+
+// spoilWithFilter also spoils the filter of the block's file, which then rules out no key.
+func (b dataBlock) spoilWithFilter() {
+	b.machine.EditDisk(func(fs vfs.FS) {
+		table := must.Get(sstable.NewReader(context.Background(), must.Get(sstable.NewSimpleReadable(must.Get(fs.Open(b.path)))), sstable.ReaderOptions{}))
+		filter := must.Get(table.Layout()).Filter[0]
+		must.Do(table.Close())
+		flipBit(fs, b.path, int64(filter.Offset))
+	})
+	b.spoil()
+}
+
+// The first node cannot read a row. The second has it beneath a bad block that has only the first row and the last.
+func TestARowIsMendedFromBeneathABadBlockThatNeverHadIt(t *testing.T) {
+	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		table := newMemos(c, 30)
+		c.AwaitWhole()
+		memo, version := table.current(15)
+		for _, m := range c.Storage {
+			m.Stop() // which flushes the rows
+			m.Start()
+			c.AwaitWhole()
+		}
+		for _, id := range []int{0, 29} {
+			c.Must(func(m *Machine) error { return table.put(m, id) })
+		}
+		time.Sleep(time.Second)
+		for _, m := range c.Storage {
+			m.Stop()
+		}
+		table.spoil(c.Storage[0], 15)
+		for _, b := range blocksOf(c.Storage[1]) {
+			if slices.ContainsFunc(b.records, func(r storedRecord) bool { return strings.Contains(r.value, table.may[29][0]) }) {
+				b.spoilWithFilter()
+			}
+		}
+		c.Mend()
+		c.check(serves(c.Storage[0], "/v1/tables/memos/row?id=15"))
+		if got, at := table.current(15); got != memo || at != version {
+			c.Fatalf("the row is %.20q at version %s, and was %.20q at %s", got, at, memo, version)
+		}
+		c.check(c.WholeWithin(4 * outageTime))
+	})
 }

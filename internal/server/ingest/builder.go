@@ -43,8 +43,9 @@ func newBuilder(view *meta.View, load meta.LoadID, p Part, files *store.Draft) *
 	hidden := view.Load(load).Table
 	table, prefix := view.TableByID(hidden.ID).Schema, statemachine.RowSpace+string(base.RowKey(hidden.ID, nil))
 	b := &builder{
-		Part: p, table: table, parse: view.TableByID(hidden.ID).ParseRow, files: files, state: ranges.NewRebuild(base.Descriptor{Span: p.Span}, table, view.SegmentBytes), digest: xxh3.New(),
-		key: []byte(prefix), lastKey: []byte(prefix), keyStart: len(prefix), value: ranges.RecordPrefix(hidden.Loaded),
+		Part: p, table: table, parse: view.TableByID(hidden.ID).ParseRow, files: files, state: ranges.NewRebuild(base.Descriptor{Span: p.Span}, table, view.SegmentBytes).At(view.ClusterVersion),
+		digest: xxh3.New(),
+		key:    []byte(prefix), lastKey: []byte(prefix), keyStart: len(prefix), value: ranges.RecordPrefix(hidden.Loaded),
 	}
 	_, _ = b.digest.WriteString(string(load))
 	return b

@@ -183,7 +183,9 @@ func (k *Keeper) bootstrapTables(view *meta.View) {
 	for _, t := range view.Stored() {
 		d, ok := firstRange(k.Ranges, t.ID)
 		if _, mine := d.On(k.Host.Node); ok && mine && t.Loaded == 0 && k.Host.Replica(d.ID) == nil {
-			k.startTask(d.ID, func(context.Context) { k.Host.Bootstrap(d, ranges.EmptyState(d, t.First(), view.SegmentBytes)) })
+			k.startTask(d.ID, func(context.Context) {
+				k.Host.Bootstrap(d, ranges.EmptyStateAt(view.ClusterVersion, d, t.First(), view.SegmentBytes))
+			})
 		}
 	}
 }

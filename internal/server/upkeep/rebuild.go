@@ -32,7 +32,7 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 	if err != nil {
 		return answer, err
 	}
-	f := founder{Keeper: k, plan: plan, state: ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes)}
+	f := founder{Keeper: k, plan: plan, state: ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes).At(view.ClusterVersion)}
 	if f.state.Owe(owed); view.Deleted(plan.Table()) {
 		f.state.Close()
 	}

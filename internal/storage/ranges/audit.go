@@ -19,6 +19,11 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 			add(within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span), func(versions iter.Seq[[]byte]) bool {
 				return totalsOf(r.columns.At(s.Revision), versions) == s.Totals
 			})
+			if s.Versions != 0 {
+				audits[i].Proves = func(versions iter.Seq[[]byte]) bool {
+					return audits[i].Passes(versions) && sumOfVersions(versions) == s.Versions
+				}
+			}
 		}
 	}
 	if prefix, shelved := statemachine.BucketOf(in.Start); shelved {
@@ -38,6 +43,14 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 func totalsOf(table *schema.Table, versions iter.Seq[[]byte]) (sum base.Totals) {
 	for value := range versions {
 		sum.Add(table.MeasureStored(decodeVersion(value).Row))
+	}
+	return sum
+}
+
+func sumOfVersions(versions iter.Seq[[]byte]) VersionSum {
+	sum := ofNoRows
+	for value := range versions {
+		sum = sum.plus(sumOfVersion(decodeVersion(value)))
 	}
 	return sum
 }

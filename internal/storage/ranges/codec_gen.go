@@ -3696,8 +3696,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
@@ -3724,6 +3724,7 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Growth)
+	o = msgp.AppendUint64(o, uint64(z.Versions))
 	return
 }
 
@@ -3784,6 +3785,18 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions")
+				return
+			}
+			z.Versions = VersionSum(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3798,7 +3811,7 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Segment) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize() + z.Oldest.Msgsize() + z.Revision.Msgsize() + z.Erased.Msgsize() + msgp.Int64Size
+	s = 1 + z.Start.Msgsize() + z.Totals.Msgsize() + z.Oldest.Msgsize() + z.Revision.Msgsize() + z.Erased.Msgsize() + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -5268,6 +5281,129 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
 	s = 1 + 1 + z.Txn.Coordinator.Msgsize() + msgp.Uint64Size + z.Txn.Began.Msgsize() + z.TS.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z VersionSum) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VersionSum) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = VersionSum(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z VersionSum) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Versions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "FirstTable"
+	o = append(o, 0x84, 0xaa, 0x46, 0x69, 0x72, 0x73, 0x74, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.FirstTable.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstTable")
+		return
+	}
+	// string "LastTable"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.LastTable.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastTable")
+		return
+	}
+	// string "Oldest"
+	o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o, err = z.Oldest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	// string "Newest"
+	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+	o, err = z.Newest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Versions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "FirstTable":
+			bts, err = z.FirstTable.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstTable")
+				return
+			}
+		case "LastTable":
+			bts, err = z.LastTable.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastTable")
+				return
+			}
+		case "Oldest":
+			bts, err = z.Oldest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Oldest")
+				return
+			}
+		case "Newest":
+			bts, err = z.Newest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Versions) Msgsize() (s int) {
+	s = 1 + 11 + z.FirstTable.Msgsize() + 10 + z.LastTable.Msgsize() + 7 + z.Oldest.Msgsize() + 7 + z.Newest.Msgsize()
 	return
 }
 

@@ -99,12 +99,14 @@ func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 	counted, eraser := r.columns.At(old.Revision), r.columns.At(goal.Erased)
 	var before, after base.Totals
 	var erased []oldRow
+	versions := ofNoRows
 	r.store.Scan(rows.Start, rows.End, func(key, value []byte) bool {
 		if key = key[len(statemachine.RowSpace):]; done >= bytes {
-			r.state.Segments = cut(r.state.Segments, i, base.Key(key), before)
+			r.state.Segments = cut(r.state.Segments, i, base.Key(key), before, versions)
 			return false
 		}
 		v := decodeVersion(value)
+		versions = versions.plus(sumOfVersion(v))
 		totals := counted.MeasureStored(v.Row)
 		if before.Add(totals); counted != r.columns {
 			totals = r.columns.MeasureStored(v.Row)

@@ -39,7 +39,7 @@ type changingRange struct {
 }
 
 func newTinyRig(t *testing.T) *rig {
-	return openRig(t, machinetest.NewStore(t), EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 400))
+	return openRig(t, machinetest.NewStore(t), EmptyStateAt(base.LatestVersion, base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 400))
 }
 
 func putAt(columns *schema.Table, id int, text string) Write {
@@ -152,8 +152,9 @@ func (c *changingRange) checkPin(ts base.Timestamp) {
 func (r *rig) checkSegments() {
 	r.t.Helper()
 	for i, s := range r.state.Segments {
-		sum, _ := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, func(base.Totals) bool { return false })
+		sum, versions, _ := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, func(base.Totals) bool { return false })
 		must.Equal(r.t, "a segment's totals", s.Totals, sum)
+		must.Equal(r.t, "the sum of its versions", s.Versions, versions)
 	}
 }
 
@@ -227,7 +228,7 @@ func TestFillingANewColumnMakesNoLongSegment(t *testing.T) {
 func TestARecoveredRangeKnowsItsColumns(t *testing.T) {
 	r := newRig(t)
 	r.expect(OK, Command{Alter: changed.History()})
-	b := NewRebuild(r.Descriptor(), changed.At(3), 1<<20)
+	b := NewRebuild(r.Descriptor(), changed.At(3), 1<<20).At(base.LatestVersion)
 	all := func(base.Key) bool { return true }
 	must.Do(b.Inherit(r.AppendState(nil), all, all))
 	w := putAt(changed.At(1), 1, "secret1")

@@ -104,7 +104,7 @@ func (r *Range) halvePiece(p *Pin, i int) {
 	})
 	// Rows are missing only in a replay, if this pin's history was deleted ahead of the saved state. The pin then ends later in the log, and nobody reads its pieces.
 	if at != "" {
-		p.Segments = cut(p.Segments, i, at, left)
+		p.Segments = cut(p.Segments, i, at, left, 0)
 	}
 }
 

@@ -35,6 +35,12 @@ func NewRebuild(d base.Descriptor, table *schema.Table, segmentBytes int64) *Reb
 	}
 }
 
+// At says which version the cluster has, ahead of the first row.
+func (b *Rebuild) At(version base.Version) *Rebuild {
+	b.state.Segments[0].Versions = firstSum(version)
+	return b
+}
+
 // LockedRows returns in order the records of the rows to which some states have prepared writes.
 func LockedRows(states [][]byte) (records []string, _ error) {
 	for _, encoded := range states {
@@ -144,9 +150,11 @@ func (b *Rebuild) AddRow(key, value []byte) {
 	s, v := &b.state, decodeVersion(value)
 	row := b.table.MeasureStored(v.Row)
 	if last := &s.Segments[len(s.Segments)-1]; last.Totals.Rows > 0 && 8*(last.bytes()+row.In[base.NDJSON].Bytes) > 7*s.SegmentBytes {
-		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):]), Revision: b.table.Revision()})
+		s.Segments = append(s.Segments, Segment{Start: base.Key(key[len(statemachine.RowSpace):]), Revision: b.table.Revision(), Versions: min(last.Versions, ofNoRows)})
 	}
-	s.Segments[len(s.Segments)-1].Totals.Add(row)
+	last := &s.Segments[len(s.Segments)-1]
+	last.Totals.Add(row)
+	last.Versions = last.Versions.plus(sumOfVersion(v))
 	s.HighestWrite = max(s.HighestWrite, v.TS)
 }
 

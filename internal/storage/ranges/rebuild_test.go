@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -101,5 +102,32 @@ func TestARangeWhoseStateIsLostKeepsTheOutcomesOfEveryEpoch(t *testing.T) {
 	r = openRig(t, r.db, b.State())
 	for _, repeat := range []string{"first", "second", "undated"} {
 		send(Repeated, 8, repeat)
+	}
+}
+
+func TestOnlyTheRowsAtTheirOwnVersionsAreProved(t *testing.T) {
+	r := newTinyRig(t)
+	for id := range 40 {
+		r.write(base.Timestamp(10+id), put(id%25, int64(id)))
+	}
+	r.write(60, del(3))
+	rows := RowsOf(r.span())
+	for version, sums := range map[base.Version]bool{4: false, 5: true} {
+		b := NewRebuild(r.Descriptor(), r.columns, 400).At(version)
+		r.store.Scan(rows.Start, rows.End, func(key, value []byte) bool { b.AddRow(key, value); return true })
+		audits := must.Get(Open(b.State(), r.store)).Audits(rows)
+		must.Equal(t, "whether a rebuilt range has proofs", audits[len(audits)-1].Proves != nil, sums)
+		if !sums {
+			audits = r.Audits(rows)
+		}
+		for _, audit := range audits {
+			var values [][]byte
+			r.store.Scan(audit.Start, audit.End, func(_, value []byte) bool { values = append(values, slices.Clone(value)); return true })
+			must.Equal(t, "the proof of the right rows", audit.Proves(slices.Values(values)), true)
+			older := decodeVersion(values[0])
+			older.TS--
+			values[0] = older.encode()
+			must.Equal(t, "the totals and the proof with an older version", []bool{audit.Passes(slices.Values(values)), audit.Proves(slices.Values(values))}, []bool{true, false})
+		}
 	}
 }

@@ -22,7 +22,8 @@ type Segment struct {
 	// Revision is that of the columns by which its totals are counted. Its rows have no values of the columns that were dropped up to Erased.
 	Revision, Erased base.Revision
 	// Growth is how much longer its stored rows have become since its totals fell behind the range's columns.
-	Growth int64
+	Growth   int64
+	Versions VersionSum `msg:",omitempty" since:"5"` // of its current rows
 }
 
 func (s Segment) bytes() int64 { return s.Totals.In[base.NDJSON].Bytes }
@@ -61,36 +62,41 @@ func (r *Range) count(i int, ts base.Timestamp, change base.Totals) {
 	if s.Oldest = min(s.Oldest, ts); !s.outgrows(r.state.SegmentBytes) {
 		return
 	}
-	left, at := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, s.isHalvedBy)
-	r.cut(i, at, left)
+	left, versions, at := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, s.isHalvedBy)
+	r.cut(i, at, left, versions)
 	r.mergeSmallSegments()
 }
 
 // measure totals the rows of a span until it has enough. It returns the first key that it left out.
-func (r *Range) measure(revision base.Revision, span base.Span, enough func(base.Totals) bool) (sum base.Totals, next base.Key) {
+func (r *Range) measure(revision base.Revision, span base.Span, enough func(base.Totals) bool) (sum base.Totals, versions VersionSum, next base.Key) {
+	versions = ofNoRows
 	table, in := r.columns.At(revision), within(statemachine.RowSpace, span)
 	r.store.Scan(in.Start, in.End, func(key, value []byte) bool {
 		if enough(sum) {
 			next = base.Key(key[len(statemachine.RowSpace):])
 			return false
 		}
-		sum.Add(table.MeasureStored(decodeVersion(value).Row))
+		v := decodeVersion(value)
+		sum.Add(table.MeasureStored(v.Row))
+		versions = versions.plus(sumOfVersion(v))
 		return true
 	})
-	return sum, next
+	return sum, versions, next
 }
 
-// cut starts a new segment at a key inside segment i, given the totals to its left.
-func cut(segments []Segment, i int, at base.Key, left base.Totals) []Segment {
+// cut starts a new segment at a key inside segment i, given the totals and the versions to its left.
+func cut(segments []Segment, i int, at base.Key, left base.Totals, versions VersionSum) []Segment {
 	right := segments[i]
 	right.Start, segments[i].Totals = at, left
 	right.Totals.Sub(left)
+	right.Versions = right.Versions.minus(versions)
+	segments[i].Versions = segments[i].Versions.minus(right.Versions)
 	return slices.Insert(segments, i+1, right)
 }
 
 // cut does that to one of the range's own segments, and dates both parts.
-func (r *Range) cut(i int, at base.Key, left base.Totals) {
-	r.state.Segments = cut(r.state.Segments, i, at, left)
+func (r *Range) cut(i int, at base.Key, left base.Totals, versions VersionSum) {
+	r.state.Segments = cut(r.state.Segments, i, at, left, versions)
 	r.date(i)
 	r.date(i + 1)
 }
@@ -120,8 +126,8 @@ func (r *Range) boundaryAt(key base.Key) int {
 	if start == key {
 		return i
 	}
-	left, _ := r.measure(r.state.Segments[i].Revision, base.Span{Start: start, End: key}, func(base.Totals) bool { return false })
-	r.cut(i, key, left)
+	left, versions, _ := r.measure(r.state.Segments[i].Revision, base.Span{Start: start, End: key}, func(base.Totals) bool { return false })
+	r.cut(i, key, left, versions)
 	return i + 1
 }
 
@@ -142,7 +148,7 @@ func (s *Segment) absorb(next Segment, bytes int64) bool {
 		return false
 	}
 	s.Totals.Add(next.Totals)
-	s.Oldest, s.Growth = min(s.Oldest, next.Oldest), s.Growth+next.Growth
+	s.Oldest, s.Growth, s.Versions = min(s.Oldest, next.Oldest), s.Growth+next.Growth, s.Versions.plus(next.Versions)
 	return true
 }
 

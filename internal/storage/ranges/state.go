@@ -54,11 +54,16 @@ type State struct {
 	Owed []Verdict `msg:",omitempty" since:"5"`
 }
 
-// EmptyState returns the encoded state of a new table's only range.
+// EmptyState is [EmptyStateAt] in a form that every release reads.
 func EmptyState(d base.Descriptor, table schema.Definition, segmentBytes int64) []byte {
+	return EmptyStateAt(0, d, table, segmentBytes)
+}
+
+// EmptyStateAt returns the encoded state of a new table's only range, in a cluster of some version.
+func EmptyStateAt(version base.Version, d base.Descriptor, table schema.Definition, segmentBytes int64) []byte {
 	return statemachine.Encode(nil, &State{
 		Descriptor: d, Table: table, SegmentBytes: segmentBytes,
-		Segments: []Segment{{Start: d.Span.Start}},
+		Segments: []Segment{{Start: d.Span.Start, Versions: firstSum(version)}},
 	})
 }
 

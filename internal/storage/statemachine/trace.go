@@ -40,6 +40,8 @@ type Auditor interface {
 type Audit struct {
 	Interval
 	Passes func(values iter.Seq[[]byte]) bool
+	// Proves, unless it is nil, covers all that a record has. So it also passes no guess at one that is wrong.
+	Proves func(values iter.Seq[[]byte]) bool
 	// Bound says that only the most that there can be is known, so that the right records may not pass.
 	Bound bool
 }

@@ -72,19 +72,20 @@ func (f *FrozenFiles) scanUpToHole(in statemachine.Interval, yield func(key, val
 
 const tableSpaces = statemachine.RowSpace + statemachine.HistorySpace + statemachine.RepeatSpace + statemachine.PieceSpace
 
-// Page is like [Buffer.Page], but has only the records that are certain. It also returns the keys of those that a bad block may have replaced.
-func (f *FrozenFiles) Page(in statemachine.Interval, bytes int) (_ Page, uncertain []string) {
+// Page is like [Buffer.Page], but has only the records that are certain. It also returns those that a bad block may have replaced.
+func (f *FrozenFiles) Page(in statemachine.Interval, bytes int) (_ Page, uncertain map[string][]byte) {
 	if !f.flushed {
 		f.store.Flush()
 		f.flushed = true
 	}
 	m := f.store.mergeFilesLike(merger{in: in, before: f.before}, bytes)
 	records, page := m.result()
-	maps.DeleteFunc(records, func(key string, _ []byte) bool {
+	uncertain = map[string][]byte{}
+	maps.DeleteFunc(records, func(key string, value []byte) bool {
 		if !covers(page.Doubtful, key) || !slices.ContainsFunc(m.doubtful, func(bad dated) bool { return bad.Contains(key) && bad.seq >= m.newest[key].seq }) {
 			return false
 		}
-		uncertain = append(uncertain, key)
+		uncertain[key] = value
 		return true
 	})
 	return page.with(records), uncertain

@@ -49,7 +49,7 @@ func TestFrozenFilesShowNoLaterChange(t *testing.T) {
 	b.Set(evenRow(0), []byte("later"))
 	b.Commit()
 	page, uncertain := frozen.Page(statemachine.Interval{Start: "c", End: hole.End}, math.MaxInt)
-	must.Equal(t, "the records", fmt.Sprintf("%s %s", page.Values, uncertain), "[old0 over] []")
+	must.Equal(t, "the records", fmt.Sprintf("%s %s", page.Values, uncertain), "[old0 over] map[]")
 	must.Equal(t, "the holes", statemachine.Union(page.Doubtful), []statemachine.Interval{hole})
 }
 

@@ -42,6 +42,7 @@ func (v *view) read(in statemachine.Interval) peerview.Excerpt {
 		e, next := v.page(in)
 		maps.Copy(all.Known, e.Known)
 		maps.Copy(all.Unknown, e.Unknown)
+		maps.Copy(all.Beneath, e.Beneath)
 		all.Holes, in.Start = append(all.Holes, e.Holes...), next
 	}
 	return all
@@ -93,8 +94,8 @@ type lineage struct {
 	unbroken bool
 }
 
-// lineageOf brings what each view knows to the entry of the next, and so to that of the last.
-func (m *mending) lineageOf(views []*view) lineage {
+// lineageOf brings what each view knows to the entry of the next, and so to that of the last. Where nothing is known of a record, it takes any guess for true.
+func (m *mending) lineageOf(views []*view, guesses map[string][]byte) lineage {
 	l, last := lineage{source: nothing{}}, views[len(views)-1]
 	for i, v := range views[:len(views)-1] {
 		if l.source = (either{v, l.source}); v.node == m.ID.Node() {
@@ -104,7 +105,7 @@ func (m *mending) lineageOf(views []*view) lineage {
 		if v.Descriptor.ID == next.Descriptor.ID && v.Record.Applied == next.Record.Applied {
 			continue
 		}
-		s := newTraced(l.source)
+		s := newTraced(supposed{l.source, guesses})
 		// A machine may panic for want of a record.
 		if contain.Call(func() error { return m.trace(s, v, next, last.Descriptor.Span.Start) }) != nil {
 			l = lineage{source: nothing{}}

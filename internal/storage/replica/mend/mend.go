@@ -104,7 +104,7 @@ func (m *mending) takePart(key base.Key) (snapshot.Snapshot, *patch, error) {
 			return snapshot.Snapshot{Descriptor: d}, newPatch(), nil
 		case m.isIn(d):
 			t := &taking{mending: m, patch: newPatch(), goal: v, gained: !first || v.Record.Applied.Index > m.Index}
-			t.earlier = sync.OnceValue(func() lineage { return m.lineageOf(views[:i+1]) })
+			t.upToGoal, t.earlier = views[:i+1], sync.OnceValue(func() lineage { return m.lineageOf(views[:i+1], nil) })
 			if err = t.run(); err == nil {
 				return v.Snapshot, t.patch, nil
 			}
@@ -118,10 +118,11 @@ func (m *mending) takePart(key base.Key) (snapshot.Snapshot, *patch, error) {
 type taking struct {
 	*mending
 	*patch
-	goal    *view
-	earlier func() lineage
-	gained  bool   // the replica will have come further, or be able to read more
-	lacks   string // a key that stays in its bad block, if any
+	goal     *view
+	upToGoal []*view
+	earlier  func() lineage
+	gained   bool   // the replica will have come further, or be able to read more
+	lacks    string // a key that stays in its bad block, if any
 }
 
 func (t *taking) run() error {
@@ -198,10 +199,12 @@ func (t *taking) complete(part statemachine.Audit, e peerview.Excerpt) (peerview
 	}
 	switch {
 	case part.Passes == nil:
-	case part.Passes(slices.Values(slices.DeleteFunc(slices.Collect(maps.Values(e.Known)), func(value []byte) bool { return value == nil }))):
+	case part.Passes(valuesOf(e.Known)):
 		e.Unknown, e.Holes = nil, nil // there is no further record
 	case e.IsWhole() && !part.Bound:
 		return e, errWrongSums
+	case part.Proves != nil:
+		return t.guess(part, e), nil
 	}
 	return e, nil
 }

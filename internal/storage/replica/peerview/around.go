@@ -16,11 +16,13 @@ type Excerpt struct {
 	Known   map[string][]byte // nil for a key that has no record
 	Unknown map[string]bool
 	Holes   []statemachine.Interval // where bad blocks may hide further keys
+	// Beneath has the last versions that can be read of some unknown keys.
+	Beneath map[string][]byte
 }
 
 // NewExcerpt returns one that names no key.
 func NewExcerpt(holes ...statemachine.Interval) Excerpt {
-	return Excerpt{map[string][]byte{}, map[string]bool{}, holes}
+	return Excerpt{map[string][]byte{}, map[string]bool{}, holes, map[string][]byte{}}
 }
 
 // IsWhole reports whether all of the interval's records are known.
@@ -45,7 +47,9 @@ func (r *Reader) PageAround(node base.NodeID, in statemachine.Interval) (_ Excer
 		case keyAndValue:
 			e.Known[key] = pair[1].Data
 		case unknownKey:
-			e.Unknown[key] = true
+			if e.Unknown[key] = true; len(pair[1].Data) > 0 {
+				e.Beneath[key] = pair[1].Data
+			}
 		case endsOfHole:
 			e.Holes = append(e.Holes, statemachine.Interval{Start: key, End: string(pair[1].Data)})
 		}
@@ -65,8 +69,8 @@ func (v *View) pageAround(start, end []byte) raftpb.Message {
 	for i, key := range page.Keys {
 		add(keyAndValue, key, page.Values[i])
 	}
-	for _, key := range uncertain {
-		add(unknownKey, key, nil)
+	for key, value := range uncertain {
+		add(unknownKey, key, value)
 	}
 	for _, hole := range statemachine.Union(page.Doubtful) {
 		add(endsOfHole, hole.Start, []byte(hole.End))

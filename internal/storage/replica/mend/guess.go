@@ -1,0 +1,66 @@
+package mend
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// A bad block may have had a later version of each record that lies beneath it, but seldom had.
+// So those versions are tried, as they are and brought forward through the log, and are taken if the state's sums prove them all right.
+
+// guess returns a whole excerpt if it can find one, and otherwise the one that it was given.
+func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Excerpt {
+	gaps := statemachine.Union(lacking(e))
+	var beneath []map[string][]byte
+	for _, v := range t.upToGoal {
+		found := map[string][]byte{}
+		for _, gap := range gaps {
+			maps.Copy(found, v.read(gap).Beneath)
+		}
+		if maps.DeleteFunc(found, func(key string, _ []byte) bool { _, known := e.Known[key]; return known }); len(found) > 0 {
+			beneath = append(beneath, found)
+		}
+	}
+	for _, preferred := range beneath {
+		guesses := map[string][]byte{}
+		for _, found := range append(slices.Clip(beneath), preferred) {
+			maps.Copy(guesses, found)
+		}
+		for _, traces := range []bool{false, true} {
+			whole := peerview.NewExcerpt()
+			if maps.Copy(whole.Known, guesses); traces {
+				earlier := t.lineageOf(t.upToGoal, guesses)
+				for _, gap := range gaps {
+					maps.Copy(whole.Known, earlier.read(gap).Known)
+				}
+			}
+			if maps.Copy(whole.Known, e.Known); part.Proves(valuesOf(whole.Known)) {
+				return whole
+			}
+		}
+	}
+	return e
+}
+
+// valuesOf leaves out the keys that have no record.
+func valuesOf(records map[string][]byte) iter.Seq[[]byte] {
+	return slices.Values(slices.DeleteFunc(slices.Collect(maps.Values(records)), func(value []byte) bool { return value == nil }))
+}
+
+// supposed is a source that answers with a guess where it knows nothing. Only its lookups do, so a guess shows in a trace's records once that has written over it.
+type supposed struct {
+	source
+	guesses map[string][]byte
+}
+
+func (s supposed) get(key string) ([]byte, bool) {
+	value, known := s.source.get(key)
+	if guess := s.guesses[key]; !known && guess != nil {
+		return guess, true
+	}
+	return value, known
+}
