@@ -56,3 +56,15 @@ The outcomes come from both, so a retry is not applied again. The locks still co
 
 A write that was prepared in the lost state, and whose prepare is in no log, leaves its row as it was. The plan names all of the range's keys, and lists that transaction as [torn](recovery-tears.md).
 `upkeep.TestARecoveryServesNoRowWhosePreparedWriteIsOnlyInALostState` shows that, and is expected to fail.
+
+**A fix was built, and failed.** Each save noted the last entry before the oldest prepare that the state still held, and the log was kept from there as it is for a member that lags. We ran it on three replicas with a log of 32 KiB, and wrote 1.6 MB after a prepare.
+
+| Where the writes went | Replicas whose log kept the prepare |
+|---|---|
+| To another range, without the fix | 0 of 3 |
+| To another range | 3 of 3 |
+| To the same range | 0 of 3, since a hold gives way once the log cannot be cut |
+| To the same range, while one replica was down and then got a snapshot | 0 of 3 |
+
+A hold that never gave way would let one undecided attempt fill the disk, and would still do nothing for a replica whose log begins at a snapshot. So it only made the case rarer, and was not kept.
+Leaving out every row whenever a prepare may be missing would serve nothing old, but would empty the range. That was not built. No proof covers this case.
