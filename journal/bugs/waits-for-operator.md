@@ -12,12 +12,38 @@ Only the time of a demotion changes, which the model of the quorums already leav
 | Option | Against |
 |---|---|
 | Trust a disk that shows an orderly stop | A restarts from it and goes on with C, is put back to it, and goes on with B. |
-| Also demote a node that is merely silent | It may be paused. It would return confirmed, and serve beside the third, where a pair waits for the node that has stopped. |
+| Also demote a node that is merely silent, at once | It may be paused. It would return confirmed, and serve beside the third, where a pair waits for the node that has stopped. |
 | Also demote one that has stopped in order | Every shutdown of a cluster would change all of its ranges, and leave some joint. |
 
 **Cost.** Such a stop takes up to 3 s, and ranges that are not done by then wait as before. If the stopped node never returns, a cluster of three needs `nodes give-up` where it needed a vouch. Any stop takes up to a second longer beside a peer that has just hung.
 
 **Tests.** Those of `whole/crashes_test.go`.
+
+## A restart beside a machine that has gone silent
+
+A machine that loses power refuses no connection, so the first fix passed it over. That is the very node that may never return.
+
+**Fix.** **A node that stops also waits for a voter that does not answer its farewell, until that answers or has been demoted.** While a node is stopping, 3 s of silence are enough for a demotion.
+Again only the time of a demotion changes, which the model leaves free.
+
+On three real nodes with 40 ranges, one was frozen and another stopped at the same moment. In three runs the stop took 3.4, 3.5 and 5.1 s, and a write went through 7 to 8 s after the freeze. Before, nothing served in 25 s.
+
+**Cost.** Such a stop can take 6 s. If the silent node was only away for over 3 s, and the stopped one stays away, the ranges wait for the stopped one, where they used to go on without it. That was already so after 15 s.
+Waiting out those 15 s would have avoided this, but a node must stop within about 5 s.
+
+**Tests.** `whole.TestANodeThatIsRestartedJustAfterAnotherMachineGoesSilentNeedsNoOperator`, whose six cases failed before, and `whole.TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote`.
+
+## Three rules that were tried in the model
+
+Each was added to a copy of the model in `storage/quorum`. None was built.
+
+| Rule | For | Result |
+|---|---|---|
+| A leader that is confirmed commits with any majority. | A crash in row 1 | Unsafe. After 4,086 states of a group of three, a term has two leaders. |
+| A replica is confirmed once an entry from after its start has committed and it has applied every change of members, though it lacks that entry. | Rows 3 and 5 | Unsafe in a group of five and during a swap: it votes a second time in a term that it has forgotten. The other 15 searches pass. |
+| The same, but it has also reached that entry's term, and gives no vote in it. | Rows 3 and 5 | The three searches that had failed now pass, with up to 26 million states. The others were not repeated. |
+
+The third looks sound. It would shorten row 3 from the time that a node takes to catch up to one round trip. It was left because the refusal to vote must also pass to a process that [inherits its confirmations](../../internal/storage/replica/trust.go), and there was no time to have that attacked.
 
 ## Which waits must stay
 
@@ -40,7 +66,7 @@ Another model checked them. **Those of rows 1 to 10 and 13 hold only for a clust
 
 These waits have no proof, and no fix was built. Most need a new step in the protocol, and in its model.
 
-- In row 1, the 15 s before a demotion are our choice, as is the second option above. Only the time that a demotion takes is forced.
+- In row 1, the 15 s before a demotion are our choice, and now matter only to a node that crashes. Only the time that a demotion takes is forced.
 - In rows 1 to 3, a confirmed voter that holds an entry which was committed after B's start, or after C was given up, has every write.
 - In rows 5 and 6, a voter that is slow or full could say where its log ends without writing. Row 5 takes no operator.
 - In row 9, the meta group's pair could name one member that may go on alone.

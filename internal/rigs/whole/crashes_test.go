@@ -26,6 +26,39 @@ func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T)
 	}
 }
 
+func TestANodeThatIsRestartedJustAfterAnotherMachineGoesSilentNeedsNoOperator(t *testing.T) {
+	needLongStories(t)
+	for leader := range 3 {
+		for _, gap := range []time.Duration{0, 8 * time.Second} {
+			t.Run(fmt.Sprint("the meta leader ", []string{"dies", "restarts", "stays"}[leader], ", ", gap, " apart"), func(t *testing.T) {
+				Run(t, Options{Storage: 3}, func(c *Cluster) {
+					c.AwaitWhole()
+					oracle := c.Oracle()
+					order := append(Without(c.Storage, oracle), oracle)
+					order[leader], order[2] = order[2], order[leader]
+					order[0].PowerOff()
+					time.Sleep(gap)
+					order[1].Stop()
+					order[1].Start()
+					c.MustServe(20 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.AwaitWhole()
+		rest := Without(c.Storage, c.Oracle())
+		rest[0].Pause()
+		time.AfterFunc(2*time.Second, rest[0].Resume)
+		rest[1].Stop()
+		c.MustServe(20 * time.Second)
+	})
+}
+
 func TestAClusterThatIsStoppedNodeByNodeKeepsItsVoters(t *testing.T) {
 	needLongStories(t)
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
