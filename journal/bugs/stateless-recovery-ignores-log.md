@@ -46,11 +46,13 @@ The later rows and the logs were then deleted, although they were the only copie
 Each row of that replica is then brought forward (`recovery/ahead.go`). A later stored version takes its place. It is left out, and goes to the file, if the stateless replica lacks it, may have a later version in a bad block, or has logged a later write.
 The outcomes come from both, so a retry is not applied again. The locks still come from the replica with a state, and only for the rows that it decides.
 
+Among replicas that have all lost their states, the one whose log goes furthest now comes first. One that ends before that log begins gives no row by itself, since the other may have deleted or changed it.
+
 **What the random histories found** in the first draft, once in 6,000: a prepared put of the replica that lagged brought back a row which the other had since written and deleted.
 
 **The cost.** A row is left out if the replica that lags has a lock on it, and the other has a later version. Before `upgrade finish`, nodes cannot say how far their logs go, so the old ranking holds.
 
-**Tests.** `whole.TestAReplicaThatLagsOutranksNoneThatHasOnlyLostItsState`, and `upkeep.TestARowIsCurrentOrIsLeftOutBesideAStatelessReplicaThatIsAhead`, which passed with `-histories 12000`.
+**Tests.** `whole.TestAReplicaThatLagsOutranksNoneThatHasOnlyLostItsState`, `upkeep.TestAStatelessReplicaThatLagsBringsBackNoRowThatAnotherHasChangedOrDeleted`, and `upkeep.TestARowIsCurrentOrIsLeftOutBesideAStatelessReplicaThatIsAhead`, which passed with `-histories 12000`. Its logs begin where no write is prepared, which leaves out the case below.
 
 ## What is left
 

@@ -26,6 +26,12 @@ func compareEnds(a, b []Entry) int {
 	return cmp.Or(cmp.Compare(x.Term, y.Term), cmp.Compare(x.Index, y.Index))
 }
 
+// trails reports whether a stateless replica lacks entries that have left another's log too, so that nothing says what those did to its rows.
+func (c *Replica) trails(furthest *Replica) bool {
+	own, theirs := c.marksOf(c.Of), furthest.marksOf(furthest.Of)
+	return len(theirs) > 0 && (len(own) == 0 || own[len(own)-1].Index < theirs[0].Index || own[len(own)-1].Term < theirs[0].Term)
+}
+
 // precedes reports whether the range that the map gives a stateless replica's keys has come out of this one's, by a split or a recovery.
 func (c *Replica) precedes(stateless *Replica) bool {
 	return c.Descriptor.ID != stateless.Of && c.Descriptor.Span.Start <= stateless.Descriptor.Span.Start

@@ -70,7 +70,7 @@ func choose(key string, replicas []*Replica, pages []Page, later func(a, than []
 		}
 		own, shadowed, certain := page.find(key)
 		certain = certain && !c.Stateless // nothing says how far that had come
-		switch level := compare(*c, *best) <= 0; {
+		switch level := compare(*c, *best) <= 0 && !c.trails(best); {
 		case certain && !pages[0].namesAfter(key, c.Index) && (level || c.Descriptor.ID == best.Descriptor.ID && follows(pages[0].Log, c) && !c.locks(key)):
 			return choice{versions: own, from: c}
 		case own == nil:

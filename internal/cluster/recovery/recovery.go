@@ -83,7 +83,7 @@ func Stretches(span base.Span, replicas []Replica) (all []Stretch) {
 			}
 		}
 		slices.SortFunc(s.Replicas, func(a, b *Replica) int {
-			return cmp.Or(compare(*a, *b), oneIf(a.doubts(start))-oneIf(b.doubts(start)), cmp.Compare(a.Node, b.Node))
+			return cmp.Or(compare(*a, *b), compareEnds(b.marksOf(b.Of), a.marksOf(a.Of)), oneIf(a.doubts(start))-oneIf(b.doubts(start)), cmp.Compare(a.Node, b.Node))
 		})
 		s.Ahead = aheadAmong(s.Replicas)
 		all = append(all, s)

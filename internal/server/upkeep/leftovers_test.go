@@ -66,6 +66,8 @@ func TestARowIsCurrentOrIsLeftOutBesideAStatelessReplicaThatIsAhead(t *testing.T
 				return newDisk(t, past[saved/2], past[saved], bad).stateless(past[from], past[until])
 			}
 			now, furthest, other := past[len(past)-1], stateless(len(past)-1), stateless(20+h.IntN(20))
+			checkSources(t, now, []source{furthest})
+			checkSources(t, now, []source{other, furthest})
 			for range 6 {
 				lagging := past[h.IntN(len(past))]
 				behind := sourcesOf(t, newDisk(t, lagging, lagging, nil).replay(lagging))
@@ -77,6 +79,27 @@ func TestARowIsCurrentOrIsLeftOutBesideAStatelessReplicaThatIsAhead(t *testing.T
 			}
 		})
 	}
+}
+
+func TestAStatelessReplicaThatLagsBringsBackNoRowThatAnotherHasChangedOrDeleted(t *testing.T) {
+	h, hidden := newHistory(1), statemachine.RowSpace+string(counterKey(2))
+	write := func(id int, row string) {
+		w := ranges.Write{Key: counterKey(id), Replace: true}
+		if row != "" {
+			w.Row = must.Get(counters.ParseRow(nil, []byte(row)))
+		}
+		h.commitAlone(transaction{writes: []ranges.Write{w}}, h.timestamp(), 0)
+	}
+	empty := h.run(0)
+	for id := range 4 {
+		write(id, fmt.Sprintf(`{"id":%d,"n":1}`, id))
+	}
+	early := h.run(0)
+	write(1, "")
+	write(2, `{"id":2,"n":2}`)
+	now := h.run(0)
+	lagging, furthest := newDisk(t, early, early, nil).stateless(early, early), newDisk(t, empty, now, []string{hidden}).stateless(now, now)
+	must.Equal(t, "the rows that are left out", checkSources(t, now, []source{lagging, furthest}), []string{hidden})
 }
 
 // A replica's log begins like this after a snapshot, which brings the prepared write in its state.
