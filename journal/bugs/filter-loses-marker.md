@@ -25,6 +25,18 @@ DuckDB 1.5 still refused all of 79 cut streams.
 
 **Cost.** A failed command ends about half a second later for each pipe. Its later programs die by SIGKILL, so they cannot clean up.
 
+## Three gaps in that fix
+
+A second model-run tester found these. Each now has a case in the e2e test, and the tester's scripts hold.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| In `out=$(psql ...) \|\| alert`, the script's own shell was killed. Release 0.4 ran the alert. | Every pipe was held, also one that only captures a child's output. | A pipe is held only if it is a standard input, has a name, or is named in its reader's arguments. |
+| Ctrl-C on `grep \| timeout 3600 psql` committed 60,000 of 150,000 rows. | The signal killed the filter before the guard held its pipe, and missed `psql`. | The guard holds unnamed pipes while the pull runs too, and lets one end a second after its last writer has gone. |
+| A pipeline that began after the failure committed, and so did a reader whose parent had exited. | Pipes were looked for once, and processes only by their parents. | New pipes behind a held one are held too, and `TIDEMARK_PULL_ID` in the environment finds orphans. |
+
+So in a pull that succeeds, a pipeline that ends before the export does can take a second longer. The guard looks for new ones ever more rarely, down to once in 30 s.
+
 ## What is left
 
 **After `-o -`, no bytes can fail the reader behind every filter.** Take a filter that passes only the lines of the true table, as a strict `grep` does. Whatever a failed pull writes, the reader gets some true lines and then the end, and that is also what it gets from a whole pull of a smaller table.
@@ -33,5 +45,4 @@ Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that
 
 **With `--exec`,** the same holds for a reader that the guard may not kill, on another machine or of another user, for programs that are joined by a socket in place of a pipe, on macOS, and if the guard is killed together with `pull`.
 
-A filter that dies first, by itself or by a signal to the whole process group, also ends its pipe before the guard holds it. Ctrl-C normally reaches `psql` too, which cancels its load. But on a terminal, `sort | su postgres -c psql` committed an empty table, since `su` gives its child another session.
-One case of the e2e test shows that, and is marked. Two fixes were weighed and not built. Having the command ignore SIGINT would take Ctrl-C from password prompts and from scripts that trap it. Holding the pipes from the start would put the guard in the way of every pull that succeeds.
+A filter that dies before the guard holds its pipe also gives its reader an ordinary end. That takes a Ctrl-C within 30 s of a pipeline's start, or a pipeline that starts only after the marker was written and whose filter exits at it within 0.1 s.

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/prometheus/procfs"
+
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -17,12 +20,15 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 	f := newPullFixture(t)
 	const reader = "sh -c 'touch started; cat >copy; touch committed'"
 	scripts := map[string]string{
-		"drops the marker":    "grep -a '^[0-9]*,' | " + reader,
-		"holds all its input": "sort | " + reader,
-		"dies at the marker":  "sed '/pull failed/Q' | cat | " + reader,
-		"ignores the error":   `while read -r line; do :; done | ` + reader,
-		"starts late":         "touch started; sleep 1; sed '/pull failed/Q' | " + reader,
-		"has a named pipe":    "mkfifo fifo; " + reader + " <fifo & sort >fifo; wait $!",
+		"drops the marker":                          "grep -a '^[0-9]*,' | " + reader,
+		"holds all its input":                       "sort | " + reader,
+		"dies at the marker":                        "sed '/pull failed/Q' | cat | " + reader,
+		"ignores the error":                         `while read -r line; do :; done | ` + reader,
+		"starts late":                               "touch started; sleep 1; sed '/pull failed/Q' | " + reader,
+		"has an orphan":                             "mkfifo fifo; (" + reader + " <fifo &); sort >fifo",
+		"has a pipeline that waits for the failure": "touch started; { cat >/dev/null; echo header; } | { read -r header && cat | " + reader + "; }",
+		"follows another pipeline":                  "{ sleep 1; touch started; sleep 1; } | cat; sort | " + reader,
+		"has a named pipe":                          "mkfifo fifo; " + reader + " <fifo & sort >fifo; wait $!",
 	}
 	failures := map[string]func(t *testing.T, pull *os.Process){
 		"SIGTERM": func(t *testing.T, pull *os.Process) { noError(t, pull.Signal(syscall.SIGTERM)) },
@@ -62,17 +68,32 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 		}))
 	})
 
-	// The signal kills the filter before the guard holds its pipe, and misses a reader in another session, as under su.
+	// The signal kills the filter, and misses a reader in another session, as under su.
 	t.Run("the whole group is signalled", func(t *testing.T) {
 		t.Parallel()
 		needTool(t, "setsid")
-		dir := run(t, "sort | setsid "+reader, func(t *testing.T, pull *os.Process) { noError(t, syscall.Kill(-pull.Pid, syscall.SIGTERM)) })
-		known.Sometimes(t, "filter-loses-marker", func() error {
-			if _, err := os.Stat(filepath.Join(dir, "committed")); err == nil {
-				return known.Broken("the reader committed")
-			}
-			return nil
-		})
+		pipe := filepath.Join(t.TempDir(), "pipe")
+		wantNoCommit(t, run(t, "sort | { readlink /proc/self/fd/0 >'"+pipe+"'; exec setsid "+reader+"; }", func(t *testing.T, pull *os.Process) {
+			guard, name := must.Get(procfs.NewProc(guardOf(t, pull.Pid))), strings.TrimSpace(readText(t, pipe))
+			await(t, "the guard to hold the pipe", func() bool {
+				files, _ := guard.FileDescriptorTargets()
+				return slices.Contains(files, name)
+			})
+			noError(t, syscall.Kill(-pull.Pid, syscall.SIGKILL))
+		}))
+	})
+
+	t.Run("a script that captures output can clean up", func(t *testing.T) {
+		t.Parallel()
+		dir := run(t, "out=$(touch started; cat 2>&1 >copy) || touch alert", failures["SIGKILL"])
+		_, err := os.Stat(filepath.Join(dir, "alert"))
+		noError(t, err)
+	})
+
+	t.Run("the pipes of a pull that succeeds end as usual", func(t *testing.T) {
+		t.Parallel()
+		out, _ := f.run(t, 0, "pull", "ledger", "--exec", "sleep 1 | cat && cat | cat")
+		must.Equal(t, "whether it is the table", out == string(f.content()), true)
 	})
 
 	t.Run("a slow reader gets the marker first, and the script can clean up", func(t *testing.T) {

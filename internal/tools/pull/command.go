@@ -3,12 +3,14 @@ package pull
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -52,13 +54,15 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 	defer func() { s.end(ctx, export, err) }()
 	shell := exec.Command("/bin/sh", "-c", gateScript, c.Script)
 	shell.Stdin, shell.Stdout, shell.Stderr = theirs, c.Stdout, c.Stderr
+	tag := "TIDEMARK_PULL_ID=" + rand.Text()
+	shell.Env = append(os.Environ(), tag)
 	err = shell.Start()
 	_ = theirs.Close() // so that writes fail once the command has gone
 	if err != nil {
 		guard.dismiss()
 		return Result{}, err
 	}
-	guard.watch(j.failedInputOf(processOf(shell.Process.Pid)))
+	guard.watch(j.failedInputOf(processOf(shell.Process.Pid), tag))
 	exited := make(chan error, 1)
 	go func() { exited <- shell.Wait() }()
 
@@ -66,14 +70,19 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 	if err = s.open(first); err == nil {
 		_, err = first.WriteTo(ours)
 	}
+	fail := sync.OnceFunc(guard.fail)
+	stop := context.AfterFunc(ctx, fail) // at once, before the guard takes a filter's death for an ordinary end
 	result, err := s.deliver(ctx, ours, export, err)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
 	if err == nil {
 		err = endWhole(ours)
 	}
 	if err == nil {
 		guard.dismiss()
 	} else {
-		guard.fail()
+		fail()
 	}
 	var sent atomic.Bool
 	sent.Store(err == nil)

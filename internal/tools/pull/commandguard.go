@@ -28,26 +28,27 @@ const (
 // failedInput says how to end a command's input if the pull fails.
 type failedInput struct {
 	Shell  process
+	Tag    string // an entry of the shell's environment that no other command has
 	Probe  []byte // one space, which no filter refuses
 	Marker []byte
 	Filler []byte
 }
 
-func (j Job) failedInputOf(shell process) failedInput {
+func (j Job) failedInputOf(shell process, tag string) failedInput {
 	probe, filler := " ", padding[:smallestWindow-1]+"\n"
 	if j.Container == Zstd {
 		probe, filler = textBlocks(probe), textBlocks(filler)
 	}
-	return failedInput{shell, []byte(probe), []byte(j.markerFor(nil).stored), []byte(filler)}
+	return failedInput{shell, tag, []byte(probe), []byte(j.markerFor(nil).stored), []byte(filler)}
 }
 
 // end closes the input after the marker, and returns once it holds none of the command's pipes.
 // It ignores failed writes: if the reader has gone, nobody is misled.
-func (f failedInput) end(input *os.File) {
-	command := newPipeline(f.Shell)
+func (f failedInput) end(input *os.File, command *pipeline) {
+	command.findOrphans()
 	awaitReader := func() {
 		for unread := true; unread; time.Sleep(lookEvery) {
-			command.look()
+			command.killReadersAtTheEnd() // the command may be waiting for a pipe that is held already
 			unread = hasUnreadOutput(input)
 		}
 	}
@@ -55,6 +56,7 @@ func (f failedInput) end(input *os.File) {
 	awaitReader()
 	_, _ = input.Write(f.Probe)
 	awaitReader()
+	command.look()
 	command.holdPipes()
 
 	closed := make(chan struct{})
@@ -78,11 +80,32 @@ func GuardIfAsked() {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
 	orders := json.NewDecoder(os.Stdin)
 	var failed failedInput
-	var whole bool
-	if orders.Decode(&failed) == nil && orders.Decode(&whole) != nil {
-		failed.end(os.Stdout)
+	if orders.Decode(&failed) == nil {
+		whole := make(chan bool)
+		go func() { whole <- orders.Decode(new(bool)) == nil }()
+		if command := newPipeline(failed.Shell, failed.Tag); !awaitOutcome(command, whole) {
+			failed.end(os.Stdout, command)
+		}
 	}
 	os.Exit(0)
+}
+
+// awaitOutcome holds the command's pipes meanwhile, since a Ctrl-C kills a filter as soon as it does the pull.
+// That delays a pipe's end by a second, so it looks for new ones ever more rarely.
+func awaitOutcome(command *pipeline, whole <-chan bool) bool {
+	const mostTicksApart = int(30 * time.Second / lookEvery)
+	for tick, next := 0, 0; ; tick++ {
+		select {
+		case outcome := <-whole:
+			return outcome
+		case <-time.After(lookEvery):
+		}
+		if command.releaseAtTheEnd(); tick == next {
+			command.look()
+			command.holdUnnamedPipes()
+			next += min(1+tick/2, mostTicksApart)
+		}
+	}
 }
 
 // commandGuard is a process that outlives this one, and ends a command's input as failed unless it is told that it was whole.
@@ -128,7 +151,7 @@ func (g *commandGuard) dismiss() {
 func (g *commandGuard) fail() {
 	select {
 	case <-g.gone:
-		go g.failed.end(g.input)
+		go g.failed.end(g.input, newPipeline(g.failed.Shell, g.failed.Tag))
 	default:
 		_, _ = g.input.Close(), g.orders.Close()
 	}

@@ -1,9 +1,12 @@
 package pull
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -12,6 +15,9 @@ import (
 
 // lastWords is how long a reader has to pass on, or to complain of, the last bytes of a pipe.
 const lastWords = 400 * time.Millisecond
+
+// failureNotice is how long after a filter's death the guard may hear that the pull has failed too.
+const failureNotice = time.Second
 
 // ownProgram names this program even if its file has been replaced.
 func ownProgram() string { return "/proc/self/exe" }
@@ -31,6 +37,7 @@ func processOf(id int) process {
 // pipeline is the processes of a command, and the pipes that they read.
 type pipeline struct {
 	members []process // parents come before their children
+	tag     string    // in the environment of the members, by which orphans are found
 	held    map[pipeID]*heldPipe
 }
 
@@ -41,8 +48,19 @@ type heldPipe struct {
 	ended time.Time // since when it has been empty and without another writer, or zero
 }
 
-func newPipeline(shell process) *pipeline {
-	return &pipeline{members: []process{shell}, held: map[pipeID]*heldPipe{}}
+func newPipeline(shell process, tag string) *pipeline {
+	return &pipeline{members: []process{shell}, tag: tag, held: map[pipeID]*heldPipe{}}
+}
+
+// findOrphans adds the processes that have the command's tag, whoever their parents are now.
+func (p *pipeline) findOrphans() {
+	all, _ := procfs.AllProcs()
+	for _, proc := range all {
+		if env, _ := proc.Environ(); slices.Contains(env, p.tag) && !slices.Contains(p.members, processOf(proc.PID)) {
+			p.members = append(p.members, processOf(proc.PID))
+		}
+	}
+	slices.SortStableFunc(p.members, func(a, b process) int { return cmp.Or(cmp.Compare(a.Started, b.Started), a.ID-b.ID) })
 }
 
 // look adds the members' descendants, and drops those that have gone. A member stays one if its parent dies.
@@ -69,8 +87,24 @@ func (p *pipeline) look() {
 type pipeEnd struct {
 	pipe   pipeID
 	owner  int
-	path   string
+	fd     string
 	writes bool
+}
+
+func (e pipeEnd) path() string { return fmt.Sprintf("/proc/%d/fd/%s", e.owner, e.fd) }
+
+func (e pipeEnd) isNamed() bool {
+	target, _ := os.Readlink(e.path())
+	return !strings.HasPrefix(target, "pipe:")
+}
+
+// isInput reports whether a process was given a pipe to read. By any other it captures the output of a child, whose exit code it gets.
+func (e pipeEnd) isInput() bool {
+	if e.writes || e.fd == "0" || e.isNamed() {
+		return !e.writes
+	}
+	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", e.owner))
+	return bytes.Contains(args, []byte("/fd/"+e.fd))
 }
 
 // pipeEndsOf finds none in a process of another user.
@@ -81,37 +115,68 @@ func pipeEndsOf(owner int) (ends []pipeEnd) {
 		path := dir + entry.Name()
 		var file, link unix.Stat_t
 		if unix.Stat(path, &file) == nil && file.Mode&unix.S_IFMT == unix.S_IFIFO && unix.Lstat(path, &link) == nil {
-			ends = append(ends, pipeEnd{pipeID{file.Dev, file.Ino}, owner, path, link.Mode&unix.S_IWUSR != 0})
+			ends = append(ends, pipeEnd{pipeID{file.Dev, file.Ino}, owner, entry.Name(), link.Mode&unix.S_IWUSR != 0})
 		}
 	}
 	return ends
 }
 
 func (p *pipeline) ends() (ends []pipeEnd) {
-	p.look()
 	for _, member := range p.members {
 		ends = append(ends, pipeEndsOf(member.ID)...)
 	}
 	return ends
 }
 
-// holdPipes keeps every pipe that a member reads from ending, except those that the command was given by the pull's caller.
-func (p *pipeline) holdPipes() {
+// hold keeps the chosen inputs from ending, except those that the command was given by the pull's caller.
+func (p *pipeline) hold(ends []pipeEnd, chosen func(pipeEnd) bool) {
 	inherited := pipeEndsOf(os.Getpid())
-	for _, end := range p.ends() {
-		if end.writes || p.held[end.pipe] != nil || slices.ContainsFunc(inherited, func(e pipeEnd) bool { return e.pipe == end.pipe }) {
+	for _, end := range ends {
+		if p.held[end.pipe] != nil || !end.isInput() || !chosen(end) || slices.ContainsFunc(inherited, func(e pipeEnd) bool { return e.pipe == end.pipe }) {
 			continue
 		}
-		if fd, err := unix.Open(end.path, unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+		if fd, err := unix.Open(end.path(), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
 			p.held[end.pipe] = &heldPipe{fd: fd}
 		}
 	}
 }
 
-// killReadersAtTheEnd kills the members that would by now have seen the end of a held pipe, and lets go of
-// the pipes that no member reads. It reports whether any is still held.
+// holdPipes holds every input of the members.
+func (p *pipeline) holdPipes() { p.hold(p.ends(), func(pipeEnd) bool { return true }) }
+
+// holdUnnamedPipes leaves out named pipes, where the end of one writer's bytes may have to be seen before the next writer comes.
+func (p *pipeline) holdUnnamedPipes() { p.hold(p.ends(), func(e pipeEnd) bool { return !e.isNamed() }) }
+
+// releaseAtTheEnd lets the members see the end of the held pipes that have come to it.
+func (p *pipeline) releaseAtTheEnd() {
+	if len(p.held) > 0 {
+		p.atTheEnd(p.ends(), failureNotice, func([]int) bool { return false })
+	}
+}
+
+// killReadersAtTheEnd kills the members that would by now have seen the end of a held pipe, and reports whether any is still held.
+// It first holds the new pipes that the readers of held ones write. Other new ones are those of a script that cleans up.
 func (p *pipeline) killReadersAtTheEnd() bool {
+	p.look()
 	ends := p.ends()
+	for count := -1; count < len(p.held); {
+		count = len(p.held)
+		p.hold(ends, func(input pipeEnd) bool {
+			return slices.ContainsFunc(ends, func(w pipeEnd) bool {
+				return w.writes && w.pipe == input.pipe &&
+					slices.ContainsFunc(ends, func(r pipeEnd) bool { return r.owner == w.owner && !r.writes && p.held[r.pipe] != nil })
+			})
+		})
+	}
+	p.atTheEnd(ends, lastWords, func(readers []int) bool {
+		defer p.findOrphans() // one may just have forked
+		return killAll(readers)
+	})
+	return len(p.held) > 0
+}
+
+// atTheEnd gives stop the readers of each held pipe that has come to its end, and lets go of the pipe unless it has stopped some.
+func (p *pipeline) atTheEnd(ends []pipeEnd, grace time.Duration, stop func(readers []int) bool) {
 	for id, held := range p.held {
 		var readers []int
 		written := false
@@ -127,13 +192,12 @@ func (p *pipeline) killReadersAtTheEnd() bool {
 			held.ended = time.Time{}
 		case held.ended.IsZero():
 			held.ended = time.Now()
-		case time.Since(held.ended) < lastWords: // or a reader may have been missed while it forked
-		case !killAll(readers):
+		case time.Since(held.ended) < grace: // or a reader may have been missed while it forked
+		case !stop(readers):
 			_ = unix.Close(held.fd)
 			delete(p.held, id)
 		}
 	}
-	return len(p.held) > 0
 }
 
 // killAll reports whether it killed any. Parents come first, so that no shell goes on to its next step.
