@@ -79,3 +79,11 @@ These are not shown to be forced. In each, the data is kept and the node says so
 | The images are from before the upgrade to version 5 was finished. That is so whenever a witness's log was last written by release 0.4. | A node makes no waiver at version 4, so there is none to refute. | `whole.TestAWitnessShowsARollbackToImagesOfVersionFour` |
 | A store has lost all three copies of its marks, but not its rows. | Its rows could be compared with the cluster's, which was not built. | `whole.TestAWitnessThatHasLostEveryMarkKeepsItsRows` |
 | No waiver awaits the store, since it joined after the images or watched a lone voter, and it returns after 128 more restarts. | A node keeps 128 such waivers. Each restart may be the rollback, so no bounded record covers them all. | `identity.TestAStoreThatNoWaiverAwaitsIsHeardAfterAnyNumberOfRestarts` |
+
+**Two tries at the first case.** Both made waivers at version 4 too, and both then stopped the cluster in its test. They were also run on real nodes: two of three storage nodes were upgraded, all lost power, and an export node of release 0.4 came back late.
+
+1. With waivers as they are, that export node was shut out for the 25 s that we waited. A waiver awaited it, and release 0.4 cannot answer one.
+2. With waivers that await nobody at version 4, it came back. We did not keep this, since it sends version 5's messages at version 4, against [the rule for formats](../../docs/versions.md#changing-a-format).
+   By our reading, nodes of 0.4 would serve on beside the stopped ones. They also do not report what they have made up for, so two disks that went back in turn could stop a sound cluster. Nor does it help if the images start release 0.4 itself, or if the witness's log has no names.
+
+Nothing was built for the other two cases, or for finding strays by a broadcast.

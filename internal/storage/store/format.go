@@ -52,4 +52,4 @@ package store
 // at each start. The folder before-salvage links to the store's files as they were before a lost state was restored, while some
 // replica is still missing. A later loss makes before-salvage-2, and so on. The file outdated in each lists, as a Go gob, the keys
 // that a replica has had since. A recovery takes each row as a replica last had it. The file marks has the payload of a record of the
-// Raft log that holds only marks, and then its CRC-32C (4).
+// Raft log that holds only marks, and then its CRC-32C (4). It is kept from version 5.

@@ -14,11 +14,16 @@ import (
 
 const marksName = "marks"
 
+// marks returns nil before version 5, which brought the file.
+func (cfg Config) marks() []byte {
+	if cfg.Marks == nil || cfg.Version == nil || cfg.Version() < 5 {
+		return nil
+	}
+	return cfg.Marks()
+}
+
 // keepMarks lets a failure stop nothing, since an older copy shows less but nothing false. The directory is synced with the manifest's next note.
 func (w *manifestWitness) keepMarks() {
-	if w.marks == nil {
-		return
-	}
 	marks := w.marks()
 	if bytes.Equal(marks, w.keptMarks) {
 		return

@@ -101,7 +101,7 @@ func isRefusal(err error) bool {
 
 // openDatabase lets Pebble at the files only if it would delete nothing that is needed.
 func (s *Store) openDatabase() (err error) {
-	s.witness = &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger, plain: s.cfg.FS, marks: s.cfg.Marks}
+	s.witness = &manifestWitness{FS: s.options.FS, dir: s.cfg.Dir, logger: s.cfg.Logger, plain: s.cfg.FS, marks: s.cfg.marks}
 	if _, err := s.cfg.FS.Stat(s.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
 		if s.witness.noted, err = checkManifest(s.options.FS, s.cfg.Dir); err != nil {
 			return err
