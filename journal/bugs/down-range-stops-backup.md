@@ -17,6 +17,9 @@ That folder is an ordinary backup, so no format or call has changed. It is taken
 
 **A wrong guess.** The first version went by `client.CodeOf`, which calls any local error unavailable. So a run that had refused a folder with a finished backup wrote a partial one into it.
 
+**Two gaps,** which a model-run tester found. A partial backup that only one shard had begun kept its snapshot for eight hours, so the whole backup now ends that.
+And nothing said that the keys and schedules of a partial backup lack the other tables. `verify` and `restore` now do, by its snapshot's name.
+
 **Cost.** The partial backup stays, beside the whole one, until an operator deletes it.
 
 **Test.** `whole.TestABackupSavesTheOtherTablesWhileARangeIsDown`, alone and in shards. While the bug was open it looked for one file under `DIR/tables`. It now verifies and restores `DIR/partial`, and checks that `DIR` does not pass for whole.

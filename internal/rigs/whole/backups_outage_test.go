@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,9 +30,11 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 	for name, test := range map[string]struct {
 		name   string
 		shards []client.Shard
+		alone  bool // only the first shard meets the outage
 	}{
-		"alone":     {shards: []client.Shard{{}}},
-		"in shards": {name: "night", shards: []client.Shard{{I: 0, N: 2}, {I: 1, N: 2}}},
+		"alone":                {shards: []client.Shard{{}}},
+		"in shards":            {name: "night", shards: []client.Shard{{I: 0, N: 2}, {I: 1, N: 2}}},
+		"in one of its shards": {name: "night", shards: []client.Shard{{I: 0, N: 2}, {I: 1, N: 2}}, alone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			err := shownBy(t, Options{Storage: 5, DeadAfter: neverDead}, func(c *Cluster) error {
@@ -55,29 +58,41 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 				if err := earlier.take("", client.Shard{}); err == nil || backup.IsIn(earlier.Dir+"/partial") {
 					c.Fatalf("a finished backup was not left alone: %v", err)
 				}
+				finishWhole := func() {
+					for _, m := range two {
+						m.Start()
+					}
+					c.check(c.WholeWithin(2 * time.Minute))
+					for _, shard := range test.shards {
+						b.must(b.take(test.name, shard))
+					}
+					if all := must.Get(backup.Verify(b.ctx, b.Dir)); all.Partial || !slices.Contains(all.Tables, sound) || !slices.Contains(all.Tables, "counter") {
+						c.Fatalf("a whole cluster's backup is %+v", all)
+					}
+					b.wantNothingHeld()
+				}
+				if test.alone {
+					if err := b.take(test.name, test.shards[0]); !backup.IsIn(b.Dir + "/partial") {
+						c.Fatalf("no partial backup was begun: %v", err)
+					}
+					if finishWhole(); backup.IsIn(b.Dir + "/partial") {
+						return errors.New("the unfinished partial backup is left")
+					}
+					return nil
+				}
 				for _, shard := range slices.Repeat(test.shards, 2) {
 					if err := b.take(test.name, shard); err == nil || !strings.Contains(err.Error(), b.Dir+"/partial") {
 						c.Fatalf("a run in the outage said %v", err)
 					}
 				}
 				saved, err := backup.Verify(b.ctx, b.Dir+"/partial")
-				if err != nil || !slices.Contains(saved.Tables, sound) || slices.Contains(saved.Tables, "counter") {
+				if err != nil || !saved.Partial || !slices.Contains(saved.Tables, sound) || slices.Contains(saved.Tables, "counter") {
 					return fmt.Errorf("with only the counter's table known to be down, the backup saved %v: %w", saved.Tables, err)
 				}
 				if _, err := backup.Verify(b.ctx, b.Dir); err == nil || !strings.Contains(err.Error(), b.Dir+"/partial") {
 					c.Fatalf("of the unfinished backup, verify said %v", err)
 				}
-				for _, m := range two {
-					m.Start()
-				}
-				c.check(c.WholeWithin(2 * time.Minute))
-				for _, shard := range test.shards {
-					b.must(b.take(test.name, shard))
-				}
-				if all := must.Get(backup.Verify(b.ctx, b.Dir)).Tables; !slices.Contains(all, sound) || !slices.Contains(all, "counter") {
-					c.Fatalf("a whole cluster's backup has only %v", all)
-				}
-				b.wantNothingHeld()
+				finishWhole()
 				b.Dir += "/partial"
 				return b.restore(backup.Choice{Replace: true}, client.Shard{})
 			})()

@@ -121,7 +121,9 @@ func (f folder) readKeys(m Manifest) (s client.Settings, _ error) {
 // Summary says what a backup has, or what was restored of it.
 type Summary struct {
 	// Finished is false if one shard is done, and others are not.
-	Finished     bool             `json:"finished"`
+	Finished bool `json:"finished"`
+	// Partial says that it lacks the tables that were down.
+	Partial      bool             `json:"partial,omitempty"`
 	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
 	Tables       []string         `json:"tables"`
@@ -131,7 +133,7 @@ type Summary struct {
 }
 
 func (m Manifest) summary(finished bool) Summary {
-	s := Summary{Finished: finished, SnapshotTS: m.SnapshotTS, SnapshotTime: m.SnapshotTime, Tables: []string{}}
+	s := Summary{Finished: finished, Partial: isPartial(m.Snapshot), SnapshotTS: m.SnapshotTS, SnapshotTime: m.SnapshotTime, Tables: []string{}}
 	for _, t := range m.Tables {
 		s.Tables = append(s.Tables, t.Definition.Name)
 		for _, p := range t.Parts {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -62,4 +63,26 @@ func (t *taking) begin(ctx context.Context, snapshot string) (client.Backup, err
 		}
 	}
 	return t.Client.BeginBackup(ctx, client.BackupRequest{Snapshot: snapshot, LeaseSeconds: t.LeaseSeconds})
+}
+
+func isPartial(snapshot string) bool { return strings.HasPrefix(snapshot, partialPrefix) }
+
+// partialInstants returns the snapshots of the partial backups that were begun for a whole one, on any machine.
+func (t *taking) partialInstants(ctx context.Context, whole Manifest) (names []string, _ error) {
+	own, _ := folderAt(t.partial()).readPlan() // one that cannot be read names nothing
+	live, err := t.Client.Snapshots(ctx)
+	for _, s := range live {
+		if isPartial(s.Name) && (s.Name == own.Snapshot || nameOf(s.Name) == nameOf(whole.Snapshot)) {
+			names = append(names, s.Name)
+		}
+	}
+	return names, err
+}
+
+// removeUnfinishedPartial leaves one that was finished.
+func (f folder) removeUnfinishedPartial() error {
+	if part := folderAt(f.partial()); exists(part.work()) && !exists(part.manifest()) {
+		return os.RemoveAll(f.partial())
+	}
+	return nil
 }

@@ -18,6 +18,7 @@ import (
 
 const (
 	snapshotPrefix = "cluster-backup"
+	partialPrefix  = snapshotPrefix + ".partial"
 	// beginTries is how many instants a backup takes, if columns keep changing just after each.
 	beginTries = 10
 )
@@ -28,7 +29,7 @@ var errBegunAgain = errors.New("another shard has begun the backup again at a la
 func (t *taking) snapshotFor(name string, attempt int) string {
 	switch {
 	case t.only != nil:
-		return fmt.Sprintf("%s.partial%d-%s", snapshotPrefix, attempt, name)
+		return fmt.Sprintf("%s%d-%s", partialPrefix, attempt, name)
 	case attempt == 1:
 		return snapshotPrefix + "-" + name
 	}

@@ -202,7 +202,7 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 		r.Notify("the cluster has had tables, so its keys, grants and schedules stay as they are")
 		r.settings = client.Settings{Drops: r.settings.Drops} // the rest would count against its limits
 		return nil
-	case r.partial:
+	case r.partial || isPartial(r.backup.Snapshot):
 		r.Notify("grants and schedules come back without the tables that are left out, and a later restore will not add them")
 	}
 	if r.backup.Drops == nil {

@@ -165,23 +165,33 @@ func (t *taking) tidy(ctx context.Context, m Manifest) error {
 	if err := t.release(ctx, m); err != nil {
 		return fmt.Errorf("the backup is whole, but the cluster may still hold its instant, so run it again: %w", err)
 	}
+	if err := t.removeUnfinishedPartial(); err != nil {
+		return err
+	}
 	_ = os.RemoveAll(t.work()) // on a shared folder, another shard may still have a file open
 	return os.RemoveAll(t.folder.plan())
 }
 
-// release ends the snapshot, and the exports that killed runs have left.
+// release ends the snapshots, and the exports that killed runs have left.
 func (t *taking) release(ctx context.Context, m Manifest) error {
 	settings, err := t.readKeys(m)
 	if err != nil {
 		return err
 	}
-	if err := t.Client.DeleteSnapshot(ctx, m.Snapshot); err != nil && client.CodeOf(err) != client.SnapshotNotFound {
+	snapshots, err := t.partialInstants(ctx, m)
+	if err != nil {
 		return err
+	}
+	snapshots = append(snapshots, m.Snapshot)
+	for _, name := range snapshots {
+		if err := t.Client.DeleteSnapshot(ctx, name); err != nil && client.CodeOf(err) != client.SnapshotNotFound {
+			return err
+		}
 	}
 	exports, err := t.Client.Exports(ctx)
 	for _, e := range exports {
 		byAdmin := func(k client.HashedKey) bool { return k.Name == e.Owner && k.Role == "admin" }
-		if err == nil && e.Snapshot == m.Snapshot && e.Reason == "" && slices.ContainsFunc(settings.Keys, byAdmin) {
+		if err == nil && slices.Contains(snapshots, e.Snapshot) && e.Reason == "" && slices.ContainsFunc(settings.Keys, byAdmin) {
 			err = t.Client.DeleteExport(ctx, e.ID)
 		}
 	}

@@ -59,8 +59,12 @@ func describeBackup(s backup.Summary) string {
 	if len(s.Tables) == 0 {
 		return "a cluster without tables"
 	}
+	tables := english.Plural(len(s.Tables), "table", "")
+	if s.Partial {
+		tables = "only the " + tables + " that served in an outage,"
+	}
 	return fmt.Sprintf("%s as of %s: %s rows, %s in %s of files",
-		english.Plural(len(s.Tables), "table", ""), display.WallTime(s.SnapshotTime), display.Count(s.Rows), display.Size(s.Bytes), display.Size(s.FileBytes))
+		tables, display.WallTime(s.SnapshotTime), display.Count(s.Rows), display.Size(s.Bytes), display.Size(s.FileBytes))
 }
 
 func newBackupCommand() *cobra.Command {
