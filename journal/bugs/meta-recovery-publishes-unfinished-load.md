@@ -9,8 +9,18 @@ The live table was set aside as "an unfinished load", and lost its grants and sc
 The model had the same wrong belief as the code, and no test of whole nodes recovered during a load.
 
 **The fix.** That command carries no time. Release 0.4 did stamp its parts, so a load that the catalog lists as unfinished takes its name only if it has been written, pinned or altered.
-That shows it for all the tables of its restore, since they get their names together. The plan no longer says that a table which is set aside is unfinished.
+The plan no longer says that a table which is set aside is unfinished.
 
 **The cost.** A load that had finished, unknown to every running node, is set aside unless it was used. Its rows are kept.
 
 **Tests.** `whole.TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName` and `recovery.TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished`. In the model, a table that serves now has a write as well as a time.
+
+## A gap in that fix
+
+It first took a write to one table of a restore for proof that all had finished. A model-run tester showed that this is wrong: a restore's id stands for its backup, and a second run with `--tables` finishes only some of the first run's loads.
+Five tables that were never restored then served the backup's rows. That rule is deleted, so each load needs its own evidence. The test is `recovery.TestNoLoadGetsItsNameForAnotherOfTheSameBackup`.
+
+## What is left
+
+If a restore has finished and no running node has a catalog that says so, only those of its tables that were used since get their names. The others are set aside and listed in the plan, and the tables that they had replaced keep their names unless they were closed.
+The rule above was the one attempt at this. The replicas look the same after both histories, since nothing tells a part that its load has finished. `recovery.TestARestoreThatOnlyReplicasShowHasAllOfItsTablesOrNone` is expected to fail.

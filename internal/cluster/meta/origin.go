@@ -149,6 +149,9 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	if refusal := m.supersededIn(c.tablesNamed(), c.Origin); refusal != nil {
 		return *refusal
 	}
+	if refusal := m.mayRepeatUnseenLoss(c); refusal != nil {
+		return *refusal
+	}
 	s, deletes := c.Subject()
 	h, doomed := m.history(s), m.doomed(c)
 	if deletes {

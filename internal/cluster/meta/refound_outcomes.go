@@ -1,10 +1,13 @@
 package meta
 
 import (
+	"fmt"
 	"math"
 	"regexp"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -48,4 +51,31 @@ func (m *Machine) takeRecent() {
 func (m *Machine) doubtOutcome(id string) {
 	m.store.Set(doneSpace+id, statemachine.Encode(nil, &Done{Result: failure(base.ConditionFailed,
 		"this request came before the meta group was recovered, and its answer is lost, so it is not carried out again: see whether its change is there, and if not, send it with a new id")}))
+}
+
+// unseenLossKey names a table's column, or the table itself if the column is empty.
+func unseenLossKey(table, column string) string {
+	return fmt.Sprintf("%sunseen %q %q", historySpace, table, column)
+}
+
+// noteUnseenLoss records a deletion or a drop that only replicas show. They do not know its request, so any that has an id may be a retry of it.
+func (m *Machine) noteUnseenLoss(table, column string) {
+	m.store.Set(unseenLossKey(table, column), []byte{1})
+}
+
+// mayRepeatUnseenLoss refuses a command that may be such a retry, and would take a later holder of the name.
+func (m *Machine) mayRepeatUnseenLoss(c *Command) *Result {
+	table, columns := c.DeleteTable, []string{""}
+	if c.AlterTable != nil {
+		table, columns = c.AlterTable.Name, c.AlterTable.Change.Drop
+	}
+	t := m.table(table)
+	if m.Format < 5 || t == nil || !c.Origin.Doubted || c.Origin.IfMatch != nil || !slices.ContainsFunc(columns, func(column string) bool {
+		exists := column == "" || slices.ContainsFunc(t.Definition.Columns, func(c schema.Column) bool { return c.Name == column })
+		return exists && m.store.Get(unseenLossKey(table, column)) != nil
+	}) {
+		return nil
+	}
+	return new(failure(base.ConditionFailed, "this may be the retry of a request from before the meta group was recovered, which took an earlier holder of the name, "+
+		"so nothing was done: if you mean table %q as it is now, send the request with its etag in If-Match", table))
 }

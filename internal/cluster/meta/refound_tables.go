@@ -40,7 +40,14 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 		seen[id] = s.With(seen[id])
 	}
 	for id, s := range seen { // first, since one of the catalogs may share its lists with the machine's
-		deleted[id] = s.Closed || slices.ContainsFunc(e.Catalogs, func(c Catalog) bool { return c.Deleted(id) })
+		listed := slices.ContainsFunc(e.Catalogs, func(c Catalog) bool { return c.Deleted(id) })
+		if deleted[id] = s.Closed || listed; s.Closed && !listed && !m.Catalog.Deleted(id) {
+			name := s.Table.Name
+			if t := find(m.Catalog.Tables, hasID(id)); t != nil { // an earlier recovery may have renamed it
+				name = t.Definition.Name
+			}
+			m.noteUnseenLoss(name, "")
+		}
 	}
 	for _, t := range slices.Clone(m.Catalog.Tables) {
 		if s, has := seen[t.ID]; has && t.ID > e.LastSure && !sameEncoding(new(t.First()), &s.Table) { // its creation never committed, and another table got its id
@@ -88,11 +95,8 @@ func (c *Catalog) showsNamed(id base.TableID, seen map[base.TableID]ranges.Summa
 	if own == nil || own.ID == "" { // the latter stands for a table whose creation the catalog lacks
 		return !c.Deleted(id) && seen[id].Now != 0
 	}
-	return slices.ContainsFunc(c.Loads, func(l HiddenTable) bool { // the tables of a restore get their names together
-		s := seen[l.Table.ID]
-		return (l.ID == own.ID || own.Restore != "" && l.Restore == own.Restore) &&
-			sameEncoding(new(l.Table.First()), &s.Table) && (s.Highest > l.Table.Loaded || len(s.Changes) > 0)
-	})
+	s := seen[id]
+	return sameEncoding(new(own.Table.First()), &s.Table) && (s.Highest > own.Table.Loaded || len(s.Changes) > 0)
 }
 
 // adopt enters a table that has replicas and no name. It gets its own if it has had one, unless another of that name has had a later command.
@@ -106,6 +110,7 @@ func (m *Machine) adopt(id base.TableID, seen map[base.TableID]ranges.Summary, n
 	if rival != nil {
 		old := *rival
 		m.unname(old)
+		m.noteUnseenLoss(old.Definition.Name, "")
 		fates = append(fates, m.setAside(old))
 	}
 	m.nameTable(t)
@@ -172,6 +177,9 @@ func (m *Machine) takeColumns(t Table, s ranges.Summary) (changed bool) {
 	for _, change := range s.Changes[min(int(t.Revision()), len(s.Changes)):] {
 		m.endSlicedGrants(name)
 		m.alterTable(&AlterTable{name, change}, &Origin{IfMatch: []ETag{}})
+		for _, column := range change.Drop {
+			m.noteUnseenLoss(name, column)
+		}
 		changed = true
 	}
 	return changed
