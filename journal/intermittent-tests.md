@@ -70,3 +70,8 @@ The race detector also finds a race inside Pebble 2.1.7, between `EstimateDiskUs
 ## A warning that blamed damage
 
 `whole.TestNodesThatHaveAllLostStatesStart` failed one run in 15, because a sound node's log spoke of damage. As meta leader it had warned that a range could not be copied "from its damaged voters", when the trial had only lost its connection to a node that was restarting. The warning now says only that the trial failed, and its error gives the cause.
+
+## A last write that was kept as pending
+
+`whole.TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage` failed once in 42 runs. The witness had kept its data, but had the last count only as a prepared write, so the rescue listed that in a `.pending` file, as the manual says.
+The test demanded it among the rows. It now also takes exactly that one form, and passed 360 runs.

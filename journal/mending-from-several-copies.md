@@ -24,7 +24,7 @@ A damaged leader therefore makes that lookup before it logs the command, and tur
 | Design | Why not |
 |---|---|
 | A damaged store remembers which keys it has changed, as before | It forgets at each restart, and finding a bad block restarts the node. It also cannot supply a new version. That code is deleted. |
-| Replay with guesses for the unknown rows, and accept what matches the totals | The totals do not cover versions. A row that was written again with the same values would go back to its earlier version, without a word. |
+| Replay with guesses for the unknown rows, and accept what matches the totals | The totals do not cover versions. A row that was written again with the same values would go back to its earlier version, without a word. This was [built later](bugs/mending-stalls.md#a-row-beneath-a-bad-block), with a sum of versions. |
 | A fingerprint of each record in the state, as the meta group has | It takes 8 bytes a row in a state that is saved every 5 s. |
 | Put a single flipped bit right by the block's checksum | It does nothing for a sector that is gone. And one block of garbage in 65,000 is a single bit away from its checksum. |
 | Count the outcomes of each epoch in the state | A split would have to scan them all, and it would not help where one is really lost. |

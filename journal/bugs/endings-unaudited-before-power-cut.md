@@ -12,6 +12,9 @@ Logging all ended exports at each start would need no file, but would miss all b
 
 **Cost.** One small synced file a second, while exports begin or end. The endings of a node's last second can be logged again after its restart.
 
-**Not covered.** An export is missed only if it begins, ends and is pushed out of the catalog by 64 later endings before any node has saved it, and then all nodes lose power.
-
 **Test.** `whole.TestExportsThatEndJustBeforeAPowerCutAreAudited`. Without the fix, none of its 70 endings was logged, in four runs of four.
+
+## What is left
+
+An export is missed only if it begins, ends and is pushed out of the catalog by 64 later endings before any node has saved it, and then all nodes lose power. No fix was tried for that.
+`whole.TestExportsThatBeginAndEndJustBeforeAPowerCutAreAudited` makes 120 exports and deletes them at once, and is expected to fail. It lost endings by the third power cut in 21 runs of 21, and none in ten rounds without a cut.

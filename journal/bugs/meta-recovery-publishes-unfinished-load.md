@@ -13,7 +13,8 @@ The plan no longer says that a table which is set aside is unfinished.
 
 **The cost.** A load that had finished, unknown to every running node, is set aside unless it was used. Its rows are kept.
 
-**Tests.** `whole.TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName` and `recovery.TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished`. In the model, a table that serves now has a write as well as a time.
+**Tests.** `whole.TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName` and `recovery.TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished`. In the model, a table that serves was given a write as well as a time.
+A second reader found that this left idle tables out. The model now runs both ways, and lets an idle one whose load the catalog lists be set aside only if the plan says so.
 
 ## A gap in that fix
 

@@ -1,5 +1,7 @@
 # A disk that went back made a majority with a stale node
 
+The rules below have since been replaced by [confirmed replicas](../confirmed-replicas.md), and some of the tests with them. What is still open is in [witness-unheard](witness-unheard.md).
+
 **Found by** a model-run test of the operator's tools. It was a known limit, which [the first design](../old-disks.md) accepted.
 
 **How it showed.** C stopped. A and B took 100 writes, and lost power. B came back with its log cut short, or with its files as they had been before, and started with C. All 100 rows answered 404, also after A had returned.

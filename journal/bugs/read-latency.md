@@ -24,7 +24,7 @@ An export node hardly writes to its log, so while it shares a disk it times a sy
 **What was weighed.** A flag that `dev` passes would have missed every shared machine that is set up by hand. Giving the export node cores of its own in `dev` needs `taskset`, and leaves the disk.
 The CPU limit on a node with its own cores would have left most of them idle for nobody's good.
 
-**Test.** `TestAnExportNodeBesideLiveTrafficHasAPace`, `governor.TestADedicatedNodeMakesWayOnlyForWhatItShares` and `governor.TestWhatSeatsShare`. They show that there is a pace, and say nothing of latency.
+**Test.** `TestAnExportNodeBesideLiveTrafficHasAPace`, `governor.TestADedicatedNodeMakesWayOnlyForWhatItShares` and `governor.TestWhatFootprintsShare`. They show that there is a pace, and say nothing of latency.
 
 **What was measured.** Four small nights, one run each: one node of each role, 200,000 rows, 8 partners, 500 reads and 300 writes a second, and a baseline of 10 s. The machine had a load average of about 200 on 32 cores.
 

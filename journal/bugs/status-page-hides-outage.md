@@ -13,4 +13,4 @@ It does not name the nodes that are awaited. That would mean putting the cluster
 
 **Cost.** The charts cannot be seen during such an outage.
 
-**What is left.** A download that was killed shows as running for 20 s, since the page averages its speed over that time.
+A download that was killed still showed as running for 20 s, which was [fixed later](killed-download-shows-running.md).

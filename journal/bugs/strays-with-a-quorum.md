@@ -1,6 +1,6 @@
 # Nodes that joined a splinter could stop the real cluster
 
-Fixed in part.
+The rules below, and their marked test, have since been replaced by [runs and rosters](../identity.md). What is still open is in [witness-unheard](witness-unheard.md).
 
 **Found by** a model-run test of the fix for [one such node](stray-newcomer-stops-real-cluster.md).
 

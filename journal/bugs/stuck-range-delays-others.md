@@ -22,4 +22,9 @@ We compared the rules on 25 random sets of tables for each count. Each table nee
 **Tests.** `control.TestATableThatWasSlowAndThenSticksHoldsUpOthersOnlyBriefly`, and for the other side `control.TestManySlowTablesOfUnlikeSpeedsAreAllPinned`.
 
 **Cost.** Where slow tables of unlike speeds are wanted together, the slowest begin again more often, as the table shows. They then use about twice as many windows of timestamps.
+
+## What is left
+
 With three or more slow tables, one that sticks can still be waited for after it has been passed, for up to 1.5 s longer than it took while it was only slow. Among eight tables of which one stuck, the longest wait was 14.2 s, against 6.7 before.
+The two other new rules in the table each did worse in another column, and nothing more was tried.
+`control.TestATableThatSticksAfterItWasPassedHoldsUpOthersOnlyBriefly` is expected to fail: a table that needs 3 s is pinned after 10.3 s.

@@ -9,6 +9,7 @@
 **Fix.** A damaged lone voter promotes its learner at once, and then hands over as any damaged leader does. The range needs that node anyway. A learner that has caught up also serves as a source around a bad block.
 
 **Test.** `replica.TestADamagedLoneVoterHandsOverToItsLearner` and `placement.TestADamagedLoneVoterGivesItsLearnerAVote`.
+A damaged lone voter has since come to keep its vote, which `replica.TestADamagedLoneVoterServesFromItsLearnersCopyAndKeepsTheOnlyVote` tests in their place.
 
 **Cost.** Such a cluster needs both nodes until it has a third. So [the promotion was later taken out](mended-pair-needs-both.md).
 

@@ -18,7 +18,11 @@ It deletes the file if the cluster turns out to have all of those entries, and o
 
 **Cost.** Such a node replays the end of each log before it rejoins. After a true vouch and a long absence it cannot compare, so it leaves a small file that nobody needs.
 
-**What is left.** If the disk is too full for the file, the node logs an error and rejoins, since the cluster may need it. A change of the catalog in the meta group's tail is not written out.
-Nor is any tail after two disks have gone back unseen with no vouch, since every power cut would then leave such a file.
-
 **Tests.** `whole.TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage` and `whole.TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas`.
+
+## What is left
+
+If the disk is too full for the file, the node logs an error and rejoins, since the cluster may need it. A change of the catalog in the meta group's tail is not written out.
+Nor is any tail after two disks have gone back unseen with no vouch, since every power cut would then leave such a file. No fix was tried for these.
+
+`whole.TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut` shows the first, with a file in the folder's way in place of a full disk, and is expected to fail. The other two are known only from reading the code.

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -319,7 +320,7 @@ func TestATableThatWasSlowAndThenSticksHoldsUpOthersOnlyBriefly(t *testing.T) {
 			asking.Go(func() {
 				must.Equal(t, "the answer once it is stuck", codeOf(r.ask(exportOf("b", "sticks", ""))), base.Unavailable)
 			})
-			time.Sleep(2 * gatherQuiet)
+			time.Sleep(2*gatherQuiet + 3*time.Millisecond) // so that they also begin again in this order
 			count := exportOf("count", "other", "")
 			count.Export.CountOnly = true
 			for began, end := time.Now(), time.Now().Add(3*pinTime); began.Before(end); began = time.Now() {
@@ -329,6 +330,61 @@ func TestATableThatWasSlowAndThenSticksHoldsUpOthersOnlyBriefly(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pinAsOneSticks asks for three slow tables, and returns how long each took. The third's pin passes the other two, which begin again. The first has stuck by then.
+func pinAsOneSticks(t *testing.T, needs [3]time.Duration) (took [3]time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newLeaderRig(t)
+		var stuck atomic.Bool
+		r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+			switch {
+			case c.Arm == 0:
+				return nil
+			case c.Key.Table() == 1 && stuck.Load():
+				return wait.For(ctx, time.Hour)
+			}
+			return wait.For(ctx, needs[c.Key.Table()-1])
+		}}
+		must.Do(r.Book.Transport.Raise(base.LatestVersion))
+		for i := range needs {
+			r.addTable(fmt.Sprint("t", i), 1)
+		}
+		r.pinner.slow = []base.TableID{1, 2, 3}
+		r.startPinning()
+		ask := func(i int) base.Code {
+			count := exportOf(meta.ExportID(fmt.Sprint(i)), fmt.Sprint("t", i), "")
+			count.Export.CountOnly = true
+			return codeOf(r.ask(count))
+		}
+		must.Equal(t, "the answer while the first table is only slow", ask(0), "")
+		var asking sync.WaitGroup
+		codes := make([]base.Code, len(needs))
+		for i := range needs {
+			asking.Go(func() {
+				began := time.Now()
+				codes[i], took[i] = ask(i), time.Since(began)
+			})
+			time.Sleep(2 * gatherQuiet)
+		}
+		stuck.Store(true)
+		asking.Wait()
+		must.Equal(t, "the answers", codes, []base.Code{base.Unavailable, "", ""})
+	})
+	return took
+}
+
+func TestATableThatSticksAfterItWasPassedHoldsUpOthersOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	needs := [3]time.Duration{7 * time.Second, 3 * time.Second, 0}
+	known.Bug(t, "stuck-range-delays-others", func() error {
+		for range 50 { // the two begin again in either order
+			if took := pinAsOneSticks(t, needs)[1]; took > needs[1]+2*leastStall+time.Second { // one wait until it is passed, and one for the stuck table
+				return known.Broken("a table that needs %v was pinned after %v", needs[1], took)
+			}
+		}
+		return nil
+	})
 }
 
 func TestManySlowTablesOfUnlikeSpeedsAreAllPinned(t *testing.T) {

@@ -119,7 +119,9 @@ func TestNoRetryIsToldOfASuccessThatMayNeverHaveCommitted(t *testing.T) {
 	for _, applied := range []moment{dead, fork} {
 		m := dead.clone()
 		m.DoubtOutcomes(func(key string) bool { return applied.records.values[key] != nil })
-		must.Equal(t, "the retry is taken for done", m.Screen(&deletion).Err == nil, applied.Now == dead.Now)
+		refusal := m.Screen(&deletion).Err
+		must.Equal(t, "the retry is taken for done", refusal == nil, applied.Now == dead.Now)
+		must.Equal(t, "the retry is told to look", refusal != nil && refusal.Code == base.ConditionFailed, applied.Now != dead.Now)
 		again := deletion
 		again.Origin = &meta.Origin{ID: []byte("second"), Key: 1, Sent: m.Now, IfMatch: deletion.Origin.IfMatch}
 		must.Equal(t, "a new request is taken for done", m.Screen(&again) != nil, applied.Now == dead.Now)

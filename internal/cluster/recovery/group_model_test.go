@@ -33,11 +33,12 @@ type moment struct {
 	*meta.Machine
 	records  memory
 	replicas map[base.TableID]meta.Sighting
+	idle     bool // no table is written
 }
 
 func (m moment) clone() moment {
 	records := memory{values: maps.Clone(m.records.values)}
-	return moment{must.Get(meta.Open(m.AppendState(nil), records)), records, maps.Clone(m.replicas)}
+	return moment{must.Get(meta.Open(m.AppendState(nil), records)), records, maps.Clone(m.replicas), m.idle}
 }
 
 func (m moment) apply(c meta.Command) bool {
@@ -105,7 +106,9 @@ func (m moment) after(change func(moment) bool) (moment, bool) {
 		first.Name = view.TableByID(id).Schema.Definition().Name
 		s := ranges.Summary{Table: first, Changes: view.TableByID(id).Schema.History(), Closed: view.Deleted(id)}
 		if view.Serves(id) {
-			s.Now, s.Highest = next.Now, base.Timestamp(next.Now)
+			if s.Now = next.Now; !m.idle {
+				s.Highest = base.Timestamp(next.Now)
+			}
 		}
 		next.replicas[id] = meta.Sighting{Range: r, Summary: s}
 	}
@@ -120,7 +123,18 @@ func groupBreach(replica, tables, cached, last moment) string {
 	}})
 	known := slices.MaxFunc([]moment{replica, cached}, func(a, b moment) int { return int(a.Now - b.Now) })
 	view, latest := meta.NewView(m.Catalog), meta.NewView(slices.MaxFunc([]moment{known, tables}, func(a, b moment) int { return int(a.Now - b.Now) }).Catalog)
-	switch got, want := view.Table("t"), latest.Table("t"); {
+	got, want := view.Table("t"), latest.Table("t")
+	// An idle table looks like a part of a load of release 0.4. If the catalog lists its load, it may be set aside, but only by the plan.
+	if m.idle && want != nil && want.Schema.Revision() == 0 && (got == nil || got.ID != want.ID) &&
+		slices.ContainsFunc(known.Catalog.Loads, func(l meta.HiddenTable) bool { return l.Table.ID == want.ID }) {
+		if !view.Serves(want.ID) || !slices.Contains(report.Fates, meta.TableFate{Name: view.TableByID(want.ID).Schema.Definition().Name, Fate: meta.TableSetAside}) {
+			return "a finished load has neither its name nor a place in the plan"
+		}
+		if want = meta.NewView(known.Catalog).Table("t"); want != nil && tables.replicas[want.ID].Closed {
+			want = nil
+		}
+	}
+	switch {
 	case m.Catalog.Ceiling < last.Catalog.Ceiling || m.Catalog.LastTable < last.Catalog.LastTable || m.LastKey < last.LastKey || m.LastNode < last.LastNode ||
 		m.Catalog.Version <= last.Catalog.Version || m.MapVersion <= last.MapVersion:
 		return "a number is given out again"
@@ -193,6 +207,10 @@ func TestNoLagLetsARecoveredMetaGroupContradictANode(t *testing.T) {
 			}
 		}
 	}
-	visit([]moment{firstMoment()}, nil)
+	for _, idle := range []bool{false, true} {
+		first := firstMoment()
+		first.idle = idle
+		visit([]moment{first}, nil)
+	}
 	t.Log(recoveries, "recoveries")
 }

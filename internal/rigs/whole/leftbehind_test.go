@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
@@ -333,6 +335,25 @@ func lastWrites(m *Machine) (lines string) {
 	return lines
 }
 
+// forgetLastCount has the cluster go on without the count of 5, which only a witness that is off has.
+func (c *Cluster) forgetLastCount() *Machine {
+	c.restWithCounter()
+	witness, forgetful := c.Storage[0], c.Storage[1]
+	c.Storage[2].PowerOff()
+	c.count(c.Storage[:2], "kept", 4)
+	image := forgetful.Image()
+	c.count(c.Storage[:2], "lost", 1)
+	witness.PowerOff()
+	forgetful.PutBack(image)
+	witness.Harmed = true
+	c.goOnByAVouch(c.Storage[1:])
+	c.count(c.Storage[1:], "later", 2)
+	return witness
+}
+
+// fivePending is what a witness keeps if the last count took two phases, and its power went before the verdict was in its log.
+var fivePending = regexp.MustCompile(`^\{"id":1,"n":4}\n\{"transaction":"[\d-]+","known_committed":false,"key":\{"id":1},"row":\{"id":1,"n":5}}\n$`)
+
 // The witness stops before it has saved any mark that the image lacks, unless some other write happens to come in between.
 func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 	needLongStories(t)
@@ -346,22 +367,15 @@ func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 					t.Fatal("the witness always had a mark")
 				}
 				Run(t, Options{Seed: seed, Storage: 3}, func(c *Cluster) {
-					c.restWithCounter()
-					witness, forgetful := c.Storage[0], c.Storage[1]
-					c.Storage[2].PowerOff()
-					c.count(c.Storage[:2], "kept", 4)
-					image := forgetful.Image()
-					c.count(c.Storage[:2], "lost", 1)
-					witness.PowerOff()
-					forgetful.PutBack(image)
-					witness.Harmed = true
-					c.goOnByAVouch(c.Storage[1:])
-					c.count(c.Storage[1:], "later", 2)
+					witness := c.forgetLastCount()
 					meanwhile(c)
 					c.Mend()
 					c.AwaitWhole()
-					if unmarked = c.rescued(witness, "counter") == ""; !unmarked {
-						c.mustHaveKeptFive(witness)
+					rows := c.rescued(witness, "counter")
+					if unmarked = rows == ""; !unmarked {
+						if !fivePending.MatchString(rows) {
+							c.mustHaveKeptFive(witness)
+						}
 						return
 					}
 					c.awaitLogged("last writes, so they are kept in a file")
@@ -372,6 +386,33 @@ func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A file in the place of the folder fails the write, as a full disk would.
+func TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut(t *testing.T) {
+	needLongStories(t)
+	known.Bug(t, "witness-lacks-mark", func() error {
+		for seed := range uint64(32) { // in some runs it has a mark, and keeps all of its data
+			var lost bool
+			Run(t, Options{Seed: 1 + seed, Storage: 3}, func(c *Cluster) {
+				witness := c.forgetLastCount()
+				witness.EditDisk(func(files vfs.FS) {
+					must.Do(must.Get(files.Create(Dir+"/rescued", vfs.WriteCategoryUnspecified)).Close())
+				})
+				c.Mend()
+				c.AwaitWhole()
+				witness.Stop()
+				witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/rescued")) })
+				witness.Start()
+				c.AwaitWhole()
+				lost = !strings.Contains(c.rescued(witness, "counter")+lastWrites(witness), strings.TrimSpace(countRow(1, 5)))
+			})
+			if lost {
+				return known.Broken("in run %d, the witness has overwritten the only copy of the count of 5", 1+seed)
+			}
+		}
+		return nil
+	})
 }
 
 func TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas(t *testing.T) {

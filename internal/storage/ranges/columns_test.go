@@ -38,8 +38,11 @@ type changingRange struct {
 	pending map[uint64]Write
 }
 
-func newTinyRig(t *testing.T) *rig {
-	return openRig(t, machinetest.NewStore(t), EmptyStateAt(base.LatestVersion, base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 400))
+// versionsMadeAt are those of a table that has no sums of versions, and of one that has.
+var versionsMadeAt = []base.Version{4, base.LatestVersion}
+
+func newTinyRig(t *testing.T, version base.Version) *rig {
+	return openRig(t, machinetest.NewStore(t), EmptyStateAt(version, base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 400))
 }
 
 func putAt(columns *schema.Table, id int, text string) Write {
@@ -149,45 +152,49 @@ func (c *changingRange) checkPin(ts base.Timestamp) {
 	delete(c.pinned, ts)
 }
 
-func (r *rig) checkSegments() {
+func (r *rig) checkSegments(madeAt base.Version) {
 	r.t.Helper()
 	for i, s := range r.state.Segments {
 		sum, versions, _ := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, func(base.Totals) bool { return false })
 		must.Equal(r.t, "a segment's totals", s.Totals, sum)
-		must.Equal(r.t, "the sum of its versions", s.Versions, versions)
+		if madeAt >= 5 || s.Versions != 0 {
+			must.Equal(r.t, "the sum of its versions", s.Versions, versions)
+		}
 	}
 }
 
 func TestColumnsChangeAmidWritesAndPins(t *testing.T) {
-	for seed := range uint64(40) {
-		c := &changingRange{
-			rig: newTinyRig(t), random: rand.New(rand.NewPCG(seed, 1)), rows: map[base.Key]schema.Row{},
-			pinned: map[base.Timestamp][]string{}, pinCols: map[base.Timestamp]*schema.Table{}, pending: map[uint64]Write{},
-		}
-		for range 400 {
-			if c.step(); c.random.IntN(80) == 0 {
-				c.takePin()
+	for _, version := range versionsMadeAt {
+		for seed := range uint64(40) {
+			c := &changingRange{
+				rig: newTinyRig(t, version), random: rand.New(rand.NewPCG(seed, 1)), rows: map[base.Key]schema.Row{},
+				pinned: map[base.Timestamp][]string{}, pinCols: map[base.Timestamp]*schema.Table{}, pending: map[uint64]Write{},
 			}
-			c.checkSegments()
-		}
-		for ts := range c.pinned {
-			c.checkPin(ts)
-		}
-		c.expect(OK, Command{Alter: changed.History()})
-		c.commitAll()
-		c.apply(NewSplit(key(45), 3))
-		for c.checkSegments(); c.Report().Unconverted; c.checkSegments() {
-			c.expect(OK, Command{Convert: 100})
-		}
-		must.Equal(t, "the revision of a new pin", c.pinAt(c.ts+1).Revision, changed.Revision())
-		c.pinned[c.ts+1], c.pinCols[c.ts+1] = c.lines(), changed
-		c.checkPin(c.ts + 1)
-		c.buffer.Scan("a", "z", func(_, value []byte) bool {
-			if bytes.Contains(value, []byte("secret1")) || bytes.Contains(value, []byte("secret2")) {
-				t.Fatalf("seed %d: the store still has %q", seed, value)
+			for range 400 {
+				if c.step(); c.random.IntN(80) == 0 {
+					c.takePin()
+				}
+				c.checkSegments(version)
 			}
-			return true
-		})
+			for ts := range c.pinned {
+				c.checkPin(ts)
+			}
+			c.expect(OK, Command{Alter: changed.History()})
+			c.commitAll()
+			c.apply(NewSplit(key(45), 3))
+			for c.checkSegments(version); c.Report().Unconverted; c.checkSegments(version) {
+				c.expect(OK, Command{Convert: 100})
+			}
+			must.Equal(t, "the revision of a new pin", c.pinAt(c.ts+1).Revision, changed.Revision())
+			c.pinned[c.ts+1], c.pinCols[c.ts+1] = c.lines(), changed
+			c.checkPin(c.ts + 1)
+			c.buffer.Scan("a", "z", func(_, value []byte) bool {
+				if bytes.Contains(value, []byte("secret1")) || bytes.Contains(value, []byte("secret2")) {
+					t.Fatalf("seed %d: the store still has %q", seed, value)
+				}
+				return true
+			})
+		}
 	}
 }
 
@@ -207,37 +214,41 @@ func TestARangeTakesWritesOnlyAtItsOwnRevision(t *testing.T) {
 }
 
 func TestFillingANewColumnMakesNoLongSegment(t *testing.T) {
-	r := newTinyRig(t)
-	for id := range 20 {
-		r.write(base.Timestamp(1+id), put(id, 1))
-	}
-	r.expect(OK, Command{Alter: changed.At(1).History()})
-	for id := range 20 {
-		command := onePhase(base.Timestamp(100+id), putAt(r.columns, id, strings.Repeat("x", 100)))
-		command.OnePhase.Revision = 1
-		r.expect(OK, command)
-	}
-	r.checkSegments()
-	for _, s := range r.state.Segments {
-		if s.Totals.Rows > 8 {
-			t.Fatalf("a segment has %d rows of over 100 bytes", s.Totals.Rows)
+	for _, version := range versionsMadeAt {
+		r := newTinyRig(t, version)
+		for id := range 20 {
+			r.write(base.Timestamp(1+id), put(id, 1))
+		}
+		r.expect(OK, Command{Alter: changed.At(1).History()})
+		for id := range 20 {
+			command := onePhase(base.Timestamp(100+id), putAt(r.columns, id, strings.Repeat("x", 100)))
+			command.OnePhase.Revision = 1
+			r.expect(OK, command)
+		}
+		r.checkSegments(version)
+		for _, s := range r.state.Segments {
+			if s.Totals.Rows > 8 {
+				t.Fatalf("a segment has %d rows of over 100 bytes", s.Totals.Rows)
+			}
 		}
 	}
 }
 
 func TestARecoveredRangeKnowsItsColumns(t *testing.T) {
-	r := newRig(t)
-	r.expect(OK, Command{Alter: changed.History()})
-	b := NewRebuild(r.Descriptor(), changed.At(3), 1<<20).At(base.LatestVersion)
-	all := func(base.Key) bool { return true }
-	must.Do(b.Inherit(r.AppendState(nil), all, all))
-	w := putAt(changed.At(1), 1, "secret1")
-	value := Version{1, w.Row}.encode()
-	r.buffer.Set(statemachine.RowSpace+string(w.Key), value)
-	b.AddRow([]byte(statemachine.RowSpace+string(w.Key)), value)
-	r.Range = must.Get(Open(b.State(), r.buffer))
-	r.checkSegments()
-	must.Equal(t, "the revision", r.Report().Revision, changed.Revision())
-	r.expect(OK, Command{Convert: 100})
-	must.Equal(t, "the value is left", bytes.Contains(Current(r.buffer.Get, w.Key).Row, []byte("secret1")), false)
+	for _, version := range versionsMadeAt {
+		r := newRig(t)
+		r.expect(OK, Command{Alter: changed.History()})
+		b := NewRebuild(r.Descriptor(), changed.At(3), 1<<20).At(version)
+		all := func(base.Key) bool { return true }
+		must.Do(b.Inherit(r.AppendState(nil), all, all))
+		w := putAt(changed.At(1), 1, "secret1")
+		value := Version{1, w.Row}.encode()
+		r.buffer.Set(statemachine.RowSpace+string(w.Key), value)
+		b.AddRow([]byte(statemachine.RowSpace+string(w.Key)), value)
+		r.Range = must.Get(Open(b.State(), r.buffer))
+		r.checkSegments(version)
+		must.Equal(t, "the revision", r.Report().Revision, changed.Revision())
+		r.expect(OK, Command{Convert: 100})
+		must.Equal(t, "the value is left", bytes.Contains(Current(r.buffer.Get, w.Key).Row, []byte("secret1")), false)
+	}
 }

@@ -106,7 +106,7 @@ func TestARangeWhoseStateIsLostKeepsTheOutcomesOfEveryEpoch(t *testing.T) {
 }
 
 func TestOnlyTheRowsAtTheirOwnVersionsAreProved(t *testing.T) {
-	r := newTinyRig(t)
+	r := newTinyRig(t, base.LatestVersion)
 	for id := range 40 {
 		r.write(base.Timestamp(10+id), put(id%25, int64(id)))
 	}
