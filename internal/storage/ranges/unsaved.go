@@ -101,13 +101,14 @@ func possibleWrites(logs [][][]byte, table base.TableID, get func(string) []byte
 		}
 	}
 	for _, log := range logs {
-		saved, unheld := lastSaved(log, get), unheldIn(log, commits, get)
+		stored := storedIn(log, get)
+		unheld := unheldIn(log, commits, stored)
 		for i, command := range log {
 			c := commandIn(command)
 			switch writes, ts := c.writes(); {
 			case !c.writesTo(table):
 			case c.OnePhase != nil && !hasOtherOutcome(command, get):
-				txns = append(txns, loggedWrites{writes: writes, ts: ts, applied: i <= saved})
+				txns = append(txns, loggedWrites{writes: writes, ts: ts, applied: len(stored) > 0 && i <= stored[len(stored)-1]})
 			case c.Prepare != nil && (commits[c.Prepare.Txn] != 0 || !unheld[i] && !hasOtherOutcome(command, get)):
 				id := c.Prepare.Txn
 				writes = slices.DeleteFunc(writes, func(w Write) bool { return listed[attemptPart{id, w.Key}] })
@@ -122,24 +123,21 @@ func possibleWrites(logs [][][]byte, table base.TableID, get func(string) []byte
 	return txns
 }
 
-// wroteStoredRow reports whether a command is a transaction of one phase whose timestamp a stored row has.
-func (c *Command) wroteStoredRow(get func(string) []byte) bool {
-	return c.OnePhase != nil && slices.ContainsFunc(c.OnePhase.Writes, func(w Write) bool { return Current(get, w.Key).TS == c.OnePhase.TS })
-}
-
-// lastSaved returns the place of the last such command, or -1.
-func lastSaved(log [][]byte, get func(string) []byte) int {
-	for i, command := range slices.Backward(log) {
-		if commandIn(command).wroteStoredRow(get) {
-			return i
+// storedIn returns in order the places of the transactions of one phase whose timestamps a stored row has. A second copy of one has written nothing.
+func storedIn(log [][]byte, get func(string) []byte) (places []int) {
+	seen := map[base.Timestamp]bool{}
+	for i, command := range log {
+		c := commandIn(command).OnePhase
+		if c != nil && !seen[c.TS] && slices.ContainsFunc(c.Writes, func(w Write) bool { return Current(get, w.Key).TS == c.TS }) {
+			places, seen[c.TS] = append(places, i), true
 		}
 	}
-	return -1
+	return places
 }
 
 // unheldIn returns the places of the uncommitted prepares that a later command shows to hold no locks, since a refused one gets no abort.
 // That command ends the attempt, tries its transaction again, or commits a write that could not have shared a key with it.
-func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp, get func(string) []byte) map[int]bool {
+func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp, stored []int) map[int]bool {
 	type holding struct {
 		place int
 		write Write
@@ -161,12 +159,13 @@ func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp, get func(string) [
 	}
 	for i, command := range log {
 		c := commandIn(command)
+		_, wroteStoredRow := slices.BinarySearch(stored, i)
 		switch p := c.Prepare; {
 		case c.Abort != nil:
 			end(*c.Abort)
 		case c.Decide != nil:
 			end(c.Decide.Txn)
-		case c.wroteStoredRow(get):
+		case wroteStoredRow:
 			pass(c.OnePhase.Writes, true)
 		case p != nil:
 			part := transactionPart{p.Age, p.Writes[0].Key}

@@ -33,6 +33,8 @@ func TestARowIsUnsavedUnlessEachLoggedWriteIsShownToBeStoredOrRefused(t *testing
 		"a repeat of a stored commit":     {[]Command{receipted(prepare(1, put(1, 7))), commit(1, 20), receipted(prepare(2, put(1, 7)))}, 2, 0, ""},
 		"a stored commit":                 {[]Command{prepare(1, add(1, 7)), commit(1, 20)}, 2, 0, ""},
 		"an aborted prepare":              {[]Command{prepare(1, add(1, 7)), {Abort: new(attempt(1))}}, 0, 0, ""},
+		"a prepare before a second copy":  {[]Command{onePhase(20, put(1, 5)), prepare(1, add(1, 7)), onePhase(20, put(1, 5))}, 1, 0, "[1,5 1,12] until 18446744073709551615"},
+		"a put before a second copy":      {[]Command{onePhase(20, put(2, 5)), onePhase(30, put(1, 7)), onePhase(20, put(2, 5))}, 1, 0, "[1,0 1,7] until 30"},
 		"a prepare that was written over": {[]Command{prepare(1, ifVersion(5, put(1, 50))), onePhase(20, put(1, 7))}, 2, 0, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
