@@ -46,3 +46,4 @@ Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that
 **With `--exec`,** the same holds for a reader that the guard may not kill, on another machine or of another user, for programs that are joined by a socket in place of a pipe, on macOS, and if the guard is killed together with `pull`.
 
 A filter that dies before the guard holds its pipe also gives its reader an ordinary end. That takes a Ctrl-C within 30 s of a pipeline's start, or a pipeline that starts only after the marker was written and whose filter exits at it within 0.1 s.
+Two cases of `e2e.TestAFailedPullFailsTheReaderBehindAnyFilter` are marked, for a reader behind a socket and for a pipeline that has just started.

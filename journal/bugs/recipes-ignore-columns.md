@@ -7,8 +7,12 @@
 **Cause.** `HEADER` skips the names and loads by position, and DuckDB's `MERGE` casts to the table's types.
 
 **Fix.** The manual and `pull --help` have `HEADER MATCH`, and the manual's type for decimals is plain `numeric`, which rounds nothing. The DuckDB merge compares names and types in its transaction.
-A CSV has no types, so PostgreSQL cannot notice a last column that comes back under its name with another type, if the old type accepts its text. The manual says so.
 
 **Test.** `e2e.TestTheRecipesStopAtOtherColumns`.
 
 **Cost.** The recipe needs PostgreSQL 15.
+
+## What is left
+
+A CSV has no types, so PostgreSQL cannot notice a last column that comes back under its name with another type, if the old type accepts its text. The manual says so.
+No fix was tried. `e2e.TestThePostgresRecipeStopsAtALastColumnOfAnotherType` is expected to fail.

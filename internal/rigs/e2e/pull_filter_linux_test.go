@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -81,6 +82,30 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 			})
 			noError(t, syscall.Kill(-pull.Pid, syscall.SIGKILL))
 		}))
+	})
+
+	noCommit := func(dir string) func() error {
+		return func() error {
+			if _, err := os.Stat(filepath.Join(dir, "committed")); err == nil {
+				return known.Broken("the reader committed")
+			}
+			return nil
+		}
+	}
+	t.Run("the whole group is signalled as a pipeline starts", func(t *testing.T) {
+		t.Parallel()
+		needTool(t, "setsid")
+		known.Sometimes(t, "filter-loses-marker", noCommit(run(t, "sleep 2; sort | setsid "+reader, func(t *testing.T, pull *os.Process) {
+			noError(t, syscall.Kill(-pull.Pid, syscall.SIGKILL))
+		})))
+	})
+
+	// The guard cannot hold a socket open, any more than it can the far end of ssh.
+	t.Run("the reader is behind a socket", func(t *testing.T) {
+		t.Parallel()
+		needTool(t, "perl")
+		const sortInto = `perl -MSocket -e 'socketpair(A, B, AF_UNIX, SOCK_STREAM, 0); if (fork) { open STDOUT, ">&A"; exec "sort" } open STDIN, "<&B"; exec @ARGV' `
+		known.Bug(t, "filter-loses-marker", noCommit(run(t, sortInto+reader, failures["SIGTERM"])))
 	})
 
 	t.Run("a script that captures output can clean up", func(t *testing.T) {
