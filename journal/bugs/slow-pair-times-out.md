@@ -8,7 +8,7 @@
 
 | Cause | Fix |
 |---|---|
-| The slow node handed over what it led. The election needed its vote, and the new term its log, which took three more syncs. | A node whose sync takes over 1.5 s keeps a range that has no quorum without it. Once one sync has taken 5 s it hands over as before, since a successor may reach a voter that it does not. |
+| The slow node handed over what it led. The election needed its vote, and the new term its log, which took three more syncs. | A node whose sync takes over 1.5 s keeps a range that has no quorum without it and the nodes that the meta leader says are down. Once one sync has taken 5 s it hands over as before. |
 | Each second the log synced its marks by themselves, ahead of the next write. | A log that slow does so only after 5 s without a slow sync. Every write stores them too. |
 | A job that needs the log to itself, such as a look at its extents, split a batch into two syncs. | On such a log it goes last. |
 | A coordinator gave up on a leader after 5 s, and on a verdict after 8 s. | It waits 10 s for each. A leader that has handed over already says so much sooner. |
@@ -30,3 +30,19 @@ The 429s are the node's [queue](../../docs/overload.md) refusing what it cannot 
 A disk that takes 5 s or more for a sync still counts as stopped, and writes that need it time out.
 
 **Tests.** `whole.TestAWriteIsAnsweredWhileOneNodeIsDeadAndAnotherTakesSecondsToSync`, whose four cases all failed before, and `logwriter.TestOnADiskThatCrawlsAllTheJobsThatWaitShareOneWrite`.
+
+## A bug in the fix
+
+A model-run tester cut one link of a slow leader. That kept its ranges, though the other two nodes were sound, and the median write took 4.9 s where it had taken 4 ms.
+It had counted a voter that it did not hear as gone. It now goes by the meta leader's list. `whole.TestASlowLeaderHandsOverThoughOneOfItsLinksIsCut` failed before, and the tester's script passes.
+
+## What is left
+
+The same tester let the meta leader's disk slow down before the dead node had lost its votes. At the demotion no read was answered for 24 s, and 156 of 250 writes got 503 or 504. The cluster then recovered by itself.
+
+A leader answers no read between a change's commit and its applying, and it applies one only once its log has recorded that commit, which takes up to two syncs. A demotion is two changes. In the meta group, that outlasts the 4 s for which nodes serve without its leader.
+
+**A try that failed.** We recorded the commit before taking the replica's lock, so that nothing else waited for that. In the tester's script 176 of 250 writes still failed, since reads wait for the change itself.
+Putting the demotion off while the disk is slow was only weighed. A restart of the slow node would then need an operator, where this outage ends by itself.
+
+**Test.** `replica.TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion`, which is expected to fail.

@@ -49,6 +49,9 @@ Each test failed before its fix. **A wrong guess:** the second passed at first, 
 **Cost.** Each flush, compaction and import syncs one more small file, if the marks have changed. On a full disk the last copy stands. A removed node whose cluster is gone waits, and says why, where it used to end.
 A member that leaves without being heard again costs about 200 bytes for good, for each node and each time that two voters restarted together in its absence.
 
+**A gap in that fix.** A model-run tester cut the end off a witness's log. Such a node still runs, and it reported only what its log had, and then overwrote `store/marks`. So the cluster served old rows, where a witness with no log at all stopped it.
+A log now takes back, as it opens, whatever later marks the store and the identity have. Both cases of `whole.TestAWitnessWhoseLogIsCutShortStillShowsThatTheOtherTwoWentBack` failed before, and the tester's script passes.
+
 ## What no rule can tell
 
 Each proof assumes only that a node acts on the bits that it holds and the messages that it gets, and that a cluster which has lost no write must outlast one dead node.

@@ -163,6 +163,34 @@ func TestADamagedStorageNodeShowsThatTheOtherFourWentBack(t *testing.T) {
 	})
 }
 
+func TestAWitnessWhoseLogIsCutShortStillShowsThatTheOtherTwoWentBack(t *testing.T) {
+	needLongStories(t)
+	for name, leave := range map[string]func(*Machine){
+		"by the store's marks": stopUnnoted,
+		"by the identity's":    func(m *Machine) { m.Stop(); m.EditDisk(losing("store/marks")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Storage: 3, DeadAfter: neverDead}, func(c *Cluster) {
+				c.restWithCounter()
+				witness, others := c.Storage[0], c.Storage[1:]
+				cut, putBack := logEnd(witness), imagesOf(others...)
+				c.count(c.Storage, "lost", 5)
+				time.Sleep(time.Second)
+				leave(witness)
+				cut()
+				putBack()
+				cutPower(0, others...)
+				witness.Start()
+				time.Sleep(20 * time.Second)
+				if others[0].Call(http.MethodGet, counterRow, "", nil) == nil {
+					c.Fatalf("the cluster serves, though all three of its disks have gone back")
+				}
+				c.Vouch()
+			})
+		})
+	}
+}
+
 func TestAWitnessThatWasRemovedStillShowsARollback(t *testing.T) {
 	needLongStories(t)
 	for _, before := range []bool{true, false} {

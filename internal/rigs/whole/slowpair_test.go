@@ -47,3 +47,26 @@ func TestAWriteIsAnsweredWhileOneNodeIsDeadAndAnotherTakesSecondsToSync(t *testi
 		}
 	}
 }
+
+func TestASlowLeaderHandsOverThoughOneOfItsLinksIsCut(t *testing.T) {
+	needLongStories(t)
+	const syncTime = 4 * time.Second
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.restWithCounter()
+		slow := c.Oracle()
+		rest := Without(c.Storage, slow)
+		c.Cut(slow, rest[0])
+		time.Sleep(3 * time.Second)
+		write := func() error {
+			return rest[1].Call(http.MethodPost, "/v1/txn", `{"ops":[{"op":"put","table":"counter","row":{"id":1,"n":0}}]}`, nil)
+		}
+		for range 4 {
+			slow.StallLog(syncTime)
+			go write() //nolint:errcheck // it only keeps the logs busy
+			time.Sleep(syncTime - time.Millisecond)
+		}
+		if c.Oracle() == slow {
+			c.Fatalf("%v still leads the meta group, which has two sound voters", slow)
+		}
+	})
+}

@@ -94,6 +94,7 @@ func (n *node) openLog() error {
 	if err != nil {
 		return errors.Join(err, log.Close())
 	}
+	log.RegainMarks(id.Node, store.ReadMarks(n.FS, n.folder.Data("store")), id.Marks)
 	log.Shrink(n.Memory.Scale)
 	n.log.Store(log)
 	return nil

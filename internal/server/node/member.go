@@ -73,8 +73,8 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		Forked: n.damage.NoteFork, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		LooksUp: ranges.Recalls, Version: n.transport.Version, Gate: machines.Gate(n.Release, n.transport.Version),
-		Restart: n.damage.RestartForBadBlock,
-		Synced:  func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
+		Restart: n.damage.RestartForBadBlock, Down: n.book.Down,
+		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
 	})
 	if err != nil {
 		n.damage.Fail(err)

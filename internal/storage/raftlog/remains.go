@@ -24,6 +24,28 @@ func (l *Log) CopyOfMarks() []byte {
 	return e.buf[recordHeaderSize:]
 }
 
+// RegainMarks takes back what a log that has lost its end had heard of its peers, from a [Log.CopyOfMarks] and a [Log.SeqsByRun].
+// It leaves out what the log has passed, so that marks which were released stay so.
+func (l *Log) RegainMarks(self base.NodeID, copied []byte, seqs map[base.NodeID][]uint64) {
+	var lost record
+	if lost.decode(copied, place{}) != nil {
+		lost.marks = nil
+	}
+	regain := func(marks []mark) {
+		for _, m := range slices.DeleteFunc(marks, func(m mark) bool { return m.node == self || m.node >= gapMark || m.Seq <= l.Witnessed(m.node) }) {
+			l.Learn(m.node, m.Mark, 0)
+		}
+	}
+	regain(lost.marks)
+	var runless []mark
+	for node, list := range seqs {
+		for _, seq := range list { // each stands as a run of its own, which no later mark replaces
+			runless = append(runless, mark{node, base.Mark{Run: seq, Seq: seq}})
+		}
+	}
+	regain(runless)
+}
+
 // ReadRemains reads every intact record in a directory, whatever lies between them, and a [Log.CopyOfMarks] if there is one. It changes nothing.
 func ReadRemains(fs vfs.FS, dir string, copied []byte) Remains {
 	l := newLog(fs, dir, maxRecordSize)

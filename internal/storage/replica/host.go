@@ -95,6 +95,8 @@ type Config struct {
 	InheritedTrust DiskTrust
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.
 	Peers []base.NodeID
+	// Down, if it is set, returns the nodes that the meta leader does not hear. It must not block.
+	Down func() []base.NodeID
 	// Open restores a state machine.
 	Open func(id base.RangeID, state []byte, store statemachine.Store) (statemachine.Machine, error)
 	// Version returns the cluster's.

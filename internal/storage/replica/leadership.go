@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -73,18 +72,13 @@ func (g *group) handOver(to base.NodeID) bool {
 
 // leadsDespiteLog reports whether this node's only fault is a log that takes seconds to sync, and the range has no quorum without it.
 // A successor would wait for that log too, and its election would stop the range for three more syncs.
-// A log that hangs is another matter, since the successor may reach a voter that this node does not.
+// It goes by the meta leader's word, since a successor may reach a voter that this node does not.
 func (g *group) leadsDespiteLog() bool {
-	if !g.host.writer.Crawls() || g.host.writer.Hangs() || g.stepper.storeHangs || g.sitsOut() || g.host.Damaged || g.host.leaving.Load() {
+	h := g.host
+	if h.Down == nil || !h.writer.Crawls() || h.writer.Hangs() || g.stepper.storeHangs || g.sitsOut() || h.Damaged || h.leaving.Load() {
 		return false
 	}
-	heard := g.heardWithin(electionTicks * tick)
-	return !g.isQuorum(func(p *peer) quorum.State {
-		if p.id == g.id {
-			return quorum.Silent
-		}
-		return heard(p)
-	})
+	return !g.Descriptor().HasQuorum(func(node base.NodeID) bool { return node != h.Node && !slices.Contains(h.Down(), node) })
 }
 
 // passToAnyVoter hands over even to a voter that would rather not lead. It is for a leader whose copy cannot be read whole:

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+)
+
+// No time passes while the log is stalled, since the replica then holds its mutex.
+func TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		leader := r.leader("k", 1)
+		r.check(propose(leader, "k 1"))
+		answersAtOnce := func() bool {
+			answered := make(chan error, 1)
+			go func() { answered <- confirm(leader) }()
+			synctest.Wait()
+			return len(answered) > 0 && <-answered == nil
+		}
+		acks, resume := make(chan raftpb.Message, 16), make(chan struct{})
+		defer close(resume)
+		synctest.Wait()
+		r.lose(func(from, _ base.NodeID, m *wire.Message) bool {
+			if from == 2 && m.Type == raftpb.MsgAppResp {
+				acks <- m.Message
+			}
+			return m.Type == raftpb.MsgAppResp
+		})
+		go leader.Demote(t.Context(), 3) //nolint:errcheck // it is cut short
+		synctest.Wait()
+		stallLog(leader.host.writer, resume)
+		if r.heal(); len(acks) == 0 || !answersAtOnce() {
+			t.Fatal("the demotion was not logged, or the stalled log alone holds up a read")
+		}
+		for len(acks) > 0 {
+			r.inject(2, 1, <-acks)
+		}
+		synctest.Wait()
+		known.Bug(t, "slow-pair-times-out", func() error {
+			if !answersAtOnce() {
+				return known.Broken("a read waits for the leader's log once the demotion has committed")
+			}
+			return nil
+		})
+	})
+}
