@@ -108,8 +108,7 @@ func (b *builder) finish() (err error) {
 	return nil
 }
 
-// rangeID returns an id that only a part of the same load has, with the same rows and the same state.
+// rangeID returns an id that only a part of the same load has, with the same rows and the same essence of a state.
 func (b *builder) rangeID() base.RangeID {
-	state := b.state.StateAs(base.Descriptor{Span: b.Span})
-	return base.RangeIDOf(xxh3.Hash(binary.BigEndian.AppendUint64(state, b.digest.Sum64())))
+	return base.RangeIDOf(xxh3.Hash(binary.BigEndian.AppendUint64(b.state.Essence(), b.digest.Sum64())))
 }

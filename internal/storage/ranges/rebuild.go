@@ -175,6 +175,16 @@ func (b *Rebuild) StateAs(d base.Descriptor) []byte {
 	return b.State()
 }
 
+// Essence returns what all replicas of a new range must agree on. It leaves out the sums of versions, so the cluster's version does not change it.
+func (b *Rebuild) Essence() []byte {
+	plain := *b
+	plain.state.Descriptor, plain.state.Segments = base.Descriptor{Span: b.state.Descriptor.Span}, slices.Clone(b.state.Segments)
+	for i := range plain.state.Segments {
+		plain.state.Segments[i].Versions = 0
+	}
+	return plain.State()
+}
+
 // RowsOf returns the records of the current rows in a span.
 func RowsOf(s base.Span) statemachine.Interval { return within(statemachine.RowSpace, s) }
 
