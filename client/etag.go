@@ -46,11 +46,27 @@ func (c *Client) DeleteScheduleIfMatch(ctx context.Context, name, etag string) e
 	return c.removeIfMatch(ctx, "/v1/schedules/"+url.PathEscape(name), etag)
 }
 
+// AlterTableIfMatch is [Client.AlterTable] for the table that has an etag. It fails with [PreconditionFailed] if that has been altered or replaced.
+func (c *Client) AlterTableIfMatch(ctx context.Context, name, etag string, change TableChange) (Table, error) {
+	tag, err := quoteTag(etag)
+	if err != nil {
+		return Table{}, err
+	}
+	return exchange[Table](ctx, c, call{method: http.MethodPatch, path: tablePath(name), effect: idempotent, admin: true, ifMatch: tag}, change)
+}
+
 func (c *Client) removeIfMatch(ctx context.Context, path, etag string) error {
+	tag, err := quoteTag(etag)
+	if err == nil {
+		_, err = c.do(ctx, &call{method: http.MethodDelete, path: path, effect: deletion, admin: true, ifMatch: tag})
+	}
+	return err
+}
+
+func quoteTag(etag string) (string, error) {
 	tag := `"` + strings.Trim(etag, `"`) + `"` // in its quotes, even "*" is only a tag that matches nothing
 	if etag == "" || strings.Contains(etag, ",") || !httpguts.ValidHeaderFieldValue(tag) {
-		return base.Errorf(BadRequest, "%q cannot be an etag", etag)
+		return "", base.Errorf(BadRequest, "%q cannot be an etag", etag)
 	}
-	_, err := c.do(ctx, &call{method: http.MethodDelete, path: path, effect: deletion, admin: true, ifMatch: tag})
-	return err
+	return tag, nil
 }

@@ -12,7 +12,10 @@
 
 **Cost.** The recipe needs PostgreSQL 15.
 
-## What is left
+## A last column of another type
 
-A CSV has no types, so PostgreSQL cannot notice a last column that comes back under its name with another type, if the old type accepts its text. The manual says so.
-No fix was tried. `e2e.TestThePostgresRecipeStopsAtALastColumnOfAnotherType` is expected to fail.
+A CSV has no types, so PostgreSQL could not notice a last column that came back under its name with another type, if the old type accepted its text. A time lost all but its date.
+Both of the manual's PostgreSQL recipes now keep the table's columns in a file, and stop when those differ. Comparing with PostgreSQL's own types would refuse a partner who has chosen `text` on purpose.
+The columns are read after the pull, so a change in between stops a load that would have been right. The one-line example in `pull --help` has no such check.
+
+The test is `e2e.TestThePostgresRecipeStopsAtALastColumnOfAnotherType`, which failed while the bug was open.

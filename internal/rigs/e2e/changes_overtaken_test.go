@@ -60,7 +60,7 @@ func TestTheRecipesStopAtOtherColumns(t *testing.T) {
 	for name, tc := range map[string]struct{ page, heading, tool, first, alter, refusal string }{
 		"another order": {
 			"partners.md", "Into PostgreSQL", "psql", `psql -qc 'CREATE TABLE ledger (id bigint, memo text, amount text)'`,
-			"--drop memo --add memo:string", "column name mismatch",
+			"--drop memo --add memo:string; rm ledger.columns", "column name mismatch", // or that file would stop it first
 		},
 		"another type": {
 			"changes.md", "Into DuckDB", "duckdb", `tidemark pull ledger -o first.parquet; duckdb books.db -c "CREATE TABLE ledger AS FROM 'first.parquet'"`,

@@ -25,7 +25,10 @@ func TestTheCommandsDeleteByETag(t *testing.T) {
 		item = list[kind][len(list[kind])-1]
 		return item, answer{t: t, body: string(item)}.has("name", "t").text("etag")
 	}
-	definition, _ := listed("tables")
+	definition, first := listed("tables")
+	f.run(t, 1, "tables", "alter", "t", "--add", "note:string", "--if-match", "other")
+	f.run(t, 0, "tables", "alter", "t", "--add", "note:string", "--if-match", first)
+	f.run(t, 1, "tables", "alter", "t", "--drop", "note", "--if-match", first)
 	for _, kind := range []string{"keys", "snapshots", "schedules", "tables"} {
 		if kind == "schedules" {
 			c.post("/v1/schedules", `{"name":"t","tables":["t"],"cron":"0 0 1 1 *"}`).is(201)

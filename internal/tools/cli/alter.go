@@ -13,6 +13,7 @@ import (
 
 func newAlterCommand(flags *clientFlags) *cobra.Command {
 	var added []string
+	var etag string
 	var change client.TableChange
 	cmd := &cobra.Command{
 		Use:   "alter NAME",
@@ -39,8 +40,13 @@ A decimal has 2 places, unless it is written as in decimal(4).`,
 			}
 			return nil
 		},
-		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			table, err := c.AlterTable(cmd.Context(), args[0], change)
+		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
+			var table client.Table
+			if cmd.Flags().Changed("if-match") {
+				table, err = c.AlterTableIfMatch(cmd.Context(), args[0], etag, change)
+			} else {
+				table, err = c.AlterTable(cmd.Context(), args[0], change)
+			}
 			if err != nil {
 				return err
 			}
@@ -49,6 +55,7 @@ A decimal has 2 places, unless it is written as in decimal(4).`,
 	}
 	cmd.Flags().StringArrayVar(&added, "add", nil, "a column to add, as `NAME:TYPE`; repeat it for more")
 	cmd.Flags().StringArrayVar(&change.Drop, "drop", nil, "the `NAME` of a column to drop; repeat it for more")
+	cmd.Flags().StringVar(&etag, "if-match", "", "alter only the table that has this `etag`, which 'list --json' gives")
 	return cmd
 }
 

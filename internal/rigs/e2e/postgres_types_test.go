@@ -3,8 +3,6 @@ package e2e
 import (
 	"strings"
 	"testing"
-
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestThePostgresRecipeStopsAtALastColumnOfAnotherType(t *testing.T) {
@@ -18,10 +16,7 @@ func TestThePostgresRecipeStopsAtALastColumnOfAnotherType(t *testing.T) {
 		printf 'id,due\n1,2027-01-05T14:00:00Z\n' > rows.csv; tidemark load ledger rows.csv
 		sh -c "$RECIPE" 2>&1 || echo refused
 		psql -Atc "SELECT 'due ' || due FROM ledger"`)
-	known.Bug(t, "pg-recipe-misses-new-type", func() error {
-		if !strings.Contains(got, "refused\n") {
-			return known.Broken("a time was loaded as a date:\n%s", got)
-		}
-		return nil
-	})
+	if !strings.Contains(got, "refused\n") || strings.Contains(got, "due 2027") {
+		t.Errorf("a time was loaded as a date:\n%s", got)
+	}
 }
