@@ -59,7 +59,7 @@ func (c choice) broughtForward(key string, ahead []*Replica, pages []Page, later
 	// If the furthest log goes on from the chosen replica, it names every row that has changed since, but for those that this one has locked.
 	followed := !c.from.precedes(ahead[0]) && follows(ahead[0].marksOf(c.from.Descriptor.ID), c.from)
 	logged := pages[0].unsure(key)
-	if followed && logged != nil && logged.Range == c.from.Descriptor.ID && logged.Index <= c.from.Index {
+	if followed && !c.unknown && logged != nil && logged.Range == c.from.Descriptor.ID && logged.Index <= c.from.Index {
 		return c
 	}
 	row, all, doubted := c.versions, slices.Clip(c.versions), c.unknown
