@@ -8,8 +8,8 @@
 The second node was stopped before the dead one could be demoted, and both live nodes have restarted since. So neither is confirmed, and two unconfirmed voters of three are no quorum.
 That is the case "all of a range's nodes restart, and one stays down" of [the known waits](../confirmed-replicas.md#where-this-is-less-available-than-plain-raft). The two cannot tell it from one in which a disk was put back, and only the dead node has the later writes.
 
-**Fix.** The second node's stop now [has the first demoted](waits-for-operator.md). If the second crashes instead, the wait stays.
+**Fix.** If the first node's process has crashed, as in the tester's case, the second's stop now [has it demoted](waits-for-operator.md). If its whole machine is silent, as in the test below, the wait stays.
 
-**Test.** `whole.TestTwoOfThreeNodesServeOnceAMoveIsGivenUp`. `whole.TestTwoOfThreeNodesServeOnceTheMoveOfOneThatCrashedIsGivenUp` is marked, and requires that `status` asks for `nodes vouch`, and that the cluster serves within 10 s of that.
+**Test.** `whole.TestTwoOfThreeNodesServeOnceAMoveIsGivenUp` keeps its marked check. It now also requires that `status` asks for `nodes vouch`, and that the cluster serves within 10 s of that.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ Only the time of a demotion changes, which the model of the quorums already leav
 | Option | Against |
 |---|---|
 | Trust a disk that shows an orderly stop | A restarts from it and goes on with C, is put back to it, and goes on with B. |
-| Also demote a node that is merely silent, at once | It may be paused. It would return confirmed, and serve beside the third, where a pair waits for the node that has stopped. |
+| Also demote a node that is merely silent | It may be paused. It would return confirmed, and serve beside the third, where a pair waits for the node that has stopped. |
 | Also demote one that has stopped in order | Every shutdown of a cluster would change all of its ranges, and leave some joint. |
 
 **Cost.** Such a stop takes up to 3 s, and ranges that are not done by then wait as before. If the stopped node never returns, a cluster of three needs `nodes give-up` where it needed a vouch. Any stop takes up to a second longer beside a peer that has just hung.
@@ -21,17 +21,15 @@ Only the time of a demotion changes, which the model of the quorums already leav
 
 ## A restart beside a machine that has gone silent
 
-A machine that loses power refuses no connection, so the first fix passed it over. That is the very node that may never return.
+A machine that loses power refuses no connection, so the fix passes it over. That is the very node that may never return.
 
-**Fix.** **A node that stops also waits for a voter that does not answer its farewell, until that answers or has been demoted.** While a node is stopping, 3 s of silence are enough for a demotion.
-Again only the time of a demotion changes, which the model leaves free.
+**A try that was undone.** A node that stopped also waited, for up to 6 s, for a voter that did not answer its farewell, and the meta leader demoted that one after 3 s of silence.
+On three real nodes, of which one was frozen as another restarted, a write then went through after 7 to 8 s, where nothing had served in 25 s.
 
-On three real nodes with 40 ranges, one was frozen and another stopped at the same moment. In three runs the stop took 3.4, 3.5 and 5.1 s, and a write went through 7 to 8 s after the freeze. Before, nothing served in 25 s.
+But a model-run tester paused one node for 4.5 s while another was stopped for maintenance. The paused one came back without its vote, so nothing served until the stopped one returned, and no vouch could end that. Release 0.4 serves on.
+We had seen this cost and accepted it, wrongly: it puts a wait that only `give-up` ends in the place of one that a vouch ends. Waiting out the usual 15 s would avoid it, but a node must stop within about 5 s.
 
-**Cost.** Such a stop can take 6 s. If the silent node was only away for over 3 s, and the stopped one stays away, the ranges wait for the stopped one, where they used to go on without it. That was already so after 15 s.
-Waiting out those 15 s would have avoided this, but a node must stop within about 5 s.
-
-**Tests.** `whole.TestANodeThatIsRestartedJustAfterAnotherMachineGoesSilentNeedsNoOperator`, whose six cases failed before, and `whole.TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote`.
+**Tests.** `whole.TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote`, and `whole.TestANodeThatIsRestartedJustAfterAnotherMachineGoesSilentNeedsNoOperator`, which is expected to fail.
 
 ## Three rules that were tried in the model
 
@@ -66,7 +64,7 @@ Another model checked them. **Those of rows 1 to 10 and 13 hold only for a clust
 
 These waits have no proof, and no fix was built. Most need a new step in the protocol, and in its model.
 
-- In row 1, the 15 s before a demotion are our choice, and now matter only to a node that crashes. Only the time that a demotion takes is forced.
+- In row 1, the 15 s before a demotion are our choice, as is the second option above. Only the time that a demotion takes is forced.
 - In rows 1 to 3, a confirmed voter that holds an entry which was committed after B's start, or after C was given up, has every write.
 - In rows 5 and 6, a voter that is slow or full could say where its log ends without writing. Row 5 takes no operator.
 - In row 9, the meta group's pair could name one member that may go on alone.

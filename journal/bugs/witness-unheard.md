@@ -31,7 +31,7 @@ A silent storage node delays a rebuilding by two seconds.
 **Fix.** Every 2 s a node greets the addresses in its `--join` that are no member's, and the members of any other history that has answered it. A node of the same cluster asks a stranger that greets it, and so refutes its waiver.
 
 **A wrong guess.** We took the two `e2e.TestStraysStopWhileTheFounderIsDown…` of release 0.3 to show this. Restored, they passed without the fix, since they end within those 30 s. `whole.TestStraysAreHeardOutWhereverTheyReachTheOtherHistory` waits five minutes, and failed in 3 runs of 3.
-The restored tests vouch for the two sound nodes, which restart without their third. [That is forced](#why-the-sound-nodes-need-a-vouch), and `e2e.TestSoundNodesServeUnattendedWhileTheFounderOfStraysIsDown` has their first form, which is expected to fail.
+The restored tests vouch for the two sound nodes, which restart without their third. [That is shown to be needed only in part](#why-the-sound-nodes-need-a-vouch), and `e2e.TestSoundNodesServeUnattendedWhileTheFounderOfStraysIsDown` has their first form, which is expected to fail.
 One of them also let each stray be confirmed before the next restarted. It had no need to, and no longer does.
 
 ## Evidence that was still not used
@@ -54,7 +54,7 @@ A log now takes back, as it opens, whatever later marks the store and the identi
 
 ## What no rule can tell
 
-Each proof assumes only that a node acts on the bits that it holds and the messages that it gets, and that a cluster which has lost no write must outlast one dead node.
+Each proof assumes only that a node acts on the bits that it holds and the messages that it gets, and that a cluster which has lost no write must outlast one dead node. The last section, on the vouch, assumes otherwise.
 
 **Strays that have no address of the other history.** The founder F is imaged while it is alone. In one history it is switched off then, and later starts, takes in two nodes, and dies.
 In the other it first takes in two others and acknowledges writes, those stop, and it goes on from the image in the same way. The strays have the same bits in both. The real nodes were off for as long as F ran beside the strays, so no bit of either side depends on where the other is.
@@ -69,9 +69,11 @@ In the two tests, the founder F and the sound nodes A and B are killed together.
 In a second history B is killed at that moment, and A is imaged. A runs on with F, and they acknowledge a write. Both are then killed, A is put back to its image, and everything else happens as in the test.
 A and B hold the same bits in both. So do the strays and F's old copy, which date from before A and B joined, so every message is the same too. If A and B serve in the first history, they lose the write in the second.
 
-Where the sides never meet, A and B have no sign of the copy. The second history is then for them [the plain case of one old disk beside a node that is down](old-disk.md), in which they must not serve. Release 0.3 served, and had that bug.
-Where the strays reach them, they learn that an old copy of F has run. That says nothing of A's disk, nor of whether F's real folder has the write and will return. They could serve only by taking the copy for the one rollback that the fault model allows.
-That is a choice and no proof. We wait, since it would lose a write just where an operator has shown that images are being put back.
+Another model checked this argument. It holds only where the sides never meet, and there only for three nodes with no other witness, such as an export node.
+It also rests on two choices of ours: that a cluster must survive a rollback which nothing detects, and that a node keeps no state outside its disk.
+[An earlier entry](old-disk.md) takes the same two histories, assumes instead that a cluster must restart unattended with one node dead, and concludes that A and B serve. Release 0.3 did. No rule can have both, and release 0.4 chose to wait.
+
+Where the strays reach A and B, the argument does not hold. They then know that an old copy of F has run, and a second rollback would be beyond the fault model. That wait is an open part of [waits-for-operator](waits-for-operator.md), and no fix was tried.
 
 ## What is left
 

@@ -37,8 +37,8 @@ type Config struct {
 
 	// Occupant returns the token of the store that answers at an address, or "".
 	Occupant func(ctx context.Context, addr string) string
-	// Crashed returns those of some members whose processes are known to have died, or that are among the silent without having stopped in order.
-	Crashed func(ctx context.Context, members []meta.Node, silent []base.NodeID) []base.NodeID
+	// Crashed returns those of some members whose processes are known to have died.
+	Crashed func(context.Context, []meta.Node) []base.NodeID
 
 	MaxExports  int
 	MemoryLimit int64         // of this node, in bytes

@@ -13,8 +13,6 @@ const (
 	// silentAfter is how long a node may be down before it loses its votes. A restart takes less, and so changes no range.
 	// It leaves as long again for the demotions, so that another node may restart once this one has been down for 30 s.
 	silentAfter = 15 * time.Second
-	// silentBesideStop takes its place while another node is stopping, whose restart would otherwise need the silent one. That node waits for it.
-	silentBesideStop = 3 * time.Second
 	// restAfterDemotion follows one that failed, most likely because a voter that must stay is behind.
 	restAfterDemotion = time.Second
 )
@@ -24,21 +22,15 @@ func (l *Leader) isSilent(n meta.Node) bool {
 	return n.Lost || l.wholeSilence(n.ID) > min(silentAfter, max(l.DeadAfter/2, downAfter))
 }
 
-// noteCrashes finds the storage nodes that have crashed or gone silent, while another is stopping. Their votes cannot wait for silentAfter then.
+// noteCrashes finds the storage nodes that have crashed, while another is stopping. Their votes cannot wait for silentAfter then.
 func (l *Leader) noteCrashes() {
 	members := l.storageNodes()
 	l.mu.Lock()
 	stopping := slices.ContainsFunc(members, func(n meta.Node) bool { r := l.nodes[n.ID]; return r != nil && r.load.Stopping && l.up(n) })
-	var silent []base.NodeID
-	for _, n := range members {
-		if stopping && l.wholeSilence(n.ID) > silentBesideStop {
-			silent = append(silent, n.ID)
-		}
-	}
 	l.mu.Unlock()
 	var crashed []base.NodeID
 	if stopping {
-		crashed = l.Crashed(l.ctx, members, silent)
+		crashed = l.Crashed(l.ctx, members)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -16,7 +16,7 @@ type Node struct {
 	ID      base.NodeID
 	Zone    string
 	Up      bool
-	Crashed bool // its process has died or gone silent, and another node is stopping
+	Crashed bool // its process has died, and another node is stopping
 	Silent  bool // lost, or down for longer than a restart takes
 	Lost    bool
 	Removed bool // draining or lost

@@ -20,7 +20,7 @@ func (p *planner) demote(r Range) (Move, bool) {
 	return p.demoteOne(r, func(node base.NodeID) bool { return p.nodes[node].Silent })
 }
 
-// demoteCrashed is [planner.demote] for a range that a restart would otherwise stop. A voter that has crashed would return unconfirmed, so its vote is no loss.
+// demoteCrashed is [planner.demote] for a range that a restart would otherwise stop. A crashed voter would return unconfirmed, so its vote is no loss.
 func (p *planner) demoteCrashed(r Range) (Move, bool) {
 	crashed := func(node base.NodeID) bool { return p.nodes[node].Crashed }
 	return p.demoteOne(r, func(node base.NodeID) bool { return crashed(node) && quorum.NeedsToRestart(r.Descriptor, crashed) })

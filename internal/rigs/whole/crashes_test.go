@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T) {
@@ -27,24 +29,14 @@ func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T)
 }
 
 func TestANodeThatIsRestartedJustAfterAnotherMachineGoesSilentNeedsNoOperator(t *testing.T) {
-	needLongStories(t)
-	for leader := range 3 {
-		for _, gap := range []time.Duration{0, 8 * time.Second} {
-			t.Run(fmt.Sprint("the meta leader ", []string{"dies", "restarts", "stays"}[leader], ", ", gap, " apart"), func(t *testing.T) {
-				Run(t, Options{Storage: 3}, func(c *Cluster) {
-					c.AwaitWhole()
-					oracle := c.Oracle()
-					order := append(Without(c.Storage, oracle), oracle)
-					order[leader], order[2] = order[2], order[leader]
-					order[0].PowerOff()
-					time.Sleep(gap)
-					order[1].Stop()
-					order[1].Start()
-					c.MustServe(20 * time.Second)
-				})
-			})
-		}
-	}
+	known.Bug(t, "waits-for-operator", shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
+		c.Storage[2].PowerOff()
+		time.Sleep(5 * time.Second)
+		c.Storage[1].Stop()
+		c.Storage[1].Start()
+		time.Sleep(5 * time.Second)
+		return serves(c.Storage[0], counterRow)
+	}))
 }
 
 func TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote(t *testing.T) {
@@ -53,7 +45,7 @@ func TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote(t *testing.T) {
 		c.AwaitWhole()
 		rest := Without(c.Storage, c.Oracle())
 		rest[0].Pause()
-		time.AfterFunc(2*time.Second, rest[0].Resume)
+		time.AfterFunc(4500*time.Millisecond, rest[0].Resume)
 		rest[1].Stop()
 		c.MustServe(20 * time.Second)
 	})

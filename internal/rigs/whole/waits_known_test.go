@@ -14,35 +14,22 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
-// giveUpAMove leaves two of three nodes running on their own folders, and the third dead.
-func (c *Cluster) giveUpAMove(end func(*Machine)) {
-	a, b, dead := c.Storage[0], c.Storage[1], c.Storage[2]
-	dead.PowerOff()
-	c.MustServe(HealTime)
-	end(a)
-	time.Sleep(6 * time.Second)
-	moved := c.Add(meta.StorageNode)
-	moved.PutBack(a.Image())
-	moved.Start()
-	c.awaitLogged("waiting for peers")
-	b.Restart()
-	time.Sleep(8 * time.Second)
-	c.Retire(moved)
-	a.Start()
-}
-
 func TestTwoOfThreeNodesServeOnceAMoveIsGivenUp(t *testing.T) {
 	needLongStories(t)
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.giveUpAMove((*Machine).Stop)
-		c.MustServe(time.Minute)
-	})
-}
-
-func TestTwoOfThreeNodesServeOnceTheMoveOfOneThatCrashedIsGivenUp(t *testing.T) {
-	needLongStories(t)
-	Run(t, Options{Storage: 3}, func(c *Cluster) {
-		c.giveUpAMove((*Machine).Kill)
+		a, b, dead := c.Storage[0], c.Storage[1], c.Storage[2]
+		dead.PowerOff()
+		c.MustServe(HealTime)
+		a.Stop()
+		time.Sleep(6 * time.Second)
+		moved := c.Add(meta.StorageNode)
+		moved.PutBack(a.Image())
+		moved.Start()
+		c.awaitLogged("waiting for peers")
+		b.Restart()
+		time.Sleep(8 * time.Second)
+		c.Retire(moved)
+		a.Start()
 		known.Bug(t, "waits-for-operator", func() error {
 			if !c.Clients.Write(time.Minute) {
 				return known.Broken("two of three nodes have run on their own folders for a minute, and nothing commits")
@@ -50,7 +37,7 @@ func TestTwoOfThreeNodesServeOnceTheMoveOfOneThatCrashedIsGivenUp(t *testing.T) 
 			return nil
 		})
 		var status client.Status
-		c.check(c.Storage[0].callWithSecret(http.MethodGet, "/v1/status", "", &status))
+		c.check(a.callWithSecret(http.MethodGet, "/v1/status", "", &status))
 		if len(status.Outages) == 0 || !status.Outages[0].Vouch {
 			c.Fatalf("status asks for no vouch: %+v", status.Outages)
 		}

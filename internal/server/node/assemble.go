@@ -95,7 +95,7 @@ func (n *node) assembleMembership() {
 	})
 	n.damage = damage.New(n.life, damage.Config{
 		Addr: n.Addr, Join: n.Join, FS: n.FS, Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Governor: n.governor,
-		Logger: n.Logger, Log: n.log.Load, Quit: n.quit, Quitting: n.quitting, StopTime: withdrawTime + 3*drainTime, Die: n.die,
+		Logger: n.Logger, Log: n.log.Load, Quit: n.quit, Quitting: n.quitting, StopTime: handOverTime + 3*drainTime, Die: n.die,
 	})
 	n.membership = membership.New(n.life, membership.Config{
 		Addr: n.Addr, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Peers: n.peers,

@@ -11,7 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/api"
 	"github.com/quarrytide/tidemark/internal/server/node/carryover"
-	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -19,15 +18,13 @@ import (
 
 const (
 	handOverTime = 3 * time.Second
-	// withdrawTime also lets the meta leader find that a machine which has just gone silent stays so.
-	withdrawTime = 6 * time.Second
 	drainTime    = 2 * time.Second
 )
 
 // stop hands the node's work to others, within a bounded time.
 func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
 	n.Logger.Info("stopping")
-	within(withdrawTime, func(ctx context.Context) { n.withdraw(ctx, m) })
+	within(handOverTime, func(ctx context.Context) { n.withdraw(ctx, m) })
 	// Downloads are cut off after this, and resume elsewhere.
 	within(drainTime, func(ctx context.Context) {
 		var streams sync.WaitGroup
@@ -52,39 +49,23 @@ func within(limit time.Duration, f func(context.Context)) {
 // withdraw hands over the node's leaderships, and then waits for the changes of voters that its ranges must finish before it may restart.
 func (n *node) withdraw(ctx context.Context, m *member) {
 	n.directory.RequestHeartbeat() // the meta leader must stop counting on this node, and may just have given another up
-	handing, cancel := context.WithTimeout(ctx, handOverTime)
-	defer cancel()
-	storage, farewell := meta.StorageNode.Among(n.peers.Roster().Members), make(chan []meta.Node)
-	go func() { farewell <- n.peers.SayFarewell(ctx, storage) }()
-	m.host.Leave(handing)
-	crashed := n.crashed(handing, storage, nil)
+	var farewell sync.WaitGroup
+	defer farewell.Wait()
+	farewell.Go(func() { n.peers.SayFarewell(ctx) })
+	m.host.Leave(ctx)
+	crashed := n.crashed(ctx, meta.StorageNode.Among(n.peers.Roster().Members))
 	unready := func(r *replica.Replica) bool { return n.stillCountsLostNode(r) || n.stillNeedsCrashedNode(r, crashed) }
-	for slices.ContainsFunc(m.host.Replicas(), unready) && wait.For(handing, 20*time.Millisecond) == nil {
+	for slices.ContainsFunc(m.host.Replicas(), unready) && wait.For(ctx, 20*time.Millisecond) == nil {
 		continue
-	}
-	n.outwaitSilence(ctx, m, slices.DeleteFunc(<-farewell, func(o meta.Node) bool { return slices.Contains(crashed, o.ID) }))
-}
-
-// outwaitSilence waits until some nodes have answered, or have lost the votes that this one's restart would need.
-func (n *node) outwaitSilence(ctx context.Context, m *member, silent []meta.Node) {
-	for ; !n.TrustDisks; silent = n.peers.SayFarewell(ctx, silent) {
-		var ids []base.NodeID
-		for _, o := range silent {
-			ids = append(ids, o.ID)
-		}
-		needs := func(r *replica.Replica) bool { return n.stillNeedsCrashedNode(r, ids) }
-		if !slices.ContainsFunc(m.host.Replicas(), needs) || wait.For(ctx, peers.RetryPause) != nil {
-			return
-		}
 	}
 }
 
 // crashed is [peers.Service.Crashed], unless restarts need no confirmation.
-func (n *node) crashed(ctx context.Context, members []meta.Node, silent []base.NodeID) []base.NodeID {
+func (n *node) crashed(ctx context.Context, members []meta.Node) []base.NodeID {
 	if n.TrustDisks {
 		return nil
 	}
-	return n.peers.Crashed(ctx, members, silent)
+	return n.peers.Crashed(ctx, members)
 }
 
 // stillNeedsCrashedNode reports whether a range can, and has yet to, demote a node without which it could not confirm this one again.

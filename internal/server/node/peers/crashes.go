@@ -10,43 +10,29 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // farewellsSince is the first version in which a node can tell a peer's crash from its stop.
 const farewellsSince base.Version = 5
 
-// SayFarewell tells some storage nodes that this process is stopping in order. It returns those that have not heard, nor said farewell themselves.
-func (s *Service) SayFarewell(ctx context.Context, members []meta.Node) []meta.Node {
+// SayFarewell tells the storage nodes that this process is stopping in order.
+func (s *Service) SayFarewell(ctx context.Context) {
 	if s.cfg.Folder.Version() < farewellsSince || s.cfg.Folder.Role() != meta.StorageNode {
-		return nil
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, AskTime)
-	defer cancel()
-	q := s.question()
-	q.Farewell = true
-	body, unheard := statemachine.Encode(nil, q), slices.Clone(members)
-	var telling sync.WaitGroup
-	for i, m := range members {
+	var addrs []string
+	for _, m := range meta.StorageNode.Among(s.Roster().Members) {
 		if s.cfg.Book.Alive(m.ID) {
-			telling.Go(func() {
-				if _, err := s.cfg.Transport.Call(ctx, s.cfg.Book.Addr(m.ID), route.MethodWitness, body); err == nil {
-					unheard[i].ID = 0
-				}
-			})
+			addrs = append(addrs, s.cfg.Book.Addr(m.ID))
 		}
 	}
-	telling.Wait()
-	return slices.DeleteFunc(unheard, func(m meta.Node) bool { return m.ID == 0 || m.ID == q.Node || s.saidFarewell(m.ID) })
+	q := s.question()
+	q.Farewell = true
+	s.ask(ctx, q, addrs, route.MethodWitness)
 }
 
-func (s *Service) saidFarewell(node base.NodeID) bool {
-	last, _ := s.farewells.Load(node)
-	return last == s.cfg.Transport.Run(node).Process
-}
-
-// Crashed returns those of some members that have not said farewell, and whose machines refuse connections or are among the silent.
-func (s *Service) Crashed(ctx context.Context, members []meta.Node, silent []base.NodeID) []base.NodeID {
+// Crashed returns those of some members whose machines refuse connections, and that have not said farewell.
+func (s *Service) Crashed(ctx context.Context, members []meta.Node) []base.NodeID {
 	if s.cfg.Folder.Version() < farewellsSince {
 		return nil
 	}
@@ -55,11 +41,7 @@ func (s *Service) Crashed(ctx context.Context, members []meta.Node, silent []bas
 	crashed := make([]base.NodeID, len(members))
 	var knocking sync.WaitGroup
 	for i, m := range members {
-		if s.cfg.Book.Alive(m.ID) || s.saidFarewell(m.ID) {
-			continue
-		}
-		if slices.Contains(silent, m.ID) {
-			crashed[i] = m.ID
+		if last, _ := s.farewells.Load(m.ID); s.cfg.Book.Alive(m.ID) || last == s.cfg.Transport.Run(m.ID).Process {
 			continue
 		}
 		knocking.Go(func() {
