@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"strings"
 	"time"
@@ -67,6 +68,7 @@ func plainSpace(r rune) rune {
 // hasLargeOffset reports whether a value, or a string in some JSON, looks like an RFC 3339 time whose offset is [maxOffset] or more.
 // The nodes would take that, so it must be left to [conventions.instant].
 func hasLargeOffset(text []byte) bool {
+	text = unescapeASCII(text)
 	for _, sign := range []byte("+-") {
 		for at := 0; ; {
 			next := bytes.IndexByte(text[at:], sign)
@@ -76,12 +78,34 @@ func hasLargeOffset(text []byte) bool {
 			if text[at+2] != ':' || time.Duration(10*(text[at]-'0')+text[at+1]-'0')*time.Hour < maxOffset {
 				continue
 			}
-			if before := text[bytes.LastIndexByte(text[:at], '"')+1 : at]; len(before) > len(time.DateTime) && before[len("2027")] == '-' {
+			before := bytes.TrimRight(text[:at-1], "0123456789:.,") // which stops at the last sign, so the search stays linear
+			if date := before[max(0, len(before)-len("-01-31T")):]; len(date) == len("-01-31T") && date[0] == '-' && date[3] == '-' {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// unescapeASCII replaces JSON's escapes of ASCII characters, as some writers give for a plus sign. It does not write to text.
+func unescapeASCII(text []byte) []byte {
+	const escape = `\u00`
+	var plain []byte
+	copied := 0
+	for at := 0; ; {
+		next := bytes.Index(text[at:], []byte(escape))
+		if at += next + len(escape); next < 0 || len(text)-at < 2 {
+			break
+		}
+		var char [1]byte
+		if _, err := hex.Decode(char[:], text[at:at+2]); err == nil && char[0] <= unicode.MaxASCII {
+			plain, copied = append(append(plain, text[copied:at-len(escape)]...), char[0]), at+2
+		}
+	}
+	if copied == 0 {
+		return text
+	}
+	return append(plain, text[copied:]...)
 }
 
 // cutInstant divides text into its date, time of day and zone. The last two may be empty.

@@ -94,3 +94,19 @@ func TestAnOffsetOfSixteenHoursIsRefusedHoweverTheFileIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOffsetOfSixteenHoursIsRefusedHoweverItIsEscaped(t *testing.T) {
+	for at, refused := range map[string]bool{
+		`2027-01-31T09:00:00\u002B15:59`:                            false,
+		`2027-01-31T09:00:00\u002d17:00`:                            true,
+		`2027-01-31T09:00:00\u002B17:00`:                            true,
+		`2027-01-31T09:00:00-\u00317:00`:                            true,
+		`2027\u002d01-31\u005409:00:00-17:00`:                       true,
+		"2027-01-31T09:00:00." + strings.Repeat("0", 80) + "-17:00": true,
+	} {
+		for _, opts := range []Options{{}, replacing} {
+			_, err := loadOne(t.Context(), newCluster("*id int64", "at timestamp"), file(t, `{"id":1,"at":"`+at+`"}`+"\n"), opts)
+			must.Equal(t, "whether "+at+" is refused", err != nil, refused)
+		}
+	}
+}
