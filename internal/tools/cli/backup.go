@@ -114,7 +114,7 @@ func (v *verifyCommand) runOnBackup(cmd *cobra.Command, dir string) error {
 		err = fmt.Errorf("%s is not a whole backup: %w", dir, err)
 	}
 	if v.json {
-		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: dir, OK: err == nil, CheckedBy: bySHA256}))
+		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: dir, OK: err == nil, CheckedBy: bySHA256, Partial: summary.Partial}))
 	} else if err == nil {
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), "a whole backup of", describeBackup(summary))
 	}

@@ -25,6 +25,7 @@ type folderVerdict struct {
 	Folder    string            `json:"folder"`
 	OK        bool              `json:"ok"`
 	CheckedBy evidence          `json:"checked_by"`
+	Partial   bool              `json:"partial,omitempty"` // a backup that lacks the tables that were down
 	Shard     client.Shard      `json:"shard,omitzero"`
 	Tables    []client.Manifest `json:"tables,omitempty"`
 }
@@ -44,7 +45,7 @@ func (v *verifyCommand) runOnFolder(cmd *cobra.Command, dir string) error {
 	}
 	tables, mismatch := pull.VerifyFolder(cmd.Context(), dir, key, v.shard)
 	if v.json {
-		err = printJSON(cmd.OutOrStdout(), folderVerdict{dir, mismatch == nil, bySignature, v.shard, tables})
+		err = printJSON(cmd.OutOrStdout(), folderVerdict{Folder: dir, OK: mismatch == nil, CheckedBy: bySignature, Shard: v.shard, Tables: tables})
 	} else {
 		for _, m := range tables {
 			_, failure := fmt.Fprintln(cmd.OutOrStdout(), describeSigned(m, v.shard))
