@@ -20,6 +20,7 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 	t.Parallel()
 	f := newPullFixture(t)
 	const reader = "sh -c 'touch started; cat >copy; touch committed'"
+	const thirdReader = "perl -e 'open F, q(<&=3); open S, q(>started); 1 while <F>; open C, q(>committed)'"
 	scripts := map[string]string{
 		"drops the marker":                          "grep -a '^[0-9]*,' | " + reader,
 		"holds all its input":                       "sort | " + reader,
@@ -29,6 +30,8 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 		"has an orphan":                             "mkfifo fifo; (" + reader + " <fifo &); sort >fifo",
 		"has a pipeline that waits for the failure": "touch started; { cat >/dev/null; echo header; } | { read -r header && cat | " + reader + "; }",
 		"follows another pipeline":                  "{ sleep 1; touch started; sleep 1; } | cat; sort | " + reader,
+		"writes to another descriptor":              "sort | " + thirdReader + " 3<&0 </dev/null",
+		"is substituted for a file":                 `bash -c "` + thirdReader + ` 3< <(exec sort <&4) </dev/null" 4<&0`,
 		"has a named pipe":                          "mkfifo fifo; " + reader + " <fifo & sort >fifo; wait $!",
 	}
 	failures := map[string]func(t *testing.T, pull *os.Process){
@@ -54,6 +57,10 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 		for how, fail := range failures {
 			t.Run(filter+"/"+how, func(t *testing.T) {
 				t.Parallel()
+				if strings.Contains(script, thirdReader) {
+					needTool(t, "perl")
+					needTool(t, "bash")
+				}
 				wantNoCommit(t, run(t, script, fail))
 			})
 		}
@@ -111,6 +118,13 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 	t.Run("a script that captures output can clean up", func(t *testing.T) {
 		t.Parallel()
 		dir := run(t, "out=$(touch started; cat 2>&1 >copy) || touch alert", failures["SIGKILL"])
+		_, err := os.Stat(filepath.Join(dir, "alert"))
+		noError(t, err)
+	})
+
+	t.Run("a script with a here-document can clean up", func(t *testing.T) {
+		t.Parallel()
+		dir := run(t, "sh <<EOF\nsleep 1; touch started; sleep 2; touch prepared\nEOF\ncat >copy || mv prepared alert", failures["SIGKILL"])
 		_, err := os.Stat(filepath.Join(dir, "alert"))
 		noError(t, err)
 	})

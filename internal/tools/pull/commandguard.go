@@ -91,7 +91,7 @@ func GuardIfAsked() {
 }
 
 // awaitOutcome holds the command's pipes meanwhile, since a Ctrl-C kills a filter as soon as it does the pull.
-// That delays a pipe's end by a second, so it looks for new ones ever more rarely.
+// That delays a pipe's end by up to a second, so it looks for new ones ever more rarely.
 func awaitOutcome(command *pipeline, whole <-chan bool) bool {
 	const mostTicksApart = int(30 * time.Second / lookEvery)
 	for tick, next := 0, 0; ; tick++ {

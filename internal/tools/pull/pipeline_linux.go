@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,6 +20,10 @@ const lastWords = 400 * time.Millisecond
 // failureNotice is how long after a filter's death the guard may hear that the pull has failed too.
 const failureNotice = time.Second
 
+// closureNotice is that time for a filter that closes its output and lives on, as one may that handles a Ctrl-C.
+// It is short because such a program may close many pipes, and wait for the reader of each.
+const closureNotice = lookEvery
+
 // ownProgram names this program even if its file has been replaced.
 func ownProgram() string { return "/proc/self/exe" }
 
@@ -28,10 +33,23 @@ type process struct {
 	Started uint64
 }
 
-func processOf(id int) process {
+func processOf(id int) process { return process{id, statOf(id).Starttime} }
+
+// statOf returns zeros for a process that has gone.
+func statOf(id int) procfs.ProcStat {
 	p, _ := procfs.NewProc(id)
-	stat, _ := p.Stat() // without /proc no process is found later either
-	return process{id, stat.Starttime}
+	stat, _ := p.Stat()
+	return stat
+}
+
+func hasExited(id int) bool { state := statOf(id).State; return state == "" || state == "Z" }
+
+// descends is also true of the ancestor itself.
+func descends(id, ancestor int) bool {
+	for id != ancestor && id != 0 {
+		id = statOf(id).PPID
+	}
+	return id == ancestor
 }
 
 // pipeline is the processes of a command, and the pipes that they read.
@@ -44,8 +62,17 @@ type pipeline struct {
 type pipeID struct{ device, inode uint64 }
 
 type heldPipe struct {
-	fd    int       // a writing end, which keeps the pipe from ending
-	ended time.Time // since when it has been empty and without another writer, or zero
+	fd      int       // a writing end, which keeps the pipe from ending
+	ended   time.Time // since when it has been empty and without another writer, or zero
+	writers []int     // the last that it was seen to have
+}
+
+// notice is how long the pipe's end may yet turn out to come from a failure of the pull.
+func (h *heldPipe) notice() time.Duration {
+	if len(h.writers) == 0 || slices.ContainsFunc(h.writers, hasExited) {
+		return failureNotice
+	}
+	return closureNotice
 }
 
 func newPipeline(shell process, tag string) *pipeline {
@@ -99,12 +126,57 @@ func (e pipeEnd) isNamed() bool {
 }
 
 // isInput reports whether a process was given a pipe to read. By any other it captures the output of a child, whose exit code it gets.
-func (e pipeEnd) isInput() bool {
+func (e pipeEnd) isInput(all []pipeEnd) bool {
 	if e.writes || e.fd == "0" || e.isNamed() {
 		return !e.writes
 	}
-	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", e.owner))
-	return bytes.Contains(args, []byte("/fd/"+e.fd))
+	if args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", e.owner)); bytes.Contains(args, []byte("/fd/"+e.fd)) {
+		return true
+	}
+	var readers, writers []int
+	for _, other := range all {
+		switch {
+		case other.pipe != e.pipe:
+		case other.writes:
+			writers = append(writers, other.owner)
+		case other.owner == e.owner && other.fd != e.fd:
+			return true // 3< <(filter) makes the filter a child, but leaves a second descriptor open
+		default:
+			readers = append(readers, other.owner)
+		}
+	}
+	captures := func(reader int) bool {
+		return slices.ContainsFunc(writers, func(writer int) bool { return descends(writer, reader) })
+	}
+	// Forked workers keep copies of their parent's captures, which nobody gave them.
+	return len(writers) > 0 && !captures(e.owner) && (e.survivesExec() || !slices.ContainsFunc(readers, captures))
+}
+
+// survivesExec is true of most descriptors that a program was started with, and of few that it opens.
+func (e pipeEnd) survivesExec() bool {
+	p, _ := procfs.NewProc(e.owner)
+	info, err := p.FDInfo(e.fd)
+	if err != nil {
+		return false
+	}
+	flags, err := strconv.ParseUint(info.Flags, 8, 64)
+	return err == nil && flags&unix.O_CLOEXEC == 0
+}
+
+// isComplete reports whether a pipe can get no more bytes, as one that a shell has made of a here-document.
+// It asks Linux, since the writers of another user cannot be seen.
+func (e pipeEnd) isComplete() bool {
+	if e.isNamed() {
+		return false // another writer may come
+	}
+	fd, err := unix.Open(e.path(), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd) //nolint:errcheck // nothing was written
+	events := []unix.PollFd{{Fd: int32(fd)}}
+	_, _ = unix.Poll(events, 0)
+	return events[0].Revents&unix.POLLHUP != 0
 }
 
 // pipeEndsOf finds none in a process of another user.
@@ -132,7 +204,7 @@ func (p *pipeline) ends() (ends []pipeEnd) {
 func (p *pipeline) hold(ends []pipeEnd, chosen func(pipeEnd) bool) {
 	inherited := pipeEndsOf(os.Getpid())
 	for _, end := range ends {
-		if p.held[end.pipe] != nil || !end.isInput() || !chosen(end) || slices.ContainsFunc(inherited, func(e pipeEnd) bool { return e.pipe == end.pipe }) {
+		if p.held[end.pipe] != nil || !end.isInput(ends) || !chosen(end) || end.isComplete() || slices.ContainsFunc(inherited, func(e pipeEnd) bool { return e.pipe == end.pipe }) {
 			continue
 		}
 		if fd, err := unix.Open(end.path(), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
@@ -150,7 +222,7 @@ func (p *pipeline) holdUnnamedPipes() { p.hold(p.ends(), func(e pipeEnd) bool { 
 // releaseAtTheEnd lets the members see the end of the held pipes that have come to it.
 func (p *pipeline) releaseAtTheEnd() {
 	if len(p.held) > 0 {
-		p.atTheEnd(p.ends(), failureNotice, func([]int) bool { return false })
+		p.atTheEnd(p.ends(), (*heldPipe).notice, func([]int) bool { return false })
 	}
 }
 
@@ -168,7 +240,7 @@ func (p *pipeline) killReadersAtTheEnd() bool {
 			})
 		})
 	}
-	p.atTheEnd(ends, lastWords, func(readers []int) bool {
+	p.atTheEnd(ends, func(*heldPipe) time.Duration { return lastWords }, func(readers []int) bool {
 		defer p.findOrphans() // one may just have forked
 		return killAll(readers)
 	})
@@ -176,23 +248,25 @@ func (p *pipeline) killReadersAtTheEnd() bool {
 }
 
 // atTheEnd gives stop the readers of each held pipe that has come to its end, and lets go of the pipe unless it has stopped some.
-func (p *pipeline) atTheEnd(ends []pipeEnd, grace time.Duration, stop func(readers []int) bool) {
+func (p *pipeline) atTheEnd(ends []pipeEnd, grace func(*heldPipe) time.Duration, stop func(readers []int) bool) {
 	for id, held := range p.held {
-		var readers []int
-		written := false
+		var readers, writers []int
 		for _, end := range ends {
 			if end.pipe == id && end.writes {
-				written = true
+				writers = append(writers, end.owner)
 			} else if end.pipe == id {
 				readers = append(readers, end.owner)
 			}
 		}
+		if len(writers) > 0 {
+			held.writers = writers
+		}
 		switch unread, _ := unix.IoctlGetInt(held.fd, unix.TIOCINQ); {
-		case len(readers) > 0 && (written || unread > 0):
+		case len(readers) > 0 && (len(writers) > 0 || unread > 0):
 			held.ended = time.Time{}
 		case held.ended.IsZero():
 			held.ended = time.Now()
-		case time.Since(held.ended) < grace: // or a reader may have been missed while it forked
+		case time.Since(held.ended) < grace(held): // or a reader may have been missed while it forked
 		case !stop(readers):
 			_ = unix.Close(held.fd)
 			delete(p.held, id)
