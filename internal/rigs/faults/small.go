@@ -164,14 +164,21 @@ func spread() (keys []history.Key) {
 
 // Write sends one transaction that changes rows all over both tables, and reports whether it commits within a limit.
 // If not, it goes on being repeated.
-func (s *Small) Write(limit time.Duration) bool {
+// Its waits for some nodes that are off do not grow, or they could use up the limit while the others serve.
+func (s *Small) Write(limit time.Duration, off ...string) bool {
 	s.w.transport.CloseIdleConnections() // each one to a machine that has since lost power would cost a whole round of tries
 	t := history.Txn{ID: s.w.serial.Add(1)}
 	for _, key := range spread() {
 		t.Ops = append(t.Ops, history.Op{Key: key, Delta: 1})
 	}
 	s.w.record.Add(history.Event{Txn: &t})
-	return s.within(limit, func() bool { return s.w.send(t, false).OK() })
+	timeoutAt := func(node string, usual time.Duration) time.Duration {
+		if slices.Contains(off, node) {
+			return firstTimeout
+		}
+		return usual
+	}
+	return s.within(limit, func() bool { return s.w.sendWaiting(t, false, timeoutAt).OK() })
 }
 
 // Burst starts many transactions at once, unless the clients rest, so that a fault meets some in flight.

@@ -49,7 +49,9 @@ func (w *workload) writer(ctx context.Context, rng *rand.Rand) { w.keepWriting(c
 func (w *workload) crowdWriter(ctx context.Context, rng *rand.Rand) {
 	for w.restBetweenWrites(ctx, rng) {
 		if !w.calm.Load() {
-			w.write(ctx, rng, func(t history.Txn, fickle bool) history.Call { return w.sendWaiting(t, fickle, maxTimeout) })
+			w.write(ctx, rng, func(t history.Txn, fickle bool) history.Call {
+				return w.sendWaiting(t, fickle, func(string, time.Duration) time.Duration { return maxTimeout })
+			})
 		}
 	}
 }
@@ -123,9 +125,11 @@ func (w *workload) registerOp(ctx context.Context, rng *rand.Rand, txn int64) hi
 }
 
 // send is the [sender] that makes plain requests.
-func (w *workload) send(t history.Txn, fickle bool) history.Call { return w.sendWaiting(t, fickle, 0) }
+func (w *workload) send(t history.Txn, fickle bool) history.Call {
+	return w.sendWaiting(t, fickle, func(_ string, usual time.Duration) time.Duration { return usual })
+}
 
-func (w *workload) sendWaiting(t history.Txn, fickle bool, leastTimeout time.Duration) (call history.Call) {
+func (w *workload) sendWaiting(t history.Txn, fickle bool, timeoutAt func(node string, usual time.Duration) time.Duration) (call history.Call) {
 	body := []byte(`{"ops":[`)
 	for _, op := range t.Ops {
 		body = append(op.AppendJSON(body, w.tableName(op.Table)), ',')
@@ -135,7 +139,7 @@ func (w *workload) sendWaiting(t history.Txn, fickle bool, leastTimeout time.Dur
 		var answer struct {
 			TS uint64 `json:"ts,string"`
 		}
-		call = w.once(w.finish, node, max(timeout, leastTimeout), request{method: http.MethodPost, path: "/v1/txn", body: body, header: w.idempotent(t.ID), into: &answer})
+		call = w.once(w.finish, node, timeoutAt(node, timeout), request{method: http.MethodPost, path: "/v1/txn", body: body, header: w.idempotent(t.ID), into: &answer})
 		call = w.excuse(call, t)
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: answer.TS}})
 		if fickle = fickle && call.Refused(); fickle || call.Final() {

@@ -187,7 +187,7 @@ func loseStatesOnBoth(t *testing.T, spaces ...string) {
 		maps.DeleteFunc(lostOnBoth, func(id string, hit bool) bool { return !hit || !first[id] })
 		c.Clients.Rest(false)
 		c.awaitLogged("keeping this node's data in place")
-		if !c.Clients.Write(outageTime) || !Await(outageTime, func() bool { return c.countsEveryTable(left[0]) }) {
+		if !c.servesWithin(outageTime) || !Await(outageTime, func() bool { return c.countsEveryTable(left[0]) }) {
 			if lost := c.recoverAll(func() {}); len(lost) > len(lostOnBoth) {
 				c.Fatalf("%d ranges needed a recovery, but only %d have lost their states on both nodes", len(lost), len(lostOnBoth))
 			}

@@ -162,9 +162,19 @@ func (c *Cluster) Note(message string, details ...any) {
 // Logged counts the messages so far that contain a text.
 func (c *Cluster) Logged(text string) int { return c.log.tally().Of(text) }
 
+func (c *Cluster) servesWithin(limit time.Duration) bool {
+	off := c.urls()
+	for _, m := range c.Machines() {
+		if m.Running() {
+			off = slices.DeleteFunc(off, func(url string) bool { return url == m.URL() })
+		}
+	}
+	return c.Clients.Write(limit, off...)
+}
+
 // MustServe ends the story unless a transaction across the tables commits within a limit.
 func (c *Cluster) MustServe(limit time.Duration) {
-	if !c.Clients.Write(limit) {
+	if !c.servesWithin(limit) {
 		c.Fatalf("no transaction across the tables has committed in %v", limit)
 	}
 	c.Note("a transaction across the tables has committed")
