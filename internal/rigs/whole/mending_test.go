@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -105,7 +106,12 @@ func (b dataBlock) spoilWithFilter() {
 }
 
 // The first node cannot read a row. The second has it beneath a bad block that has only the first row and the last.
-func TestARowIsMendedFromBeneathABadBlockThatNeverHadIt(t *testing.T) {
+func TestARowIsMendedFromBeneathABadBlockThatNeverHadIt(t *testing.T) { mendFromBeneath(t) }
+
+// Only the first node can read that the row's neighbours were deleted, and its lookups of them step into its bad block.
+func TestARowIsMendedFromBeneathABadBlockThatHadDeletions(t *testing.T) { mendFromBeneath(t, 14, 16) }
+
+func mendFromBeneath(t *testing.T, deleted ...int) {
 	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		table := newMemos(c, 30)
@@ -118,6 +124,9 @@ func TestARowIsMendedFromBeneathABadBlockThatNeverHadIt(t *testing.T) {
 		}
 		for _, id := range []int{0, 29} {
 			c.Must(func(m *Machine) error { return table.put(m, id) })
+		}
+		for _, id := range deleted {
+			c.change(http.MethodPost, "/v1/txn", fmt.Sprintf(`{"ops":[{"op":"delete","table":"memos","key":{"id":%d}}]}`, id), nil)
 		}
 		time.Sleep(time.Second)
 		for _, m := range c.Storage {

@@ -19,7 +19,8 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 			add(within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span), func(versions iter.Seq[[]byte]) bool {
 				return totalsOf(r.columns.At(s.Revision), versions) == s.Totals
 			})
-			if s.Versions != 0 {
+			// A guess that was brought forward has the right version whatever it holds, so the totals must cover every value that can be read.
+			if now := r.columns.Revision(); s.Versions != 0 && s.Revision == now && s.Erased >= r.columns.LastDrop(now) {
 				audits[i].Proves = func(versions iter.Seq[[]byte]) bool {
 					return audits[i].Passes(versions) && sumOfVersions(versions) == s.Versions
 				}

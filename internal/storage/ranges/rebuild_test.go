@@ -131,3 +131,20 @@ func TestOnlyTheRowsAtTheirOwnVersionsAreProved(t *testing.T) {
 		}
 	}
 }
+
+// An update that is traced over an older version has the right timestamp, and the totals leave a new column out.
+func TestNoRowIsProvedByTotalsThatLackOneOfItsColumns(t *testing.T) {
+	r := newTinyRig(t, 5)
+	r.write(10, put(1, 1))
+	r.expect(OK, Command{Alter: changed.At(1).History()})
+	command := onePhase(20, putAt(r.columns, 1, "right"))
+	command.OnePhase.Revision = 1
+	r.expect(OK, command)
+	proves := func(text string) bool {
+		audit := r.Audits(RowsOf(r.span()))[0]
+		return audit.Proves != nil && audit.Proves(slices.Values([][]byte{Version{20, putAt(r.columns, 1, text).Row}.encode()}))
+	}
+	must.Equal(t, "the proof of a stale value", proves("stale"), false)
+	r.expect(OK, Command{Convert: 1 << 30})
+	must.Equal(t, "the proofs after the conversion", []bool{proves("stale"), proves("right")}, []bool{false, true})
+}

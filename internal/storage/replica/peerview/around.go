@@ -69,6 +69,9 @@ func (v *View) pageAround(start, end []byte) raftpb.Message {
 	for i, key := range page.Keys {
 		add(keyAndValue, key, page.Values[i])
 	}
+	for _, key := range page.Deleted { // a lookup may step past a deletion, into the bad block
+		add(keyAndValue, key, nil)
+	}
 	for key, value := range uncertain {
 		add(unknownKey, key, value)
 	}
