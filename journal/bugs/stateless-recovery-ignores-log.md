@@ -34,7 +34,7 @@ That try also took a finding without a timestamp for an abort, although it only 
 **The test** is `ranges.TestARowIsUnsavedUnlessEachLoggedWriteIsShownToBeStoredOrRefused`.
 
 A tester's later reading led to one more gap, which was shown only in that test. A second copy of a stored transaction was taken for the one that had written its rows, so the commands between the two counted as refused or stored.
-Only the first copy in a log now counts. If the log was cut between the two, the second is still mistaken for the first.
+Counting only the first copy in a log still failed if the log was cut between the two. So the place of a transaction of one phase now proves nothing. The cost is that a sound row is left out if only that showed a logged write to have been refused.
 
 ## A replica that lagged outranked those without a state
 

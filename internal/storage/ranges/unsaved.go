@@ -13,6 +13,7 @@ import (
 
 // A log cannot be applied without the state that goes with it. It still shows which of the stored rows may be out of date.
 // Each of its writes counts, unless the stored row is as late, or a record shows that it was not made. A row that is absent shows nothing.
+// Nor does the place of a stored transaction of one phase, since that may be a second copy of one that has left the log.
 
 // UnsavedRow is a row that a log may have changed since it was stored.
 type UnsavedRow struct {
@@ -28,7 +29,6 @@ type loggedWrites struct {
 	writes   []Write
 	ts       base.Timestamp
 	prepared bool
-	applied  bool // it is of one phase, and was made or refused before the rows were stored
 }
 
 // Archived is some of a stateless replica's records.
@@ -58,7 +58,7 @@ func (r *Range) UnsavedRows(logs [][][]byte, stored func(keys map[string]bool) (
 		return get(record) != nil && !archived.Shadowed[record] && d.rows[key] == nil && r.span().Contains(key)
 	}
 	for _, txn := range txns {
-		settled := txn.applied || (!txn.prepared || txn.ts == undecided) && slices.ContainsFunc(txn.writes, func(w Write) bool {
+		settled := (!txn.prepared || txn.ts == undecided) && slices.ContainsFunc(txn.writes, func(w Write) bool {
 			return isSure(w.Key) && r.refuses(w, Current(get, w.Key), txn.ts)
 		})
 		version := txn.ts
@@ -101,14 +101,13 @@ func possibleWrites(logs [][][]byte, table base.TableID, get func(string) []byte
 		}
 	}
 	for _, log := range logs {
-		stored := storedIn(log, get)
-		unheld := unheldIn(log, commits, stored)
+		unheld := unheldIn(log, commits)
 		for i, command := range log {
 			c := commandIn(command)
 			switch writes, ts := c.writes(); {
 			case !c.writesTo(table):
 			case c.OnePhase != nil && !hasOtherOutcome(command, get):
-				txns = append(txns, loggedWrites{writes: writes, ts: ts, applied: len(stored) > 0 && i <= stored[len(stored)-1]})
+				txns = append(txns, loggedWrites{writes: writes, ts: ts})
 			case c.Prepare != nil && (commits[c.Prepare.Txn] != 0 || !unheld[i] && !hasOtherOutcome(command, get)):
 				id := c.Prepare.Txn
 				writes = slices.DeleteFunc(writes, func(w Write) bool { return listed[attemptPart{id, w.Key}] })
@@ -123,21 +122,9 @@ func possibleWrites(logs [][][]byte, table base.TableID, get func(string) []byte
 	return txns
 }
 
-// storedIn returns in order the places of the transactions of one phase whose timestamps a stored row has. A second copy of one has written nothing.
-func storedIn(log [][]byte, get func(string) []byte) (places []int) {
-	seen := map[base.Timestamp]bool{}
-	for i, command := range log {
-		c := commandIn(command).OnePhase
-		if c != nil && !seen[c.TS] && slices.ContainsFunc(c.Writes, func(w Write) bool { return Current(get, w.Key).TS == c.TS }) {
-			places, seen[c.TS] = append(places, i), true
-		}
-	}
-	return places
-}
-
 // unheldIn returns the places of the uncommitted prepares that a later command shows to hold no locks, since a refused one gets no abort.
 // That command ends the attempt, tries its transaction again, or commits a write that could not have shared a key with it.
-func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp, stored []int) map[int]bool {
+func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp) map[int]bool {
 	type holding struct {
 		place int
 		write Write
@@ -149,24 +136,21 @@ func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp, stored []int) map[
 			unheld[place] = true
 		}
 	}
-	pass := func(writes []Write, alone bool) {
+	pass := func(writes []Write) {
 		for _, w := range writes {
 			byKey[w.Key] = slices.DeleteFunc(byKey[w.Key], func(h holding) bool {
-				unheld[h.place] = unheld[h.place] || alone || !h.write.mode().SharesWith(w.mode())
+				unheld[h.place] = unheld[h.place] || !h.write.mode().SharesWith(w.mode())
 				return unheld[h.place]
 			})
 		}
 	}
 	for i, command := range log {
 		c := commandIn(command)
-		_, wroteStoredRow := slices.BinarySearch(stored, i)
 		switch p := c.Prepare; {
 		case c.Abort != nil:
 			end(*c.Abort)
 		case c.Decide != nil:
 			end(c.Decide.Txn)
-		case wroteStoredRow:
-			pass(c.OnePhase.Writes, true)
 		case p != nil:
 			part := transactionPart{p.Age, p.Writes[0].Key}
 			if last := byPart[part]; last != nil && last.Txn.Coordinator == p.Txn.Coordinator && last.Txn.Serial < p.Txn.Serial {
@@ -183,7 +167,7 @@ func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp, stored []int) map[
 		}
 		for _, v := range c.verdicts() {
 			if v.TS != 0 {
-				pass(committing[v.Txn], false)
+				pass(committing[v.Txn])
 				delete(committing, v.Txn)
 			}
 		}

@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -35,6 +36,8 @@ func TestARowIsUnsavedUnlessEachLoggedWriteIsShownToBeStoredOrRefused(t *testing
 		"an aborted prepare":              {[]Command{prepare(1, add(1, 7)), {Abort: new(attempt(1))}}, 0, 0, ""},
 		"a prepare before a second copy":  {[]Command{onePhase(20, put(1, 5)), prepare(1, add(1, 7)), onePhase(20, put(1, 5))}, 1, 0, "[1,5 1,12] until 18446744073709551615"},
 		"a put before a second copy":      {[]Command{onePhase(20, put(2, 5)), onePhase(30, put(1, 7)), onePhase(20, put(2, 5))}, 1, 0, "[1,0 1,7] until 30"},
+		"a put after the log was cut":     {[]Command{onePhase(20, put(2, 5)), onePhase(30, put(1, 7)), onePhase(20, put(2, 5))}, 1, 0, "[1,0 1,7] until 30"},
+		"a prepare after the log was cut": {[]Command{onePhase(20, put(1, 5)), prepare(1, add(1, 7)), onePhase(20, put(1, 5))}, 1, 0, "[1,5 1,12] until 18446744073709551615"},
 		"a prepare that was written over": {[]Command{prepare(1, ifVersion(5, put(1, 50))), onePhase(20, put(1, 7))}, 2, 0, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,6 +48,9 @@ func TestARowIsUnsavedUnlessEachLoggedWriteIsShownToBeStoredOrRefused(t *testing
 				if log = append(log, statemachine.Encode(nil, &command)); i < c.flushed {
 					r.apply(command)
 				}
+			}
+			if strings.HasSuffix(name, "was cut") {
+				log = log[c.flushed:]
 			}
 			rows := must.Get(r.UnsavedRows([][][]byte{log}, func(keys map[string]bool) (Archived, error) {
 				records := map[string][]byte{}
