@@ -21,7 +21,19 @@ A second reader found that this left idle tables out. The model now runs both wa
 It first took a write to one table of a restore for proof that all had finished. A model-run tester showed that this is wrong: a restore's id stands for its backup, and a second run with `--tables` finishes only some of the first run's loads.
 Five tables that were never restored then served the backup's rows. That rule is deleted, so each load needs its own evidence. The test is `recovery.TestNoLoadGetsItsNameForAnotherOfTheSameBackup`.
 
+## Telling the ranges
+
+Without that rule, a restore that had finished unseen was split. In the tester's run two of 12 tables were restored, two served their replaced rows, and eight had no name.
+The replicas looked the same after both histories, since nothing told a part that its load had finished. Telling each table only its own fate would not do, since a table's last replica may have missed that too.
+
+Now the meta leader sends every range of the finished tables one list of them all, before it answers (`control/naming.go`). The range keeps it in its state, so any one replica shows that the whole restore has finished.
+The list has only tables that have their names, so a second run with `--tables` says nothing of the first run's other loads. On four real nodes all 12 tables then got their names, whether or not a catalog listed their loads.
+
+**The cost.** Finishing a load takes one more command for each range, and waits up to 2 s for those. The test is `recovery.TestOneReplicaShowsThatAllOfARestoreHasFinished`, and `control.TestTheRangesOfAFinishedLoadAreToldSoBeforeItsClient` covers the telling.
+
 ## What is left
 
-If a restore has finished and no running node has a catalog that says so, only those of its tables that were used since get their names. The others are set aside and listed in the plan, and the tables that they had replaced keep their names unless they were closed.
-The rule above was the one attempt at this. The replicas look the same after both histories, since nothing tells a part that its load has finished. `recovery.TestARestoreThatOnlyReplicasShowHasAllOfItsTablesOrNone` is expected to fail.
+A restore that no running node's catalog shows is still split if no replica that is left was told. That is so before `upgrade finish`, if the meta leader dies between finishing and telling and no client asks again, or if only replicas that missed the list are left.
+The list also leaves out a table whose columns changed during the restore, which would otherwise come back without that change. A table that no catalog lists and that has no replica left cannot be named at all.
+Then only the tables that were used since get their names. The others are set aside and listed in the plan, and the tables that they had replaced keep their names unless they were closed.
+`recovery.TestARestoreThatOnlyReplicasShowHasAllOfItsTablesOrNone` is expected to fail.

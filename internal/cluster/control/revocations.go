@@ -148,6 +148,7 @@ func (l *Leader) revoke(ctx context.Context, c *meta.Command) (resp Response, er
 		return resp, err
 	}
 	version := l.catalogVersion()
+	l.tellNaming(c)
 	if resp.WaitingFor, err = l.awaitRevocations(ctx, c.Revokes()); err != nil {
 		return resp, err
 	}

@@ -60,9 +60,15 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 	}
 	before := m.Catalog
 	before.Tables, m.Catalog.Loads = slices.Clone(before.Tables), nil
+	told := before.takeNamings(seen, e.LastSure)
 	for _, id := range slices.Sorted(maps.Keys(seen)) {
 		if m.Catalog.LastTable = max(m.Catalog.LastTable, id); !deleted[id] && !slices.ContainsFunc(before.Tables, hasID(id)) {
-			fates = append(fates, m.adopt(id, seen, before.showsNamed(id, seen))...)
+			if rival := m.table(seen[id].Table.Name); told[id] && rival != nil && slices.ContainsFunc(before.Tables, hasID(rival.ID)) { // which is earlier, whatever it was sent since
+				s := seen[id]
+				s.Now = max(s.Now, seen[rival.ID].Now+1)
+				seen[id] = s
+			}
+			fates = append(fates, m.adopt(id, seen, told[id] || before.showsNamed(id, seen))...)
 		}
 	}
 	for i := range m.Catalog.Tables {
@@ -86,6 +92,55 @@ func (m *Machine) unname(t Table) {
 	m.Catalog.Schedules = slices.DeleteFunc(m.Catalog.Schedules, func(s Schedule) bool { return slices.Contains(s.Tables, name) })
 	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(t.ID))
 	m.noteChange(&Origin{}, subject("table", name), true)
+}
+
+// NamedBy returns the loaded tables that have the names which a command gives to loads.
+// It leaves out those that have changes of columns, since they would come back without them if their replicas had not heard of those.
+func (c *Catalog) NamedBy(command *Command) (tables []base.TableID) {
+	if command.FinishLoad == "" && command.FinishRestore == nil {
+		return nil
+	}
+	names := map[Subject]bool{}
+	for _, s := range command.Revokes() {
+		names[s] = true
+	}
+	for _, t := range c.Tables {
+		if t.Loaded != 0 && t.Revision() == 0 && names[subject("table", t.Definition.Name)] {
+			tables = append(tables, t.ID)
+		}
+	}
+	return tables
+}
+
+// takeNamings returns the tables that have no name in the catalog, and that some replica was told have taken theirs.
+// It brings their times up to then, and adds the listed loads among them that have no replica left.
+func (c *Catalog) takeNamings(seen map[base.TableID]ranges.Summary, lastSure base.TableID) map[base.TableID]bool {
+	namings, candidates := map[base.Time][]*ranges.Naming{}, maps.Clone(seen)
+	for _, s := range seen {
+		if n := s.Naming; n != nil && !slices.ContainsFunc(namings[n.At], func(o *ranges.Naming) bool { return slices.Equal(o.Runs, n.Runs) }) {
+			namings[n.At] = append(namings[n.At], n)
+		}
+	}
+	for _, l := range c.Loads {
+		if s, has := seen[l.Table.ID]; !has && l.Table.ID <= lastSure {
+			candidates[l.Table.ID] = ranges.Summary{Table: l.Table.First(), Highest: l.Table.Loaded}
+		} else if has && l.ID != "" && !sameEncoding(new(l.Table.First()), &s.Table) {
+			delete(candidates, l.Table.ID)
+		}
+	}
+	told := map[base.TableID]bool{}
+	for id, s := range candidates {
+		if c.Deleted(id) || slices.ContainsFunc(c.Tables, hasID(id)) {
+			continue
+		}
+		for at, same := range namings {
+			if slices.ContainsFunc(same, func(n *ranges.Naming) bool { return n.Has(id) }) {
+				s.Now = max(s.Now, at)
+				seen[id], told[id] = s, true
+			}
+		}
+	}
+	return told
 }
 
 // showsNamed reports whether the replicas of a table that has no name in the catalog show that it has had one since.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // These are the changes that no catalog has, and that only the tables' replicas show.
@@ -42,35 +43,55 @@ func TestNoRetryRepeatsAChangeThatOnlyReplicasShowed(t *testing.T) {
 	}
 }
 
-// afterARestore recovers beside a restore of two tables that the catalog lists as unfinished, of which the first has been written. It returns whether each has its name.
-func afterARestore() (named [2]bool) {
+// afterARestore recovers beside a restore of three tables that the catalog lists as unfinished, of which the first has been written, and told of some that have finished.
+// The last is to replace a table that was sent a command later still. It returns whether each has its name.
+func afterARestore(finished int, lost ...int) (named [3]bool) {
 	m := firstMoment()
+	var ids []base.TableID
 	for i := range named {
 		def := modelTable.Definition()
 		def.Name = fmt.Sprint("t", i)
 		m, _ = m.after(func(m moment) bool {
-			m.apply(meta.Command{BeginLoad: &meta.BeginLoad{ID: meta.NewLoadID(def.Name, "x"), Definition: def, TS: 1, Create: true, Lease: 1000}})
-			m.Catalog.Loads[i].Restore = "backup"
+			if i == len(named)-1 {
+				m.apply(meta.Command{CreateTable: &meta.CreateTable{Definition: def, Range: base.RangeID(m.Now), Nodes: []base.NodeID{1}}})
+			}
+			m.apply(meta.Command{BeginLoad: &meta.BeginLoad{ID: meta.NewLoadID(def.Name, "x"), Definition: def, TS: 1, Create: true, Replace: true, Lease: 1000}})
+			m.Catalog.Loads[i].Restore, ids = "backup", append(ids, m.Catalog.LastTable)
 			m.enter(base.TableSpan(m.Catalog.LastTable))
 			return true
 		})
 	}
-	first := m.replicas[m.Catalog.Loads[0].Table.ID]
-	first.Now, first.Highest = m.Now, 2
-	m.replicas[m.Catalog.Loads[0].Table.ID] = first
+	first := m.replicas[ids[0]]
+	if first.Now, first.Highest = m.Now, 2; finished > 0 {
+		first.Naming = ranges.NewNaming(m.Now-1, ids[:finished])
+	}
+	m.replicas[ids[0]] = first
+	for _, i := range lost {
+		delete(m.replicas, ids[i])
+	}
 	view := meta.NewView(recovered(m, m, m).Catalog)
-	return [2]bool{view.Table("t0") != nil, view.Table("t1") != nil}
+	for i, id := range ids {
+		t := view.Table(fmt.Sprint("t", i))
+		named[i] = t != nil && t.ID == id
+	}
+	return named
 }
 
 // A second restore of the same backup may have finished only some of the first one's loads.
 func TestNoLoadGetsItsNameForAnotherOfTheSameBackup(t *testing.T) {
-	must.Equal(t, "the tables that have their names", afterARestore(), [2]bool{true, false})
+	must.Equal(t, "the tables that have their names", afterARestore(0), [3]bool{true, false, false})
+	must.Equal(t, "those if two have finished", afterARestore(2), [3]bool{true, true, false})
 }
 
-// The replicas are the same if the restore has finished both.
+func TestOneReplicaShowsThatAllOfARestoreHasFinished(t *testing.T) {
+	must.Equal(t, "the tables that have their names", afterARestore(3), [3]bool{true, true, true})
+	must.Equal(t, "those if two have no replica left", afterARestore(3, 1, 2), [3]bool{true, true, true})
+}
+
+// A table can be written just before its ranges are told that the restore has finished.
 func TestARestoreThatOnlyReplicasShowHasAllOfItsTablesOrNone(t *testing.T) {
 	known.Bug(t, "meta-recovery-splits-restore", func() error {
-		if named := afterARestore(); named[0] != named[1] {
+		if named := afterARestore(0); named[0] != named[1] {
 			return known.Broken("only the table that was written has its name")
 		}
 		return nil

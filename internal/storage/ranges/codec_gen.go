@@ -360,8 +360,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -512,6 +512,38 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Convert)
 	o = msgp.AppendBool(o, z.CountsDropped)
+	if z.Naming == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 2
+		// string "At"
+		o = append(o, 0x82, 0xa2, 0x41, 0x74)
+		o, err = z.Naming.At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Naming", "At")
+			return
+		}
+		// string "Runs"
+		o = append(o, 0xa4, 0x52, 0x75, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Naming.Runs)))
+		for za0004 := range z.Naming.Runs {
+			// map header, size 2
+			// string "First"
+			o = append(o, 0x82, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+			o, err = z.Naming.Runs[za0004].First.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Naming", "Runs", za0004, "First")
+				return
+			}
+			// string "Last"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+			o, err = z.Naming.Runs[za0004].Last.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Naming", "Runs", za0004, "Last")
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -921,6 +953,98 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Naming = nil
+		} else {
+			if z.Naming == nil {
+				z.Naming = new(Naming)
+			}
+			var field []byte
+			_ = field
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Naming")
+				return
+			}
+			for zb0008 > 0 {
+				zb0008--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Naming")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "At":
+					bts, err = z.Naming.At.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming", "At")
+						return
+					}
+				case "Runs":
+					var zb0009 uint32
+					zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming", "Runs")
+						return
+					}
+					if cap(z.Naming.Runs) >= int(zb0009) {
+						z.Naming.Runs = (z.Naming.Runs)[:zb0009]
+					} else {
+						z.Naming.Runs = make([]TableRun, zb0009)
+					}
+					for za0004 := range z.Naming.Runs {
+						var zb0010 uint32
+						zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming", "Runs", za0004)
+							return
+						}
+						for zb0010 > 0 {
+							zb0010--
+							field, bts, err = msgp.ReadMapKeyZC(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Naming", "Runs", za0004)
+								return
+							}
+							switch msgp.UnsafeString(field) {
+							case "First":
+								bts, err = z.Naming.Runs[za0004].First.UnmarshalMsg(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Naming", "Runs", za0004, "First")
+									return
+								}
+							case "Last":
+								bts, err = z.Naming.Runs[za0004].Last.UnmarshalMsg(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Naming", "Runs", za0004, "Last")
+									return
+								}
+							default:
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Naming", "Runs", za0004)
+									return
+								}
+							}
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming")
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -991,6 +1115,14 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Alter[za0003].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BoolSize
+	if z.Naming == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + z.Naming.At.Msgsize() + 5 + msgp.ArrayHeaderSize
+		for za0004 := range z.Naming.Runs {
+			s += 1 + 6 + z.Naming.Runs[za0004].First.Msgsize() + 5 + z.Naming.Runs[za0004].Last.Msgsize()
+		}
+	}
 	return
 }
 
@@ -2003,6 +2135,133 @@ func (z *Mode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Mode) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Naming) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "At"
+	o = append(o, 0x82, 0xa2, 0x41, 0x74)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	// string "Runs"
+	o = append(o, 0xa4, 0x52, 0x75, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		// map header, size 2
+		// string "First"
+		o = append(o, 0x82, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+		o, err = z.Runs[za0001].First.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "First")
+			return
+		}
+		// string "Last"
+		o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+		o, err = z.Runs[za0001].Last.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "Last")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Naming) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "At":
+			bts, err = z.At.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		case "Runs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs")
+				return
+			}
+			if cap(z.Runs) >= int(zb0002) {
+				z.Runs = (z.Runs)[:zb0002]
+			} else {
+				z.Runs = make([]TableRun, zb0002)
+			}
+			for za0001 := range z.Runs {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Runs", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "First":
+						bts, err = z.Runs[za0001].First.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Runs", za0001, "First")
+							return
+						}
+					case "Last":
+						bts, err = z.Runs[za0001].Last.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Runs", za0001, "Last")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Runs", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Naming) Msgsize() (s int) {
+	s = 1 + 3 + z.At.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += 1 + 6 + z.Runs[za0001].First.Msgsize() + 5 + z.Runs[za0001].Last.Msgsize()
+	}
 	return
 }
 
@@ -4012,8 +4271,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Changes == nil {
 		zb0001Len--
@@ -4042,6 +4301,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Owed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Naming == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4249,6 +4512,42 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 				if err != nil {
 					err = msgp.WrapError(err, "Owed", za0010)
 					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Naming"
+			o = append(o, 0xa6, 0x4e, 0x61, 0x6d, 0x69, 0x6e, 0x67)
+			if z.Naming == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "At"
+				o = append(o, 0x82, 0xa2, 0x41, 0x74)
+				o, err = z.Naming.At.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Naming", "At")
+					return
+				}
+				// string "Runs"
+				o = append(o, 0xa4, 0x52, 0x75, 0x6e, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Naming.Runs)))
+				for za0011 := range z.Naming.Runs {
+					// map header, size 2
+					// string "First"
+					o = append(o, 0x82, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+					o, err = z.Naming.Runs[za0011].First.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming", "Runs", za0011, "First")
+						return
+					}
+					// string "Last"
+					o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+					o, err = z.Naming.Runs[za0011].Last.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming", "Runs", za0011, "Last")
+						return
+					}
 				}
 			}
 		}
@@ -4591,6 +4890,94 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Naming":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Naming = nil
+			} else {
+				if z.Naming == nil {
+					z.Naming = new(Naming)
+				}
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Naming")
+					return
+				}
+				for zb0014 > 0 {
+					zb0014--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "At":
+						bts, err = z.Naming.At.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming", "At")
+							return
+						}
+					case "Runs":
+						var zb0015 uint32
+						zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming", "Runs")
+							return
+						}
+						if cap(z.Naming.Runs) >= int(zb0015) {
+							z.Naming.Runs = (z.Naming.Runs)[:zb0015]
+						} else {
+							z.Naming.Runs = make([]TableRun, zb0015)
+						}
+						for za0011 := range z.Naming.Runs {
+							var zb0016 uint32
+							zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Naming", "Runs", za0011)
+								return
+							}
+							for zb0016 > 0 {
+								zb0016--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Naming", "Runs", za0011)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "First":
+									bts, err = z.Naming.Runs[za0011].First.UnmarshalMsg(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Naming", "Runs", za0011, "First")
+										return
+									}
+								case "Last":
+									bts, err = z.Naming.Runs[za0011].Last.UnmarshalMsg(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Naming", "Runs", za0011, "Last")
+										return
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Naming", "Runs", za0011)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4641,6 +5028,15 @@ func (z *State) Msgsize() (s int) {
 	for za0010 := range z.Owed {
 		s += z.Owed[za0010].Msgsize()
 	}
+	s += 7
+	if z.Naming == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + z.Naming.At.Msgsize() + 5 + msgp.ArrayHeaderSize
+		for za0011 := range z.Naming.Runs {
+			s += 1 + 6 + z.Naming.Runs[za0011].First.Msgsize() + 5 + z.Naming.Runs[za0011].Last.Msgsize()
+		}
+	}
 	return
 }
 
@@ -4675,49 +5071,98 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Table"
-	o = append(o, 0x86, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o, err = z.Table.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Table")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Naming == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Changes"
-	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-	for za0001 := range z.Changes {
-		o, err = z.Changes[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o, err = z.Table.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0001)
+			err = msgp.WrapError(err, "Table")
 			return
 		}
-	}
-	// string "Closed"
-	o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Closed)
-	// string "Now"
-	o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
-	o, err = z.Now.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Now")
-		return
-	}
-	// string "Highest"
-	o = append(o, 0xa7, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74)
-	o, err = z.Highest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Highest")
-		return
-	}
-	// string "Pending"
-	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0002 := range z.Pending {
-		o, err = z.Pending[za0002].MarshalMsg(o)
+		// string "Changes"
+		o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+		for za0001 := range z.Changes {
+			o, err = z.Changes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0001)
+				return
+			}
+		}
+		// string "Closed"
+		o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Closed)
+		// string "Now"
+		o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+		o, err = z.Now.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0002)
+			err = msgp.WrapError(err, "Now")
 			return
+		}
+		// string "Highest"
+		o = append(o, 0xa7, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74)
+		o, err = z.Highest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Highest")
+			return
+		}
+		// string "Pending"
+		o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+		for za0002 := range z.Pending {
+			o, err = z.Pending[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending", za0002)
+				return
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Naming"
+			o = append(o, 0xa6, 0x4e, 0x61, 0x6d, 0x69, 0x6e, 0x67)
+			if z.Naming == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "At"
+				o = append(o, 0x82, 0xa2, 0x41, 0x74)
+				o, err = z.Naming.At.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Naming", "At")
+					return
+				}
+				// string "Runs"
+				o = append(o, 0xa4, 0x52, 0x75, 0x6e, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Naming.Runs)))
+				for za0003 := range z.Naming.Runs {
+					// map header, size 2
+					// string "First"
+					o = append(o, 0x82, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+					o, err = z.Naming.Runs[za0003].First.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming", "Runs", za0003, "First")
+						return
+					}
+					// string "Last"
+					o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+					o, err = z.Naming.Runs[za0003].Last.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming", "Runs", za0003, "Last")
+						return
+					}
+				}
+			}
 		}
 	}
 	return
@@ -4803,6 +5248,94 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Naming":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Naming = nil
+			} else {
+				if z.Naming == nil {
+					z.Naming = new(Naming)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Naming")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Naming")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "At":
+						bts, err = z.Naming.At.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming", "At")
+							return
+						}
+					case "Runs":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming", "Runs")
+							return
+						}
+						if cap(z.Naming.Runs) >= int(zb0005) {
+							z.Naming.Runs = (z.Naming.Runs)[:zb0005]
+						} else {
+							z.Naming.Runs = make([]TableRun, zb0005)
+						}
+						for za0003 := range z.Naming.Runs {
+							var zb0006 uint32
+							zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Naming", "Runs", za0003)
+								return
+							}
+							for zb0006 > 0 {
+								zb0006--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Naming", "Runs", za0003)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "First":
+									bts, err = z.Naming.Runs[za0003].First.UnmarshalMsg(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Naming", "Runs", za0003, "First")
+										return
+									}
+								case "Last":
+									bts, err = z.Naming.Runs[za0003].Last.UnmarshalMsg(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Naming", "Runs", za0003, "Last")
+										return
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Naming", "Runs", za0003)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Naming")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4825,6 +5358,84 @@ func (z *Summary) Msgsize() (s int) {
 	for za0002 := range z.Pending {
 		s += z.Pending[za0002].Msgsize()
 	}
+	s += 7
+	if z.Naming == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + z.Naming.At.Msgsize() + 5 + msgp.ArrayHeaderSize
+		for za0003 := range z.Naming.Runs {
+			s += 1 + 6 + z.Naming.Runs[za0003].First.Msgsize() + 5 + z.Naming.Runs[za0003].Last.Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TableRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "First"
+	o = append(o, 0x82, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TableRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "First":
+			bts, err = z.First.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		case "Last":
+			bts, err = z.Last.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TableRun) Msgsize() (s int) {
+	s = 1 + 6 + z.First.Msgsize() + 5 + z.Last.Msgsize()
 	return
 }
 

@@ -51,6 +51,8 @@ type Command struct {
 	// CountsDropped goes with Arm: see [State].
 	CountsDropped bool `msg:",omitempty" since:"5"`
 
+	Naming *Naming `msg:",omitempty" since:"5"`
+
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }

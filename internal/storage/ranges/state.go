@@ -52,6 +52,8 @@ type State struct {
 
 	// Owed has the commits that a recovery has found for some of the prepared attempts. They are applied ahead of the range's first command.
 	Owed []Verdict `msg:",omitempty" since:"5"`
+
+	Naming *Naming `msg:",omitempty" since:"5"` // the first that it was told
 }
 
 // EmptyState is [EmptyStateAt] in a form that every release reads.
