@@ -184,10 +184,10 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 	})
 }
 
-// PassesVouch reports whether a storage node, in taking its next waivers from some that it was given, strikes itself from one that an operator has vouched for.
-func (s Self) PassesVouch(given, next Waivers) bool {
+// PassesWaiver reports whether a storage node, in taking its next waivers from some that it was given, strikes itself from one.
+func (s Self) PassesWaiver(given, next Waivers) bool {
 	return s.isStorage() && slices.ContainsFunc(given, func(w Waiver) bool {
-		return w.Standing == Vouched && slices.Contains(w.Unheard, s.Node) && !s.Waivers.has(w) && next.has(w)
+		return slices.Contains(w.Unheard, s.Node) && !s.Waivers.has(w) && next.has(w)
 	})
 }
 

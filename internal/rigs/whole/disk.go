@@ -4,8 +4,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,10 +36,12 @@ type disk struct {
 	blow func()
 
 	stalledTo atomic.Pointer[time.Time] // before which no sync of the Raft log ends
+
+	noRoom *atomic.Pointer[regexp.Regexp] // the machine's: see [Machine.LeaveNoRoomFor]
 }
 
 func newDisk(from Image) *disk {
-	d := &disk{MemFS: from.files.CrashClone(vfs.CrashCloneCfg{})}
+	d := &disk{MemFS: from.files.CrashClone(vfs.CrashCloneCfg{}), noRoom: new(atomic.Pointer[regexp.Regexp])}
 	d.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: freeBytes})
 	return d
 }
@@ -75,6 +79,9 @@ func (d *disk) open(f func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if paths := d.noRoom.Load(); paths != nil && paths.MatchString(name) {
+		return nil, &os.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
+	}
 	return d.open(func() (vfs.File, error) { return d.MemFS.Create(name, category) })
 }
 

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -388,27 +389,103 @@ func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 	}
 }
 
-// A file in the place of the folder fails the write, as a full disk would.
-func TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut(t *testing.T) {
+// untilUnmarked runs a story with one seed after another, until the witness has had no telling mark.
+func untilUnmarked(t *testing.T, options Options, story func(*Cluster) (unmarked bool)) {
 	needLongStories(t)
-	known.Bug(t, "witness-lacks-mark", func() error {
-		for seed := range uint64(32) { // in some runs it has a mark, and keeps all of its data
-			var lost bool
-			Run(t, Options{Seed: 1 + seed, Storage: 3}, func(c *Cluster) {
+	for unmarked := false; !unmarked && !t.Failed(); {
+		if options.Seed++; options.Seed > 32 {
+			t.Fatal("the witness always had a mark")
+		}
+		Run(t, options, func(c *Cluster) { unmarked = story(c) })
+	}
+}
+
+func TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut(t *testing.T) {
+	for name, story := range map[string]struct {
+		paths string
+		next  func(*Machine)
+	}{
+		"it is given room":                  {"last-writes", func(*Machine) {}},
+		"it restarts, with no note of this": {`last-writes|identity\.json`, (*Machine).Stop},
+		"it is rebuilt":                     {"last-writes", func(m *Machine) { m.EditDisk(markBadBlock) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			untilUnmarked(t, Options{Storage: 3}, func(c *Cluster) bool {
 				witness := c.forgetLastCount()
-				witness.EditDisk(func(files vfs.FS) {
-					must.Do(must.Get(files.Create(Dir+"/rescued", vfs.WriteCategoryUnspecified)).Close())
-				})
+				witness.LeaveNoRoomFor(regexp.MustCompile(story.paths))
 				c.Mend()
-				c.AwaitWhole()
-				witness.Stop()
-				witness.EditDisk(func(files vfs.FS) { must.Do(files.Remove(Dir + "/rescued")) })
+				c.mustOnlyRead(6, 20*time.Second)
+				c.count(c.Storage[1:3], "meanwhile", 1)
+				unmarked := c.Logged("though its disk had been rolled back") == 0
+				story.next(witness)
+				witness.LeaveNoRoomFor(nil)
 				witness.Start()
 				c.AwaitWhole()
-				lost = !strings.Contains(c.rescued(witness, "counter")+lastWrites(witness), strings.TrimSpace(countRow(1, 5)))
+				if kept := c.rescued(witness, "counter") + lastWrites(witness); !strings.Contains(kept, strings.TrimSpace(countRow(1, 5))) {
+					c.Fatalf("the witness has overwritten the count of 5, and kept %q", kept)
+				}
+				return unmarked
+			})
+		})
+	}
+}
+
+// forgetLastKey has three of the meta group's five voters make a key. The disks of two then go back, and no node runs.
+func (c *Cluster) forgetLastKey() (witness *Machine, others []*Machine) {
+	c.restWithCounter()
+	witness = c.Oracle()
+	others = Without(c.Storage, witness)
+	others[2].PowerOff()
+	others[3].PowerOff()
+	putBack := imagesOf(others[:2]...)
+	c.check(witness.Change(http.MethodPost, "/v1/keys", `{"name":"forgotten","role":"reader"}`, nil))
+	witness.PowerOff()
+	putBack()
+	witness.Harmed = true
+	return witness, others
+}
+
+const forgottenKey = `"Name":"forgotten"`
+
+func TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch(t *testing.T) {
+	untilUnmarked(t, Options{Storage: 5}, func(c *Cluster) bool {
+		witness, others := c.forgetLastKey()
+		cutPower(0, others...)
+		time.Sleep(20 * time.Second)
+		c.addCounter("later")
+		witness.Start()
+		if time.Sleep(20 * time.Second); c.Logged("were rolled back together") > 0 {
+			c.Vouch()
+			c.AwaitWhole()
+			return false
+		}
+		c.AwaitWhole()
+		if kept := lastWrites(witness); !strings.Contains(kept, forgottenKey) || !json.Valid([]byte(kept)) {
+			c.Fatalf("the witness has overwritten the key, and kept %q", kept)
+		}
+		return true
+	})
+}
+
+// No waiver awaits a node that has answered, and the other four can elect a leader without it.
+func TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite(t *testing.T) {
+	needLongStories(t)
+	known.Bug(t, "witness-lacks-mark", func() error {
+		for seed := range uint64(32) { // in some runs it has a mark, or wins the election
+			var lost bool
+			Run(t, Options{Seed: 1 + seed, Storage: 5}, func(c *Cluster) {
+				witness, _ := c.forgetLastKey()
+				witness.SetDelay(100 * time.Millisecond)
+				c.cutPowerAndStart(c.Storage...)
+				var keys json.RawMessage
+				if time.Sleep(20 * time.Second); witness.Call(http.MethodGet, "/v1/keys", "", &keys) != nil {
+					c.Vouch()
+				} else {
+					lost = !strings.Contains(string(keys), "forgotten") && !strings.Contains(lastWrites(witness), forgottenKey)
+				}
 			})
 			if lost {
-				return known.Broken("in run %d, the witness has overwritten the only copy of the count of 5", 1+seed)
+				return known.Broken("in run %d, the witness has overwritten the only copy of a key", 1+seed)
 			}
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -51,6 +52,7 @@ type Machine struct {
 	label   string
 	host    *host
 	clocks  clocks
+	noRoom  atomic.Pointer[regexp.Regexp]
 
 	mu      sync.Mutex
 	rng     *rand.Rand
@@ -119,7 +121,7 @@ func (m *Machine) startWith(carryover string) {
 	c := m.cluster
 	ctx, signal := context.WithCancel(context.Background())
 	p := &process{sockets: c.net.open(m.host), disk: newDisk(m.stored), signal: signal, gone: make(chan struct{})}
-	m.process = p
+	m.process, p.disk.noRoom = p, &m.noRoom
 	p.disk.blow = func() { m.exit(p, "power cut in a sync", func() { m.end(true) }) }
 
 	var leftOpen struct {
@@ -245,6 +247,11 @@ func (m *Machine) PowerOffInSync(nth int, limit time.Duration) {
 // A replica that starts meanwhile holds its mutex, which can stop virtual time. So rest the clients, unless the meta group is down and no table can be made.
 func (m *Machine) StallLog(length time.Duration) {
 	m.do("stall the log", func() { m.process.disk.stalledTo.Store(new(time.Now().Add(length))) })
+}
+
+// LeaveNoRoomFor fails the creation of some files as a full disk does, until it is given nil.
+func (m *Machine) LeaveNoRoomFor(paths *regexp.Regexp) {
+	m.do("leave no room", func() { m.noRoom.Store(paths) }, ": ", paths)
 }
 
 // Stop asks the node to stop, as SIGTERM does, and waits until it has.

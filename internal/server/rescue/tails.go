@@ -16,7 +16,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
-// Tails durably writes a file with the rows that the tails of a host's logs leave, and with its pending writes. Each line names its table.
+// Tails durably writes a file with the rows that the tails of a host's logs leave, and with its pending writes. Each such line names its table.
+// The changes of the catalog in the meta group's tail follow.
 func Tails(files vfs.FS, path string, host *replica.Host) error {
 	return writeFile(files, path, func(w io.Writer) error {
 		done := map[*replica.Replica]bool{}
@@ -32,7 +33,7 @@ func Tails(files vfs.FS, path string, host *replica.Host) error {
 				}
 			}
 		}
-		return nil
+		return writeCatalogTail(w, host)
 	})
 }
 

@@ -47,6 +47,8 @@ func (k *Keeper) keepBallast() {
 		case k.Host.DiskIsFull() || k.Host.Store.CompactionsMeetQuota():
 			k.ballast.spent.Store(!guarded)
 			k.ballast.shrinkTo(0)
+		case k.OwesTails(): // which may need the room
+			k.ballast.shrinkTo(0)
 		case guarded:
 			k.ballast.spent.Store(false)
 		case time.Now().After(k.ballast.retryAt):

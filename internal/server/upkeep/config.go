@@ -52,6 +52,8 @@ type Config struct {
 	MapVersion func() meta.MapVersion
 	// RequestHeartbeat asks the node to report to the meta leader now.
 	RequestHeartbeat func()
+	// OwesTails reports whether the node must write out its last writes before it may rejoin.
+	OwesTails func() bool
 	// Remember saves what the node needs to find its cluster after a restart.
 	Remember func(*meta.View) error
 }

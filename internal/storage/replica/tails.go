@@ -18,17 +18,26 @@ import (
 func (h *Host) TailEnds() map[base.RangeID]raftlog.Position {
 	ends := map[base.RangeID]raftlog.Position{}
 	for _, id := range h.Log.Groups() {
+		for at := range h.Tail(id) {
+			ends[id] = at
+		}
+	}
+	return ends
+}
+
+// Tail yields the commands in the tail of one of the log's groups.
+func (h *Host) Tail(id base.RangeID) iter.Seq2[raftlog.Position, []byte] {
+	return func(yield func(raftlog.Position, []byte) bool) {
 		log := h.Log.Group(id)
 		first, _ := log.FirstIndex()
 		from := raftlog.Position{Index: max(log.HardState().Commit+1, first) - 1}
 		from.Term, _ = log.Term(from.Index) // without it, no entry follows
 		for e := range h.logOf(id).EntriesAfter(record.Record{ID: log.Replica(), Applied: from}) {
-			if wire.Command(&e) != nil {
-				ends[id] = raftlog.Position{Index: e.Index, Term: e.Term}
+			if command := wire.Command(&e); command != nil && !yield(raftlog.Position{Index: e.Index, Term: e.Term}, command) {
+				return
 			}
 		}
 	}
-	return ends
 }
 
 func (h *Host) logOf(id base.RangeID) replay.Log {

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,12 +13,19 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// KeepTails writes out the tails of the logs whenever the node has passed a vouch that was made without it, and admits no peer until then.
-// No mark need show those entries, since the voter that was vouched for may have logged them after this node last heard from it.
+// tailsPause lies between two tries to write the tails out, each of which may fill the disk.
+const tailsPause = 10 * time.Second
+
+// KeepTails writes out the tails of the logs whenever the node has passed a waiver that was made without it, and admits no peer until then.
+// No mark need show those entries, since a voter that has gone back may have logged them after this node last heard from it.
 func (g *Guard) KeepTails(host *replica.Host, files vfs.FS) {
 	for {
-		if g.cfg.Peers.OwesTails() {
-			g.keepTails(host, files)
+		for g.cfg.Peers.OwesTails() {
+			if err := g.keepTails(host, files); err == nil {
+				g.cfg.Peers.NoteTailsKept()
+			} else if g.cfg.Logger.Error("the cluster went on without this node, which rejoins once it can write its last writes out", "error", err); wait.For(g.life, tailsPause) != nil {
+				return
+			}
 		}
 		select {
 		case <-g.cfg.Peers.TailsWanted():
@@ -27,18 +35,16 @@ func (g *Guard) KeepTails(host *replica.Host, files vfs.FS) {
 	}
 }
 
-func (g *Guard) keepTails(host *replica.Host, files vfs.FS) {
-	defer g.cfg.Peers.NoteTailsKept() // even if that has failed, since the cluster may need this node
+func (g *Guard) keepTails(host *replica.Host, files vfs.FS) error {
 	ends := host.TailEnds()
 	if len(ends) == 0 {
-		return
+		return nil
 	}
 	path := files.PathJoin(g.cfg.Folder.Dir(), "rescued", fmt.Sprintf("last-writes-%d.pending", host.Log.Seq()))
 	if err := rescue.Tails(files, path, host); err != nil {
-		g.cfg.Logger.Error("could not keep this node's last writes, which are lost if a vouch that it has missed was wrong", "error", err)
-		return
+		return err
 	}
-	g.cfg.Logger.Info("this node has missed a vouch, and has written its last writes out", "file", path)
+	g.cfg.Logger.Info("the cluster went on without this node, which has written its last writes out", "file", path)
 	go func() {
 		for caughtUp := false; !caughtUp && len(ends) > 0; maps.DeleteFunc(ends, host.HasApplied) {
 			if wait.For(g.life, peers.RetryPause) != nil {
@@ -50,7 +56,8 @@ func (g *Guard) keepTails(host *replica.Host, files vfs.FS) {
 			_ = rescue.Discard(files, path) // it is only litter
 			return
 		}
-		g.cfg.Logger.Warn("a disk was vouched for while this node was away, and the cluster may lack this node's last writes, so they are kept in a file. "+
+		g.cfg.Logger.Warn("other nodes restarted or were vouched for while this node was away, and the cluster may lack this node's last writes, so they are kept in a file. "+
 			"If no disk had been rolled back, none of those that it lacks was acknowledged, and you can delete the file", "file", path)
 	}()
+	return nil
 }

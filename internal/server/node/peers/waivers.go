@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -22,6 +23,7 @@ type waivers struct {
 
 	owesTails   atomic.Pointer[bool]
 	tailsWanted chan struct{}
+	complained  time.Time // of having no room to pass a waiver; it needs changing
 }
 
 // Waivers returns the latest that the node has. The caller must not change them.
@@ -56,12 +58,20 @@ func (s *Service) changeWaivers(given identity.Waivers, change func(identity.Sel
 	if next.Equal(self.Waivers) {
 		return
 	}
-	if self.PassesVouch(given, next) {
+	passes := self.PassesWaiver(given, next)
+	if passes {
 		s.waivers.owesTails.Store(new(true))
 		wait.Signal(s.waivers.tailsWanted)
 	}
 	owes := s.OwesTails()
-	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers, id.OwesTails = next, owes }); err != nil {
+	switch err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers, id.OwesTails = next, owes }); {
+	case err != nil && passes: // it stays awaited, or else a restart would forget what it owes
+		if time.Since(s.waivers.complained) > time.Minute {
+			s.waivers.complained = time.Now()
+			s.cfg.Logger.Error("the cluster went on without this node, which rejoins once it has room to record that", "error", err)
+		}
+		return
+	case err != nil:
 		s.cfg.Logger.Warn("could not record which nodes the cluster went on without", "error", err)
 	}
 	s.waivers.mu.Lock()
