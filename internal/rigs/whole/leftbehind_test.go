@@ -416,7 +416,7 @@ func TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut(t *testing.T) {
 				c.Mend()
 				c.mustOnlyRead(6, 20*time.Second)
 				c.count(c.Storage[1:3], "meanwhile", 1)
-				unmarked := c.Logged("though its disk had been rolled back") == 0
+				unmarked := c.Logged("rejoins once") > 0
 				story.next(witness)
 				witness.LeaveNoRoomFor(nil)
 				witness.Start()
@@ -454,13 +454,16 @@ func TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch(t *
 		time.Sleep(20 * time.Second)
 		c.addCounter("later")
 		witness.Start()
-		if time.Sleep(20 * time.Second); c.Logged("were rolled back together") > 0 {
-			c.Vouch()
-			c.AwaitWhole()
+		if time.Sleep(20 * time.Second); c.Logged("this node does not serve") > 0 { // it has marks, and shows the rollback
+			for range 3 { // for the waiver, for the doubt, and for the ranges that need the witness
+				c.Vouch()
+				time.Sleep(10 * time.Second)
+			}
 			return false
 		}
 		c.AwaitWhole()
-		if kept := lastWrites(witness); !strings.Contains(kept, forgottenKey) || !json.Valid([]byte(kept)) {
+		hasKey := func(line string) bool { return strings.Contains(line, forgottenKey) && json.Valid([]byte(line)) }
+		if kept := lastWrites(witness); !slices.ContainsFunc(strings.Split(kept, "\n"), hasKey) {
 			c.Fatalf("the witness has overwritten the key, and kept %q", kept)
 		}
 		return true
@@ -478,11 +481,12 @@ func TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite(t *testing.T) {
 				witness.SetDelay(100 * time.Millisecond)
 				c.cutPowerAndStart(c.Storage...)
 				var keys json.RawMessage
-				if time.Sleep(20 * time.Second); witness.Call(http.MethodGet, "/v1/keys", "", &keys) != nil {
+				if time.Sleep(20 * time.Second); c.Logged("this node's disk has gone back") > 1 {
 					c.Vouch()
-				} else {
-					lost = !strings.Contains(string(keys), "forgotten") && !strings.Contains(lastWrites(witness), forgottenKey)
+					return
 				}
+				c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/keys", "", &keys) })
+				lost = !strings.Contains(string(keys), "forgotten") && !strings.Contains(lastWrites(witness), forgottenKey)
 			})
 			if lost {
 				return known.Broken("in run %d, the witness has overwritten the only copy of a key", 1+seed)
