@@ -20,9 +20,27 @@ It deletes the file if the cluster turns out to have all of those entries, and o
 
 **Tests.** `whole.TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage` and `whole.TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas`.
 
+## Three gaps in that fix
+
+**The disk was too full for the file.** The node logged an error and rejoined, and Raft replaced the entry. It now gives up its ballast, tries again every 10 s, and admits no peer until the file is written.
+Waiting alone was not enough, in two ways. If `identity.json` did not fit either, the node struck itself from the waiver in memory, so a restart forgot the debt. It now stays awaited until it has saved that.
+And a node that was rebuilt while it waited had its store swept. A store that owes its tails is now kept.
+
+**The meta group's tail was left out.** Each command there that a request can have been waiting for is now a line `{"catalog":...}`, with the command's own fields.
+
+**Two disks that went back unseen need no vouch,** so nothing was written. The node now writes its tails out after any waiver that awaited it, whatever its standing.
+
+**Cost.** A node with a full disk that missed a vouch, or a restart of several nodes, stays out until it has room. It cannot hear of a table's deletion meanwhile, so an operator must free that room.
+A node that missed such a restart may also leave a needless file and a warning. A meta leader that lost power under load, 20 s before the other two nodes did, left one in 4 simulated runs of 8. A power cut of all nodes, or of that leader alone, left none in 8 runs each.
+
+**Tests.** `whole.TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut` and `whole.TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch`. Each of their four stories failed in a build without the change that it covers. No test covers the ballast's part.
+
 ## What is left
 
-If the disk is too full for the file, the node logs an error and rejoins, since the cluster may need it. A change of the catalog in the meta group's tail is not written out.
-Nor is any tail after two disks have gone back unseen with no vouch, since every power cut would then leave such a file. No fix was tried for these.
+**No waiver awaits a node that answers.** Three of the meta group's five voters log a change, two of their disks go back, and all five restart. The other four elect a leader, which replaces the third's entry.
+`whole.TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite` shows that, and is expected to fail.
 
-`whole.TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut` shows the first, with a file in the folder's way in place of a full disk, and is expected to fail. The other two are known only from reading the code.
+We tried having every node write its tails out at every start. That story then lost the key in none of 32 runs. But the loss of one leader's power, with no disk rolled back, left a file and a warning in 1 run of 8.
+It would also keep every node that restarts on a full disk from the peers that could free it, and it does nothing for a witness that keeps running. So it was not kept.
+
+A store that is given up or damaged before it has passed a presumed waiver is swept with its tails, unless its marks tell or cannot be read. That is known only from reading the code, and no fix was tried.
