@@ -37,6 +37,17 @@ A second model-run tester found these. Each now has a case in the e2e test, and 
 
 So in a pull that succeeds, a pipeline that ends before the export does can take a second longer. The guard looks for new ones ever more rarely, down to once in 30 s.
 
+## Two more gaps
+
+A third model-run tester found these two, and [a shell that was killed for its here-document](guard-kills-shell.md).
+
+**A pipe on descriptor 3.** `grep | psql -f - 3<&0 <<EOF` committed 30,336 of 150,000 rows, since a pipe that was neither a standard input nor named in the arguments passed for a capture. Now it does so only if a writer descends from the reader.
+In `3< <(filter)` one does, but `bash` leaves the pipe open twice, and that counts as an input too. Both forms are cases of the e2e test, and committed before. The first drafts of those cases passed without the fix, because `cat <&3` moves the pipe to descriptor 0.
+On such a descriptor the guard must see the writer, so it misses a filter of another user.
+
+**Many pipes in turn.** A command that closed 30 pipes midway, and waited for the reader of each, took 37.2 s, where release 0.4 took 6.6 s. Each pipe was held for a second. It is now held for 0.1 s if its writers live on, and the command takes 9.6 s. These are single runs, and the test is `pull.TestAPipeIsHeldLongerIfAWriterHasExited`.
+The cost is that `pull` has only 0.1 s to tell the guard of a Ctrl-C, if a filter answers that by closing its output and living on. A pipe whose writer has exited is still held for a second.
+
 ## What is left
 
 **After `-o -`, no bytes can fail the reader behind every filter.** Take a filter that passes only the lines of the true table, as a strict `grep` does. Whatever a failed pull writes, the reader gets some true lines and then the end, and that is also what it gets from a whole pull of a smaller table.

@@ -11,3 +11,9 @@
 **Test.** `load.TestAnOffsetOfSixteenHoursIsRefusedHoweverTheFileIsRead`, whose 18 cases with such an offset all loaded before.
 
 **Cost.** The NDJSON of a table with a timestamp is searched once more, at 5 GB/s on one core.
+
+## Two faults in that fix
+
+Another model-run tester found both. The search went back to the string's opening quote for every match, so one valid row of 720 KB with 60,000 times `09:00-17:00` in a text took 17 to 21 s. It now goes back only over the time of day, and the tester's script takes 0.1 s. No test asserts that speed.
+
+An offset whose sign was written `\u002d` also still loaded. The search now first replaces JSON's escapes of ASCII characters, which costs one more pass, and a copy of a text that has some. The test is `load.TestAnOffsetOfSixteenHoursIsRefusedHoweverItIsEscaped`, which failed before.

@@ -129,6 +129,20 @@ func TestAFailedPullFailsTheReaderBehindAnyFilter(t *testing.T) {
 		noError(t, err)
 	})
 
+	// dash keeps a program's redirected input open, and so looks like a shell that reads the pipe itself.
+	t.Run("a script that redirects a named pipe can clean up", func(t *testing.T) {
+		t.Parallel()
+		needTool(t, "dash")
+		dir := run(t, `exec dash -c "mkfifo fifo; exec 3<&0; sort <&3 >fifo & `+reader+` <fifo || touch alert"`, failures["SIGKILL"])
+		wantNoCommit(t, dir)
+		known.Bug(t, "guard-kills-shell", func() error {
+			if _, err := os.Stat(filepath.Join(dir, "alert")); err != nil {
+				return known.Broken("the script did not clean up")
+			}
+			return nil
+		})
+	})
+
 	t.Run("the pipes of a pull that succeeds end as usual", func(t *testing.T) {
 		t.Parallel()
 		out, _ := f.run(t, 0, "pull", "ledger", "--exec", "sleep 1 | cat && cat | cat")
