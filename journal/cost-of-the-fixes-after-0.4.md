@@ -37,7 +37,7 @@ We ran the same night with release 0.4 and `9f58826f` in turn. The longest waits
 Every copy was right. The first night of each build failed a gate on read p99 in its worst 5 s (1.64 and 1.61 times), and the other four passed.
 A median read takes about 0.1 ms longer, or 14%. That is probably the price of [frozen-after-give-up](bugs/frozen-after-give-up.md), which we did not time alone. Writes show no cost.
 
-## All the fixes together
+## The fixes to links, slices and erasure
 
 We ran the same night with release 0.4 and `a4c5dd4c` in turn. The bench does not print its slowest single request, so the table has the worst 5 s instead.
 
@@ -56,3 +56,23 @@ We ran the same night with release 0.4 and `a4c5dd4c` in turn. The bench does no
 Every copy was right. The first night of release 0.4 failed the gate on read p99 in its worst 5 s (1.90 times), and the other five passed.
 In the medians, a read takes 0.13 ms longer, or 19%, and the storage nodes use 9% more CPU. Both are outside the old build's spread.
 Read p99 is 18% higher, write p99 6% and the longest wait 1%, which are all within it. We did not find out which fixes take the CPU.
+
+## All the fixes together
+
+Since then each write also keeps a sum of its segment's versions, each flush syncs a small file of marks, and the governor's limit for a quick disk is gone. We ran the same night with release 0.4 and `3c1ea812` in turn, four times.
+
+| | Release 0.4 | With the fixes |
+|---|---|---|
+| Longest wait for a copy, s | 10.6, 8.9, 7.6, 9.0 | 9.4, 9.7, 8.6, 9.1 |
+| Read p50 before the night, ms | 0.68, 0.64, 0.63, 0.66 | 0.76, 0.73, 0.74, 0.76 |
+| Read p99 before the night, ms | 2.27, 1.71, 1.79, 1.75 | 2.13, 1.92, 1.88, 2.02 |
+| Read p99 in the night, against that | 1.50, 1.00, 0.96, 1.03 | 0.99, 1.04, 1.12, 1.00 |
+| Write p50 before the night, ms | 6.5, 6.1, 6.2, 6.1 | 6.3, 6.4, 6.4, 6.6 |
+| Write p99 before the night, ms | 11.9, 10.1, 10.1, 10.1 | 10.1, 9.8, 9.9, 10.2 |
+| Storage nodes' cores before the night | 9.8, 9.3, 9.5, 9.2 | 10.4, 10.2, 10.1, 10.5 |
+
+The first night of release 0.4 failed the gates on read p99, and the other seven passed.
+In the medians, a read takes 0.10 ms longer, or 15%, and the storage nodes use 9% more CPU. Both are outside the old build's spread. Read p99 is 11% higher, and the longest wait 3%, which are within it.
+
+Three earlier pairs, with `f37d4c94`, met a host that took CPU time away. Of release 0.4's nights, two were void and one failed. Of the others, one failed with a read p99 of 1.53 times its baseline, and two passed.
+We did not measure what `load` pays for its extra passes over NDJSON with timestamps, or for the command that it sends each range as it finishes.
