@@ -35,6 +35,11 @@ A node that missed such a restart may also leave a needless file and a warning. 
 
 **Tests.** `whole.TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut` and `whole.TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch`. Each of their four stories failed in a build without the change that it covers. No test covers the ballast's part.
 
+## A file that nobody was told of
+
+A model-run tester killed a node within two seconds of its writing the file. Only the run that wrote one deleted it or warned of it, so it stayed in silence.
+Each start now warns of every such file. It does not delete any, since the log that it could be compared with has been replaced. The test is `whole.TestEveryStartWarnsOfTheLastWritesThatAreKept`.
+
 ## What is left
 
 **No waiver awaits a node that answers.** Three of the meta group's five voters log a change, two of their disks go back, and all five restart. The other four elect a leader, which replaces the third's entry.

@@ -496,6 +496,21 @@ func TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite(t *testing.T) {
 	})
 }
 
+func TestEveryStartWarnsOfTheLastWritesThatAreKept(t *testing.T) {
+	untilUnmarked(t, Options{Storage: 3}, func(c *Cluster) bool {
+		witness := c.forgetLastCount()
+		c.Mend()
+		if c.AwaitWhole(); c.rescued(witness, "counter") != "" {
+			return false
+		}
+		c.awaitLogged("last writes, so they are kept in a file")
+		witness.PowerOff()
+		witness.Start()
+		c.awaitLogged("last writes of an earlier run")
+		return true
+	})
+}
+
 func TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas(t *testing.T) {
 	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
 		c.restWithCounter()
