@@ -182,7 +182,7 @@ Eight controls of 40 or 45 s compared settings of the scheduler, a lower rate an
 
 ### On eight cores
 
-These are all the runs that followed. They had the default limits and rate, and eight AMD EPYC cores of their own on a busy machine. **In all but the last, the nodes' folders were on a tmpfs.** Every promise held in each.
+These runs followed. They had the default limits and rate, and eight AMD EPYC cores of their own on a busy machine. **In all but one, the nodes' folders were on a tmpfs.** Every promise held in each.
 The times are the longest through other nodes while only export nodes had faults, and their limit is 2 s.
 
 | Build | Run | Commits | Faults | Write | Pin |
@@ -197,6 +197,8 @@ The times are the longest through other nodes while only export nodes had faults
 | | The same | 63,000 | 6 | 0.28 s | 0.56 s |
 | | The same | 66,000 | 6 | 0.41 s | 0.42 s |
 | | The same, on the shared disk | 70,000 | 6 | 0.44 s | 0.74 s |
+| `054a0e67`, with all the fixes | Seed 5 | 484,000 | 47 | 0.30 s | 0.61 s |
+| | Seed 303477398 | 449,000 | 47 | 0.31 s | 0.74 s |
 
 The first two passed before the last two fixes, so it is the setting that made the difference, and not those fixes. We did not repeat the runs on three or six cores.
 
