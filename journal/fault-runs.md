@@ -202,6 +202,26 @@ The times are the longest through other nodes while only export nodes had faults
 
 The first two passed before the last two fixes, so it is the setting that made the difference, and not those fixes. We did not repeat the runs on three or six cores.
 
+## An independent record
+
+A model-run tester ran `054a0e67` for 31 minutes on four storage and two export nodes, with a load and a checker that are not the project's. It found no breach in 840,490 requests and 4,221 exports.
+
+| Fault | Times that it took effect |
+|---|--:|
+| Kills, stops and pauses | 99 |
+| Cut, slow or reset links | 88 |
+| Power cuts that lost unsynced data | 38 |
+| Limits on memory, and on disk | 17 and 18 |
+| Clones of a node | 5 |
+| Bad blocks in the meta group, and elsewhere | 2 and 6 |
+| Old disks, and empty ones | 6 and 2 |
+| `nodes vouch`, `give-up` and `remove` | 2, 3 and 2 |
+| `ranges recover`, five of them with the meta group | 9 |
+
+Recoveries from a replica that lagged tore five transactions, and named each. Two more vouches were needed after a restart beside a lost disk, which is [a known wait](bugs/waits-for-operator.md).
+The checker caught 54 of 56 lies that were planted in a sample of the record. The tester traced both misses to where they fell, and the same lies were caught elsewhere.
+The record says nothing of latency, clocks, zones, upgrades, backups, TLS, S3, two old disks, bad blocks on every replica, or changes of the catalog just before the meta group is lost.
+
 ## Recovery times
 
 Each time below is the worst that one run saw for its kind of fault, and is not a bound. A write counts from its first attempt to its outcome. All are from before [confirmed replicas](confirmed-replicas.md).
