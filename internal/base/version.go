@@ -12,4 +12,4 @@ func (v Version) IsZero() bool { return v == 0 }
 const OldestVersion Version = 4
 
 // LatestVersion is the last that this release knows.
-const LatestVersion Version = 5
+const LatestVersion Version = 6

@@ -159,10 +159,16 @@ func TestARestoreThatFailsOnAShortDiskLeavesNothing(t *testing.T) {
 	must.Equal(t, "the loads", len(must.Get(newClient(t, c.cluster, client.Config{}).Loads(t.Context()))), 0)
 }
 
-// The release of cluster version 4 wrote this backup, of a cluster that was made for it.
+// The releases of cluster versions 4 and 5 wrote these backups, of a cluster that was made for them.
 func TestAReleasesBackupStillVerifiesAndRestores(t *testing.T) {
 	t.Parallel()
-	const golden = "testdata/backups/format-4"
+	for _, format := range []string{"format-4", "format-5"} {
+		t.Run(format, func(t *testing.T) { restoreGolden(t, "testdata/backups/"+format) })
+	}
+}
+
+func restoreGolden(t *testing.T, golden string) {
+	t.Parallel()
 	const rows = `{"tenant":"<a&b>","id":-1,"at":"2026-01-05T02:00:00.000000Z","amount":"1.234","doc":{"a":[1,"&"]},"memo":"two\nlines é"}
 {"tenant":"c","id":2,"at":null,"amount":null,"doc":null,"memo":null}
 `
