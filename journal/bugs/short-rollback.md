@@ -20,4 +20,6 @@ A node now asks for the marks before it asks for a seed, and saves those of a so
 A save first syncs any new marks, and a seed is taken only once a member that has applied as far has given its own. That costs an export node at most one sync for each answer that precedes a save, and a storage node nothing.
 The tests are in `replica/observer_marks_test.go`.
 
-**What is left.** The tester also saw slices stall at an observer that mismatched, where whole exports fell back to a voter. That has not been traced.
+**A slice stalled at a wrong observer,** where whole exports fell back to a voter. After a mismatch, an export node counted its own observer among the healthy replicas, and shuffled them.
+A slice makes the same four choices at every try, and for about one piece in 64 all four were the observer. Now an observer comes first in the first round and last in later ones, on its own node too.
+That costs nothing unless there is a mismatch. `export.TestASliceOutlastsAWrongObserver` is the test.
