@@ -89,7 +89,10 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 
 	// Cobra's complaints about arguments have no type, but they all come before RunE.
 	started := false
-	beforeRun(root, func() { started = true })
+	beforeRun(root, func(cmd *cobra.Command, args []string) error {
+		started = true
+		return refuseURLs(cmd, args)
+	})
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -116,11 +119,13 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	return exitFailure
 }
 
-// beforeRun makes cmd and all commands below it call hook as they start.
-func beforeRun(cmd *cobra.Command, hook func()) {
+// beforeRun makes cmd and all commands below it call hook as they start, and stop at its error.
+func beforeRun(cmd *cobra.Command, hook func(*cobra.Command, []string) error) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			hook()
+			if err := hook(cmd, args); err != nil {
+				return err
+			}
 			return run(cmd, args)
 		}
 	}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// remoteLocation matches what other tools take for a place on another machine, as in s3://bucket, remote:folder or user@host:/folder.
+// That is a colon before the first slash, unless a digit or a space follows it, as in a time of day or a title.
+var remoteLocation = regexp.MustCompile(`^[^/]*:[^\d\s]`)
+
+// takesPaths matches the usage line of a command whose arguments include paths.
+var takesPaths = regexp.MustCompile(`\b(FILE|DIR|FOLDER)\b`)
+
+// refuseURLs keeps a location that looks like a URL from being taken for a local path. It goes by the command's own help,
+// so it covers every flag whose value is called a file or a folder, and the arguments of every command that names one.
+func refuseURLs(cmd *cobra.Command, args []string) error {
+	var paths []string
+	if takesPaths.MatchString(cmd.Use) {
+		paths = append(paths, args...)
+	}
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		if kind, _ := pflag.UnquoteUsage(f); kind == "file" || kind == "folder" {
+			paths = append(paths, f.Value.String())
+		}
+	})
+	for _, path := range paths {
+		if remoteLocation.MatchString(path) {
+			scheme, _, _ := strings.Cut(path, ":") // the rest may have a password
+			return usageErrorf("a location that begins with %q looks like a URL, and this command takes only local paths: "+
+				"if it is one, begin it with ./", scheme+":")
+		}
+	}
+	return nil
+}
