@@ -25,8 +25,10 @@ func TestOnlyLargeCommandsThatBeginATransactionCanBeRefused(t *testing.T) {
 	} {
 		must.Equal(t, name, newCommandCall(&c.command).Action, c.want)
 	}
-	_, final, err := (&call{}).outcome(response{Status: swamped})
+	_, final, err := (&call{begins: true}).outcome(response{Status: swamped})
 	must.Equal(t, "a refusal is final, and applied nothing", final && errors.Is(err, txn.ErrNotApplied), true)
+	_, final, _ = (&call{}).outcome(response{Status: swamped})
+	must.Equal(t, "whether a decision gives up at a busy leader", final, false)
 }
 
 func TestALeadersRoomForLargeCommands(t *testing.T) {

@@ -49,7 +49,7 @@ func newCommandCall(c *ranges.Command) call {
 	}
 	return call{
 		request: request{Action: action, Key: c.Key, Body: body, Weight: weight, Intent: c.Intent()},
-		timeout: timeout + time.Duration(len(body))*timePerByte, timed: begins,
+		timeout: timeout + time.Duration(len(body))*timePerByte, begins: begins,
 	}
 }
 

@@ -67,7 +67,7 @@ type call struct {
 	// timeout bounds one try. Only a call that is harmless goes on after a try with no answer, or beside one.
 	timeout  time.Duration
 	harmless bool
-	timed    bool // for [Router.OnRound]
+	begins   bool // it is a transaction's first command
 
 	asked   base.NodeID  // on the last try, or on the one that was answered
 	rangeID base.RangeID // as of the last try
@@ -106,7 +106,7 @@ func (r *Router) pick(c *call) base.NodeID {
 func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 	began := time.Now()
 	learn := func(resp response) {
-		if c.timed && resp.Status == answered && r.OnRound != nil {
+		if c.begins && resp.Status == answered && r.OnRound != nil {
 			r.OnRound(node, c.rangeID, time.Since(began))
 		}
 		if resp.Hint != nil {
@@ -216,7 +216,7 @@ func (c *call) outcome(resp response) (body []byte, final bool, err error) {
 		return resp.Body, true, nil
 	case resp.Status == inDoubt:
 		return nil, true, errInDoubt
-	case resp.Status == swamped:
+	case resp.Status == swamped && c.begins: // any other command finishes work that was taken on, and so waits for room
 		return nil, true, txn.ErrSwamped
 	case resp.Status == tooLarge:
 		return nil, true, &txn.UnfitError{Refusal: base.Errorf(base.TooLarge, "%s", resp.Body)}

@@ -63,7 +63,7 @@ func (r *Router) serve(req *request, respond func(response)) {
 			resp.Status = elsewhere
 		case errors.Is(err, replica.ErrTooLarge):
 			resp = response{Status: tooLarge, Body: []byte(err.Error())}
-		case errors.Is(err, txn.ErrSwamped):
+		case errors.Is(err, txn.ErrSwamped), errors.Is(err, replica.ErrBusy):
 			resp = response{Status: swamped}
 		case errors.Is(err, errInDoubt):
 			resp = response{Status: inDoubt}

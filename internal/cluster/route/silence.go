@@ -59,7 +59,7 @@ func (s *silences) answered(id base.RangeID) {
 
 // noteOutcome follows the commands that wait for Raft and for no other transaction.
 func (r *Router) noteOutcome(c *call, began time.Time, err error) {
-	if !c.timed || err == nil && !r.silences.recent.Load() {
+	if !c.begins || err == nil && !r.silences.recent.Load() {
 		return
 	}
 	if entry, _ := r.Map.Find(c.Key); err == nil {

@@ -26,8 +26,8 @@ import (
 // After any other error it may have been, or may yet be.
 var ErrNotApplied = errors.New("no leader took the command")
 
-// ErrSwamped is the [ErrNotApplied] of a large command for whose bytes its leader has no room.
-var ErrSwamped = fmt.Errorf("%w: its node has too many large transactions in progress", ErrNotApplied)
+// ErrSwamped is the [ErrNotApplied] of a command for whose bytes its leader has no room.
+var ErrSwamped = fmt.Errorf("%w: its leader has too many bytes of transactions in progress", ErrNotApplied)
 
 // PurgedError is the [ErrNotApplied] of a command for a deleted table whose ranges are gone. No later try can succeed.
 type PurgedError struct{ Table base.TableID }

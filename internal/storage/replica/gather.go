@@ -2,9 +2,14 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
+
+// maxUncommittedBytes bounds the entries that a leader has yet to commit. Beyond it, proposals get [ErrBusy].
+const maxUncommittedBytes = 32 << 20
 
 // gathered holds the small commands that have come for a group in this round. Each stays an entry of its own,
 // but they are proposed together, so that they share one message to each follower, and one acknowledgement.
@@ -69,9 +74,13 @@ func (g *group) proposeGathered() {
 	}
 	g.gathered = gathered{dones: dones[:0]} // Raft may keep the entries
 	defer clear(dones)
-	if g.halted() || !g.leading || g.survives() || g.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(g.id), Entries: entries}) != nil {
+	refusal := ErrNotLeader
+	if !g.halted() && g.leading && !g.survives() {
+		refusal = g.whyRefused(g.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(g.id), Entries: entries}))
+	}
+	if refusal != nil {
 		for _, done := range dones {
-			done(nil, ErrNotLeader)
+			done(nil, refusal)
 		}
 		return
 	}
@@ -81,4 +90,18 @@ func (g *group) proposeGathered() {
 	for i, done := range dones {
 		g.pending[binary.BigEndian.Uint64(entries[i].Data)] = proposal{term, done}
 	}
+}
+
+// whyRefused turns the error of a proposal into [ErrBusy] or [ErrNotLeader]. Raft has one error for every proposal that it drops.
+// A leader that is a member, and is not handing over, drops one only for its limit on uncommitted entries.
+func (g *group) whyRefused(err error) error {
+	if err == nil {
+		return nil
+	}
+	status := g.raft.Status()
+	_, member := status.Progress[status.ID]
+	if errors.Is(err, raft.ErrProposalDropped) && status.RaftState == raft.StateLeader && member && status.LeadTransferee == raft.None {
+		return ErrBusy
+	}
+	return ErrNotLeader
 }

@@ -50,6 +50,8 @@ import (
 var (
 	// ErrNotLeader means that nothing was done, and that another replica should be asked.
 	ErrNotLeader = errors.New("this replica does not lead its range")
+	// ErrBusy means that nothing was done, because the leader has its limit of entries that are yet to be committed. It may take the command later.
+	ErrBusy = errors.New("the range's leader has too many entries that are not yet committed")
 	// ErrUnknown means that a command may yet be applied.
 	ErrUnknown = errors.New("the range lost its leader before the command was applied")
 	// ErrTooLarge means that a command is over [MaxCommand]. Nothing was done, and no replica will take it.

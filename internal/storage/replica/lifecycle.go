@@ -150,7 +150,7 @@ func (r *Replica) startLocked(firstLeader base.NodeID) {
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          uint64(max(h.Memory.Bytes(inflightBytes), wire.FullFrameBytes)),
 		MaxCommittedSizePerReady:  uint64(h.Memory.Bytes(applyBatchBytes)),
-		MaxUncommittedEntriesSize: 32 << 20,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger:                    raftLogger{h.Logger.With("range", r.rangeID)},
 	})
 	if err != nil {

@@ -49,11 +49,16 @@ func (s *Store) deleteIfEmpty(in statemachine.Interval) (deleted bool) {
 }
 
 // exciseIfEmpty takes an interval that has no records out of the store's files, at every level. It writes no table, so it needs
-// no room, and it ends the compactions that are in its way. It is durable at once, so the batches that emptied the interval are flushed first.
+// no room, and it ends the compactions that are in its way. It may be durable at once, so the batches that emptied the interval are flushed first.
+// It may also queue behind a memtable, so the store is flushed afterwards too.
 func (s *Store) exciseIfEmpty(in statemachine.Interval) (excised bool) {
-	return s.ifEmpty(in, s.Flush, func() {
+	excised = s.ifEmpty(in, s.Flush, func() {
 		s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: []byte(in.Start), End: []byte(in.End)}))
 	})
+	if excised {
+		s.Flush()
+	}
+	return excised
 }
 
 // ifEmpty calls prepare if an interval has no records, and then act if it still has had none. No commit runs during act.

@@ -234,6 +234,7 @@ func (im *Import) Discard() {
 }
 
 // ingest adds files to the store. Those that overlap a memtable only queue behind it, and are not durable until the next flush.
+// So do all if the excised span overlaps one, which Pebble does not report.
 func (s *Store) ingest(paths []string, excised *pebble.KeyRange) (durable bool) {
 	s.watch.importing.Lock()
 	defer s.watch.importing.Unlock()
@@ -246,7 +247,7 @@ func (s *Store) ingest(paths []string, excised *pebble.KeyRange) (durable bool) 
 			stats, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, *excised)
 		}
 		s.check(err)
-		durable = stats.MemtableOverlappingFiles == 0
+		durable = excised == nil && stats.MemtableOverlappingFiles == 0
 	})
 	return durable
 }
