@@ -26,19 +26,26 @@ const (
 	surveyWait, surveyLife = time.Second, 15 * time.Second
 )
 
-// AskForRecovery puts a question to a node.
-func AskForRecovery(ctx context.Context, book *route.Book, node base.NodeID, q *recovery.Question) (answer recovery.Answer, _ error) {
+// AskForRecovery puts a question to a node, and takes an answer only from this release.
+func AskForRecovery(ctx context.Context, book *route.Book, node base.NodeID, q recovery.Question) (answer recovery.Answer, _ error) {
 	addr := book.Addr(node)
 	if addr == "" {
 		return answer, fmt.Errorf("node %d is no member", node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
-	body, err := book.Transport.Call(ctx, addr, route.MethodRecovery, statemachine.Encode(nil, q))
-	if err == nil {
-		_, err = answer.UnmarshalMsg(body)
+	q.Release = book.Transport.Release()
+	body, err := book.Transport.Call(ctx, addr, route.MethodRecovery, statemachine.Encode(nil, &q))
+	if err != nil {
+		return answer, err
 	}
-	return answer, err
+	if _, err := answer.UnmarshalMsg(body); err != nil {
+		return answer, err
+	}
+	if refusal := recovery.RefuseOtherRelease(q.Release, answer.Release, fmt.Sprint("node ", node)); refusal != nil {
+		return recovery.Answer{}, refusal
+	}
+	return answer, nil
 }
 
 // tableSituation leaves out the nodes that are gone: those that are down, and have been given up, removed, or silent for --dead-after.
@@ -80,9 +87,7 @@ func (l *Leader) planRecoveries(s recovery.Situation) (p plan, _ *base.Error) {
 	question, through := recovery.Question{Terms: s.Terms}, l.lastCommit()
 	for _, d := range s.Suspects() {
 		question.Examine = append(question.Examine, d.Span)
-		if l.Book.Transport.Version() >= recovery.DoubtsSince {
-			question.Ranges = append(question.Ranges, d.ID)
-		}
+		question.Ranges = append(question.Ranges, d.ID)
 	}
 	var mu sync.Mutex
 	var replicas []recovery.Replica
@@ -92,7 +97,10 @@ func (l *Leader) planRecoveries(s recovery.Situation) (p plan, _ *base.Error) {
 			continue
 		}
 		asking.Go(func() error {
-			answer, err := AskForRecovery(ctx, l.Book, id, &question)
+			answer, err := AskForRecovery(ctx, l.Book, id, question)
+			if base.CodeOf(err) == base.InUse {
+				return err
+			}
 			if err != nil {
 				return base.Errorf(base.Unavailable, "node %d could not describe its replicas: %v", id, err)
 			}
@@ -271,7 +279,7 @@ func (l *Leader) finishRecoveries() {
 
 func (l *Leader) finishRecovery(r meta.Recovery) error {
 	owed := l.filedAccount(r).Owed
-	answer, err := AskForRecovery(l.ctx, l.Book, r.Founder(), &recovery.Question{For: r.Range.ID, Found: true, Owed: owed})
+	answer, err := AskForRecovery(l.ctx, l.Book, r.Founder(), recovery.Question{For: r.Range.ID, Found: true, Owed: owed})
 	if err != nil && !l.hasSpread(r) {
 		return fmt.Errorf("range %d on node %d: %w", r.Range.ID, r.Founder(), err)
 	}

@@ -13,8 +13,8 @@ import (
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Replicas == nil {
 		zb0001Len--
@@ -23,6 +23,10 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Loss == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Release.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -59,6 +63,15 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Loss")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Release"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+			o, err = z.Release.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
 			}
 		}
 	}
@@ -125,6 +138,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Release":
+			bts, err = z.Release.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -149,6 +168,7 @@ func (z *Answer) Msgsize() (s int) {
 	} else {
 		s += z.Loss.Msgsize()
 	}
+	s += 8 + z.Release.Msgsize()
 	return
 }
 
@@ -1346,8 +1366,8 @@ func (z *Page) Msgsize() (s int) {
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Examine == nil {
 		zb0001Len--
@@ -1372,6 +1392,10 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Owed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Release.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1449,6 +1473,15 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Owed", za0004)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Release"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+			o, err = z.Release.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
 			}
 		}
 	}
@@ -1578,6 +1611,12 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Release":
+			bts, err = z.Release.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1614,6 +1653,7 @@ func (z *Question) Msgsize() (s int) {
 	for za0004 := range z.Owed {
 		s += z.Owed[za0004].Msgsize()
 	}
+	s += 8 + z.Release.Msgsize()
 	return
 }
 

@@ -53,6 +53,8 @@ type Question struct {
 	Ranges []base.RangeID `msg:",omitempty" since:"5"`
 	// Owed goes with Found; see [meta.Account].
 	Owed []ranges.Verdict `msg:",omitempty" since:"5"`
+	// Release is the latest version that the asker knows. It is set at any version, and earlier releases ignore it.
+	Release base.Version `msg:",omitzero" since:"6"`
 }
 
 // Read asks for the first records of an interval of a replica, which must not have changed.
@@ -67,6 +69,8 @@ type Answer struct {
 	Replicas []Replica  `msg:"Copies,omitempty"`
 	Page     Page       `msg:",omitempty"`
 	Loss     *meta.Loss `msg:",omitempty"` // nil if the range had been founded before
+	// Release answers that of the [Question]. If the two differ, nothing else is set.
+	Release base.Version `msg:",omitzero" since:"6"`
 }
 
 // Page is some records in key order.
@@ -76,7 +80,7 @@ type Page struct {
 	Next   string // the key at which to go on
 	// Shadowed has, in order, those of the keys whose records a bad block may have replaced.
 	Shadowed []string `msg:",omitempty" since:"5"`
-	// Checked says that the page has rows, and names all that are in doubt. A node of an older release names none.
+	// Checked says that the page has rows, and names all that are in doubt.
 	Checked bool `msg:",omitempty" since:"5"`
 	// Hidden has the intervals in which a bad block may have had other rows. Deleted has, in order, the keys there that are known to have none.
 	Hidden  []Interval `msg:",omitempty" since:"5"`

@@ -1,30 +1,20 @@
 package recovery
 
-import (
-	"slices"
+import "github.com/quarrytide/tidemark/internal/base"
 
-	"github.com/quarrytide/tidemark/internal/base"
-)
-
-// DoubtsSince is the first version at which a recovery's messages say what is in doubt.
+// DoubtsSince is the first version at which the meta group's reports say what is in doubt.
 const DoubtsSince base.Version = 5
 
-// At returns the answer as it may be sent at a version. Where that cannot say that a row is in doubt, the row is withheld.
-func (a Answer) At(version base.Version) Answer {
-	if version >= DoubtsSince {
-		return a
+// RefuseOtherRelease returns an error unless the two ends of a [Question] run the same release. Releases differ in what
+// they know to doubt, and a merge would take one's silence for proof. A release that names none is 0.5 or earlier.
+func RefuseOtherRelease(own, other base.Version, who string) *base.Error {
+	if own == other {
+		return nil
 	}
-	a.Replicas = slices.Clone(a.Replicas)
-	for i := range a.Replicas {
-		c := &a.Replicas[i]
-		c.Knows, c.Unconfirmed, c.Logs, c.Of = nil, nil, nil, 0
+	age := "an earlier"
+	if other > own {
+		age = "a later"
 	}
-	page := Page{Next: a.Page.Next}
-	for i, key := range a.Page.Keys {
-		if _, shadowed := slices.BinarySearch(a.Page.Shadowed, key); !shadowed && a.Page.unsure(key) == nil {
-			page.Keys, page.Values = append(page.Keys, key), append(page.Values, a.Page.Values[i])
-		}
-	}
-	a.Page = page
-	return a
+	return base.Errorf(base.InUse, "%s runs %s release than another node, and a recovery needs the same one on every running node: "+
+		"install the latest on all of them, and ask again", who, age)
 }

@@ -87,7 +87,7 @@ func (f *founder) ask(ctx context.Context, node base.NodeID, q recovery.Question
 	if q.For = f.plan.Range.ID; node == f.Host.Node {
 		return f.answer(ctx, &q)
 	}
-	return control.AskForRecovery(ctx, f.Book, node, &q)
+	return control.AskForRecovery(ctx, f.Book, node, q)
 }
 
 // gather asks for the replicas. It fails without any of the sources that the operator was shown, unless the table has been deleted since.

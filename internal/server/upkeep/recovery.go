@@ -121,8 +121,16 @@ func (k *Keeper) ServeRecovery(ctx context.Context, body []byte) ([]byte, error)
 	if _, err := q.UnmarshalMsg(body); err != nil {
 		return nil, err
 	}
+	release := k.Transport.Release()
+	if refusal := recovery.RefuseOtherRelease(release, q.Release, "the node that asks"); refusal != nil {
+		if q.Release == 0 { // it would take an empty answer for a node that has nothing
+			return nil, refusal
+		}
+		return statemachine.Encode(nil, &recovery.Answer{Release: release}), nil
+	}
 	answer, err := k.answer(ctx, &q)
-	return statemachine.Encode(nil, new(answer.At(k.Transport.Version()))), err
+	answer.Release = release
+	return statemachine.Encode(nil, &answer), err
 }
 
 func (k *Keeper) answer(ctx context.Context, q *recovery.Question) (answer recovery.Answer, err error) {

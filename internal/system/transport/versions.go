@@ -89,3 +89,6 @@ func (c *versionedConn) Write(p []byte) (int, error) {
 	}
 	return c.Conn.Write(p)
 }
+
+// Release returns the latest version that this node's release knows.
+func (t *Transport) Release() base.Version { return t.latest }
