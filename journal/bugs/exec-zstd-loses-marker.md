@@ -11,3 +11,5 @@
 **Test.** `e2e.TestPullExec`.
 
 **Cost.** A failed stream is 4 MiB longer.
+
+**Since then,** `--exec` [starts its command only on a whole copy](../exec.md), and writes no marker.

@@ -1,6 +1,6 @@
 # A filter could hide a failed pull from the program that commits
 
-**Found by** a model-run tester. Release 0.4 has it too. It is fixed for `--exec` on Linux, and [partly open](#what-is-left) for `-o -`.
+**Found by** a model-run tester. Release 0.4 has it too. It is [partly open](#what-is-left) for `-o -`. It has ended for `--exec`, which now [starts its command only on a whole copy](../exec.md). The guard that is described below, and its tests, went with that change.
 
 **How it showed.** In `pull --exec 'grep -v ,test$ | psql ...'` the export ended midway. `pull` exited with 3, but `psql` had committed 29,776 of 60,000 rows. It was the same after `-o - |`, and with `iconv`.
 
@@ -54,7 +54,4 @@ The cost is that `pull` has only 0.1 s to tell the guard of a Ctrl-C, if a filte
 So `pull` would have to keep its output open for ever, which hangs every script that waits for its exit code, or kill programs that it did not start, such as the `less` in `pull -o - | jq . | less`. Writing nothing until all is verified does not help, since no bytes are an empty table.
 Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that fits any text. `pull.TestTheMarkerPassesAFilterThatPicksRows` is expected to fail.
 
-**With `--exec`,** the same holds for a reader that the guard may not kill, on another machine or of another user, for programs that are joined by a socket in place of a pipe, on macOS, and if the guard is killed together with `pull`.
-
-A filter that dies before the guard holds its pipe also gives its reader an ordinary end. That takes a Ctrl-C within 30 s of a pipeline's start, or a pipeline that starts only after the marker was written and whose filter exits at it within 0.1 s.
-Two cases of `e2e.TestAFailedPullFailsTheReaderBehindAnyFilter` are marked, for a reader behind a socket and for a pipeline that has just started.
+**With `--exec`,** release 0.5 had the same gap for a reader on another machine or of another user, behind a socket, on macOS, or whose filter died before the guard held its pipe. None of these is left.

@@ -1,6 +1,6 @@
 # The guard of `--exec` killed a script that had a here-document
 
-**Found by** a model-run tester. It came with [the guard](filter-loses-marker.md), and release 0.4 does not have it.
+**Found by** a model-run tester. It came with [the guard](filter-loses-marker.md), and release 0.4 does not have it. It ended when [the guard was deleted](../exec.md).
 
 **How it showed.** `pull` was killed while `dash` ran `psql -f /dev/fd/3 3<<EOF || alert`. The script's own shell got SIGKILL, so neither the alert nor its `EXIT` trap ran, and its lock stayed. No rows were wrong.
 
@@ -12,7 +12,7 @@
 
 **Cost.** If a filter dies before the guard has seen its pipe, a reader that is slow to drain the pipe is no longer killed. A quick one never was.
 
-## What is left
+## What release 0.5 had left
 
-`dash` also keeps the pipe of `psql < fifo || alert` open, and is killed with `psql`. Another case of that test shows it, and is marked.
+`dash` also keeps the pipe of `psql < fifo || alert` open, and was killed with `psql`.
 Sparing the shell was weighed and not built. It has the same descriptors as the one in `{ cat >copy; commit; } < fifo`, which would then go on and commit a part.

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/prometheus/procfs"
-
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -19,20 +20,40 @@ func TestPullExec(t *testing.T) {
 	f := newPullFixture(t)
 
 	t.Run("the command reads the export", func(t *testing.T) {
-		out, _ := f.run(t, 0, "pull", "ledger", "--exec", "cat")
-		must.Equal(t, "whether it is the table", out == string(f.content()), true)
+		for _, script := range []string{"cat", "cat | cat", "cat /dev/stdin", "false || cat"} {
+			out, _ := f.run(t, 0, "pull", "ledger", "--exec", script)
+			must.Equal(t, "whether "+script+" prints the table", out == string(f.content()), true)
+		}
 	})
 
-	t.Run("both must succeed", func(t *testing.T) {
+	t.Run("it reads each container", func(t *testing.T) {
+		for _, flags := range [][]string{{"--zstd"}, {"--format", "parquet"}} {
+			want, _ := f.run(t, 0, append([]string{"pull", "ledger", "-o", "-", "--json"}, flags...)...)
+			copied := filepath.Join(t.TempDir(), "copy")
+			f.run(t, 0, append([]string{"pull", "ledger", "--exec", "cat >" + copied}, flags...)...)
+			must.Equal(t, "how it begins", readText(t, copied)[:4], want[:4])
+			last := must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{Limit: 1}))[0]
+			f.run(t, 0, "verify", copied, "--export", last.Export)
+		}
+	})
+
+	t.Run("every stage must succeed", func(t *testing.T) {
+		const failed, early = "the command failed: exit status 7", "the command ended before it had read the whole export"
 		for script, why := range map[string]string{
-			"cat >/dev/null; exit 7": "the command failed: exit status 7",
-			"exit 7":                 "the command failed: exit status 7",
-			"head -n 1":              "the command ended before it had read the whole export",
-			fmt.Sprintf("head -c %d >/dev/null", len(f.content())-20_000): "the command ended before it had read the whole export",
+			"cat >/dev/null; exit 7": failed,
+			"exit 7":                 failed,
+			"(cat; exit 7) | cat >/dev/null && echo published":       failed,
+			"cat | (cat; exit 7) | cat >/dev/null; echo published":   failed,
+			"(exit 7); cat >/dev/null; echo published":               failed,
+			"rows=$( (cat; exit 7) | wc -l; echo 0); echo published": failed,
+			"head -n 1 >/dev/null":                                   early,
+			fmt.Sprintf("head -c %d >/dev/null", len(f.content())-1): early,
 		} {
-			if _, said := f.run(t, 1, "pull", "ledger", "--exec", script); !strings.Contains(said, why) {
-				t.Errorf("with %q it said %q", script, said)
+			if out, said := f.run(t, 1, "pull", "ledger", "--exec", script); out != "" || !strings.Contains(said, why) {
+				t.Errorf("with %q it printed %q, and said %q", script, out, said)
 			}
+			last := must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{Limit: 1}))[0]
+			must.Equal(t, "whether the delivery to "+script+" is verified", last.Verified, false)
 		}
 	})
 
@@ -41,54 +62,48 @@ func TestPullExec(t *testing.T) {
 		must.Equal(t, "the output", out, "")
 	})
 
-	t.Run("the marker passes through zstd", func(t *testing.T) {
-		needTool(t, "zstd")
-		dir := t.TempDir()
-		has := func(name string) func() bool {
-			return func() bool { _, err := os.Stat(filepath.Join(dir, name)); return err == nil }
-		}
-		pull := command(t, f.cluster, "pull", "ledger", "--zstd", "--limit-rate", "20kB", "--exec", "zstd -dc | cat >copy; touch ended")
-		pull.Dir = dir
+	// start begins a pull whose working and temporary files are all in its folder. Waiting for it waits for every program of its command too.
+	start := func(t *testing.T, script string, flags ...string) *exec.Cmd {
+		pull := command(t, f.cluster, append([]string{"pull", "ledger", "--exec", script}, flags...)...)
+		pull.Dir, pull.Stdout, pull.WaitDelay = t.TempDir(), new(bytes.Buffer), 0
+		pull.Env = append(pull.Env, "TMPDIR="+pull.Dir)
 		noError(t, pull.Start())
-		await(t, "the command to start", has("copy"))
-		noError(t, pull.Process.Kill())
-		_ = pull.Wait()
-		await(t, "the command to end", has("ended"))
-		must.Equal(t, "whether the text has the marker", bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "copy"))), []byte("tidemark pull failed")), true)
-	})
+		return pull
+	}
 
-	// cat accepts any bytes, so only a read error can fail it.
-	for name, withGuard := range map[string]bool{"pull is killed": false, "pull and its guard are killed": true} {
-		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			pull := command(t, f.cluster, "pull", "ledger", "--limit-rate", "20kB", "--exec", "cat >copy; echo $? >new; mv new status")
-			pull.Dir = dir
-			noError(t, pull.Start())
-			await(t, "the command to start", func() bool { _, err := os.Stat(filepath.Join(dir, "copy")); return err == nil })
-			if withGuard {
-				noError(t, syscall.Kill(guardOf(t, pull.Process.Pid), syscall.SIGKILL))
-			}
-			noError(t, pull.Process.Kill())
-			_ = pull.Wait()
-			var status []byte
-			await(t, "the command to end", func() (ended bool) {
-				status, _ = os.ReadFile(filepath.Join(dir, "status"))
-				return len(status) > 0
+	for name, fail := range map[string]func(pull *os.Process, export string) error{
+		"pull is stopped": func(pull *os.Process, _ string) error { return pull.Signal(syscall.SIGTERM) },
+		"pull is killed":  func(pull *os.Process, _ string) error { return pull.Kill() },
+		"the export ends": func(_ *os.Process, export string) error { return f.client.DeleteExport(t.Context(), export) },
+	} {
+		t.Run("nothing runs or is left if "+name+" midway", func(t *testing.T) {
+			earlier := must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{}))
+			pull := start(t, "touch started; cat >copy", "--limit-rate", "20kB", "--parallel", "1")
+			var last client.Delivery
+			await(t, "the download to begin", func() bool {
+				last = must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{Limit: 1}))[0]
+				return last.SentBytes > 0 && !slices.ContainsFunc(earlier, func(d client.Delivery) bool { return d.Export == last.Export })
 			})
-			must.Equal(t, "the exit code of cat", string(status), "1\n")
-			marked := bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "copy"))), []byte("tidemark pull failed"))
-			must.Equal(t, "whether the stream has the marker", marked, !withGuard)
+			noError(t, fail(pull.Process, last.Export))
+			must.Equal(t, "whether the pull succeeded", pull.Wait() == nil, false)
+			must.Equal(t, "the files in its folder", len(must.Get(os.ReadDir(pull.Dir))), 0)
 		})
 	}
-}
 
-// guardOf finds the child of a pull that leads a process group of its own.
-func guardOf(t *testing.T, pull int) int {
-	for _, p := range must.Get(procfs.AllProcs()) {
-		if stat, err := p.Stat(); err == nil && stat.PPID == pull && stat.PGRP == p.PID {
-			return p.PID
-		}
-	}
-	t.Fatal("the pull has no guard")
-	return 0
+	t.Run("a command that outlives pull reads the whole table", func(t *testing.T) {
+		pull := start(t, "touch started; while [ ! -e killed ]; do sleep 0.05; done; cat | cat")
+		await(t, "the command to start", func() bool { _, err := os.Stat(filepath.Join(pull.Dir, "started")); return err == nil })
+		noError(t, pull.Process.Kill())
+		noError(t, os.WriteFile(filepath.Join(pull.Dir, "killed"), nil, 0o600))
+		must.Equal(t, "whether the pull succeeded", pull.Wait() == nil, false)
+		must.Equal(t, "whether it is the table", fmt.Sprint(pull.Stdout) == string(f.content()), true)
+	})
+
+	t.Run("an interrupted script can clean up", func(t *testing.T) {
+		pull := start(t, "trap 'echo cleaned; exit 1' TERM; touch started; while :; do sleep 0.05; done")
+		await(t, "the command to start", func() bool { _, err := os.Stat(filepath.Join(pull.Dir, "started")); return err == nil })
+		noError(t, pull.Process.Signal(syscall.SIGTERM))
+		must.Equal(t, "whether the pull succeeded", pull.Wait() == nil, false)
+		must.Equal(t, "the output", fmt.Sprint(pull.Stdout), "cleaned\n")
+	})
 }

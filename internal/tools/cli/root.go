@@ -17,7 +17,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/tools/latency"
-	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 const (
@@ -72,7 +71,6 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 
 // Main runs the command line of this process and returns its exit code.
 func Main() int {
-	pull.GuardIfAsked()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal kills at once

@@ -1,32 +1,22 @@
 package pull
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/quarrytide/tidemark/client"
 )
 
-// The death of a pipe's writer looks like the end of the data. But when one end of a Unix socket is closed with bytes
-// unread, Linux fails the other end's read with ECONNRESET. So a command reads from a socket, and this end leaves one byte
-// unread until the whole export has been verified. The kernel closes it however the process ends.
-// The later programs of a pipeline are the work of commandguard.go.
-
-const inputName = "the command's input"
-
-// gateScript runs its argument once it has read gateLine, so that no command begins before its guard knows of it.
-const gateScript, gateLine = `read -r tidemark_gate && [ "$tidemark_gate" = go ] && exec /bin/sh -c "$0"`, "go\n"
+// The death of a pipe's writer looks like the end of the data. So a command starts only once the whole export is verified
+// in a file, which is its input. Nothing that then happens to the pull can shorten what it reads.
 
 // Command is a shell script that reads an export.
 type Command struct {
@@ -34,126 +24,110 @@ type Command struct {
 	Stdout, Stderr io.Writer
 }
 
-// ToCommand is [Job.ToWriter] into a command, which it starts only once there is an export.
-// It succeeds only if the command has read all of that and exited with 0. It waits for the command, unless it is interrupted.
+// ToCommand pulls into a temporary file, and then runs a command on that. It keeps no state, like [Job.ToWriter].
+// It succeeds only if the command has read all of the file, and no stage of it has failed.
 func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
-	export, err := j.createForStream(ctx)
+	shell, err := findStrictShell(ctx, shells)
 	if err != nil {
-		if export.ID != "" {
-			j.release(ctx, &export, nil)
-		}
 		return Result{}, err
 	}
-	ours, theirs, err := socketWithAByteUnread()
+	input, err := createUnnamed()
 	if err != nil {
-		j.release(ctx, &export, nil)
-		return Result{}, fmt.Errorf("cannot make the command's input: %w", err)
+		return Result{}, inputError(err)
 	}
-	defer ours.Close()
-	s, guard := j.newStream(ours, marker{}), startCommandGuard(ours) // the guard writes the marker, whoever fails
-	defer func() { s.end(ctx, export, err) }()
-	shell := exec.Command("/bin/sh", "-c", gateScript, c.Script)
-	shell.Stdin, shell.Stdout, shell.Stderr = theirs, c.Stdout, c.Stderr
-	tag := "TIDEMARK_PULL_ID=" + rand.Text()
-	shell.Env = append(os.Environ(), tag)
-	err = shell.Start()
-	_ = theirs.Close() // so that writes fail once the command has gone
-	if err != nil {
-		guard.dismiss()
-		return Result{}, err
-	}
-	guard.watch(j.failedInputOf(processOf(shell.Process.Pid), tag))
-	exited := make(chan error, 1)
-	go func() { exited <- shell.Wait() }()
+	defer input.Close()
 
-	first := bytes.NewBufferString(gateLine) // one write, or a kill in between would leave the marker outside any frame
-	if err = s.open(first); err == nil {
-		_, err = first.WriteTo(ours)
+	s := j.newStream(input, marker{}) // nobody reads the file after a failure
+	export, err := j.createForStream(ctx)
+	defer func() { s.end(ctx, export, err) }()
+	if err != nil {
+		return Result{}, err
 	}
-	fail := sync.OnceFunc(guard.fail)
-	stop := context.AfterFunc(ctx, fail) // at once, before the guard takes a filter's death for an ordinary end
-	result, err := s.deliver(ctx, ours, export, err)
-	if !stop() {
-		err = context.Cause(ctx)
+	result, err := s.fill(ctx, input, export)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return Result{}, inputError(err)
+	} else if err != nil {
+		return Result{}, err
 	}
-	if err == nil {
-		err = endWhole(ours)
-	}
-	if err == nil {
-		guard.dismiss()
-	} else {
-		fail()
-	}
-	var sent atomic.Bool
-	sent.Store(err == nil)
-	defer j.keep(ctx, export, &sent)() // however long the command takes
-	select {
-	case failure := <-exited:
-		return result, verdict(err, failure, ours)
-	case <-ctx.Done():
-	}
-	select {
-	case <-exited: //nolint:errcheck // the interrupt says more than how the command took it
-	case <-time.After(readerGrace):
-		_ = shell.Process.Signal(syscall.SIGTERM)
-	}
-	return Result{}, context.Cause(ctx)
+
+	var stored atomic.Bool
+	stored.Store(true)
+	defer j.keep(ctx, export, &stored)() // however long the command takes
+	return result, c.run(ctx, shell, input, j.Container)
 }
 
-// verdict takes the errors of the pull and of the command, which has exited.
-func verdict(pulled, exited error, ours *os.File) error {
-	write, _ := errors.AsType[*fs.PathError](pulled)
-	readerLeft := write != nil && write.Path == inputName || pulled == nil && closedUnread(ours)
-	switch {
-	case pulled != nil && !readerLeft:
-		return pulled
-	case exited != nil:
-		return fmt.Errorf("the command failed: %w", exited)
-	case readerLeft:
+func inputError(err error) error {
+	return fmt.Errorf("cannot keep the command's input in %s; set TMPDIR to a folder with room for the whole copy: %w", os.TempDir(), err)
+}
+
+// fill writes the whole stream to an empty file.
+func (s *stream) fill(ctx context.Context, f *os.File, export client.Export) (Result, error) {
+	if s.Container == Plain { // the others' length is not known yet
+		if err := checkRoom(f, export.Bytes); err != nil {
+			return Result{}, err
+		}
+	}
+	return s.deliver(ctx, f, export, s.open(f))
+}
+
+// run gives the command a whole copy, and waits for it.
+func (c Command) run(ctx context.Context, shell []string, input *os.File, container Container) error {
+	size, err := input.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if _, err := input.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	opens := watchOpens(input)
+	defer opens.close()
+
+	process := exec.CommandContext(ctx, shell[0], slices.Concat(shell[1:], []string{"-c", "--", c.Script})...)
+	process.Stdin, process.Stdout, process.Stderr = input, c.Stdout, c.Stderr
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	if err := process.Start(); err != nil {
+		return fmt.Errorf("the command did not start: %w", err)
+	}
+	if err := awaitExit(ctx, process); err != nil {
+		return err
+	}
+
+	// The command shares the file's offset, unless it has opened /dev/stdin. A reader of Parquet starts at the end, and need not return there.
+	offset, err := input.Seek(0, io.SeekCurrent)
+	if err == nil && offset < size && !opens.seen() && (container != Parquet || offset == 0) {
 		return errors.New("the command ended before it had read the whole export")
 	}
-	return nil
+	return err
 }
 
-// socketWithAByteUnread returns the two ends of a socket, the first of which has one byte to read.
-func socketWithAByteUnread() (ours, theirs *os.File, err error) {
-	syscall.ForkLock.RLock() // no child may inherit them, and macOS cannot say so in the same call
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
-	if err == nil {
-		unix.CloseOnExec(fds[0])
-		unix.CloseOnExec(fds[1])
+// awaitExit waits only briefly after an interrupt, and never kills a script that is cleaning up.
+func awaitExit(ctx context.Context, process *exec.Cmd) error {
+	exited := make(chan error, 1)
+	go func() { exited <- process.Wait() }()
+	select {
+	case err := <-exited:
+		if err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			return fmt.Errorf("the command failed: %w", err)
+		}
+	case <-ctx.Done():
+		select {
+		case <-exited: //nolint:errcheck // the interrupt says more than how the command took it
+		case <-time.After(readerGrace):
+		}
 	}
-	syscall.ForkLock.RUnlock()
+	return context.Cause(ctx)
+}
+
+// createAndUnlink returns a temporary file that only this user could open, and that has no name any more.
+func createAndUnlink() (*os.File, error) {
+	f, err := os.CreateTemp("", "tidemark-")
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	err = unix.SetNonblock(fds[0], true) // so that closing it ends a write that waits, which must not follow the guard's
-	ours, theirs = os.NewFile(uintptr(fds[0]), inputName), os.NewFile(uintptr(fds[1]), inputName)
-	if err == nil {
-		_, err = theirs.Write([]byte{0})
+	if err := os.Remove(f.Name()); err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
-	if err == nil {
-		err = unix.Shutdown(fds[1], unix.SHUT_WR) // whatever the command wrote there would look like a failure
-	}
-	if err != nil {
-		return nil, nil, errors.Join(err, ours.Close(), theirs.Close())
-	}
-	return ours, theirs, nil
-}
-
-// endWhole lets the reader see an ordinary end.
-func endWhole(ours *os.File) error {
-	if _, err := ours.Read(make([]byte, 1)); err != nil {
-		return err
-	}
-	if err := unix.Shutdown(int(ours.Fd()), unix.SHUT_WR); !errors.Is(err, syscall.ENOTCONN) { // macOS says that once the reader has gone
-		return err
-	}
-	return nil
-}
-
-// closedUnread reports whether the other end was closed with some of the export unread.
-func closedUnread(ours *os.File) bool {
-	code, err := unix.GetsockoptInt(int(ours.Fd()), unix.SOL_SOCKET, unix.SO_ERROR)
-	return err == nil && syscall.Errno(code) == syscall.ECONNRESET
+	return f, nil
 }

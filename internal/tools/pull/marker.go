@@ -27,7 +27,7 @@ import (
 //   - A guard process writes the marker if the pull dies, even by kill -9.
 //   - If the guard dies too, as when a container is killed, the stream ends just after the start of a row: see shortwrites.go.
 //
-// A command that the pull starts itself also gets a read error, and has another guard: see command.go.
+// A command that the pull starts itself needs none of them: see command.go.
 
 // A marker must be refused wherever the stream was cut, inside quotes or not. It must also spoil the row that was cut,
 // since a reader that acts row by row would otherwise keep a shortened value.
