@@ -54,6 +54,7 @@ func (c *Cluster) routes(node int) *http.ServeMux {
 	handle("DELETE /v1/exports/{id}", true, c.onExport(false, (*export).release))
 	handle("POST /v1/exports/{id}/progress", true, c.onExport(true, (*export).confirm))
 	handle("GET /v1/exports/{id}/pieces", true, c.onExport(true, (*export).list))
+	handle("GET /v1/deliveries", true, c.deliveries)
 	handle("GET /download/{id}", false, func(w http.ResponseWriter, r *http.Request) any {
 		return c.onExport(true, func(e *export, r *http.Request) any { return e.read(w.Header(), r) })(w, r)
 	})
@@ -123,6 +124,14 @@ func (c *Cluster) createExport(_ http.ResponseWriter, r *http.Request) any {
 	}
 	c.exports = append(c.exports, e)
 	return e.Export
+}
+
+func (c *Cluster) deliveries(http.ResponseWriter, *http.Request) any {
+	var page client.DeliveryPage
+	for _, e := range slices.Backward(c.exports) {
+		page.Deliveries = append(page.Deliveries, client.Delivery{Export: e.ID, Table: e.Table, State: e.State, Bytes: new(e.Bytes), Checksum: e.Checksum, SHA256: e.SHA256})
+	}
+	return page
 }
 
 func (c *Cluster) onExport(mustBeActive bool, h func(*export, *http.Request) any) handler {

@@ -54,7 +54,7 @@ func (j Job) checkBase() error {
 	return err
 }
 
-// checkChangesReplaceable refuses, before anything is fetched, changes that could not be put in place. The last run's own may be there already.
+// checkChangesReplaceable refuses, before anything is fetched, changes that could not be told or put in place. The last run's own may be there already.
 func (r *run) checkChangesReplaceable(ctx context.Context) error {
 	if r.Changes == nil {
 		return nil
@@ -63,7 +63,10 @@ func (r *run) checkChangesReplaceable(ctx context.Context) error {
 	if spent, err := r.hasSpentBase(ctx); err != nil || spent && r.state.serves(r.Request, r.Container) {
 		return err
 	}
-	return r.changes.checkReplaceable(ctx, true)
+	if err := r.changes.checkReplaceable(ctx, true); err != nil {
+		return err
+	}
+	return r.proveBase(ctx)
 }
 
 // owesChanges reports whether the run has yet to put its changes in place.
@@ -147,7 +150,8 @@ func (r *run) checkComparable(ctx context.Context) error {
 func (r *run) stageChanges(ctx context.Context) (stagedFile, error) {
 	defer r.attend(ctx, *r.state.Export, nil)()
 	out, text := r.changes, &changesText{format: r.Changes.Format, export: *r.state.Export}
-	file, err := out.storeChanges(ctx, text, func() error { return text.compare(ctx, r.Base, r.paths.part) })
+	compare := func() error { return text.compare(ctx, r.Base, r.paths.part) }
+	file, err := out.storeChanges(ctx, text, func() error { return r.withProvedBase(ctx, compare) })
 	if err != nil {
 		if out.claim.check() == nil {
 			err = errors.Join(err, removeIfThere(out.paths.part))

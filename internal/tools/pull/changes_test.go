@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/client"
@@ -79,17 +80,44 @@ func TestNoChangesAreToldFromAMissingOrCutBase(t *testing.T) {
 	whole := p.read(p.job.Base)
 	refused := func(want string) {
 		_, err := p.job.ToFile(t.Context(), p.paths.target)
-		must.Equal(t, "the error", fmt.Sprint(err), want)
+		if !strings.HasPrefix(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
 		must.Equal(t, "files of changes", must.Get(filepath.Glob(p.job.Changes.Path+"*")), nil)
 		p.wantNoTarget()
 	}
 	p.must(os.Remove(p.job.Base))
 	refused("there is no earlier copy " + p.job.Base + " to tell the changes from: if this is your first, create it as an empty file")
 	p.must(os.WriteFile(p.job.Base, whole[:70], 0o600))
+	refused("nothing proves that " + p.job.Base + " is as it was pulled")
+
+	p.must(os.WriteFile(p.job.Base, whole, 0o600))
+	p.job.Progress = func(done, total int64) {
+		if done == total {
+			p.must(os.Truncate(p.job.Base, 70))
+		}
+	}
 	refused("writing the changes to " + p.job.Changes.Path + ": row 2 of " + p.job.Base + ": it is cut short")
 
+	p.job.Progress = func(int64, int64) {}
 	p.must(os.WriteFile(p.job.Base, whole, 0o600))
 	result := p.finish(2, "")
 	p.wantChanges(result, threeChanges)
 	must.Equal(t, "resumed from", result.ResumedFrom, result.Bytes)
+}
+
+func TestNoChangesAreToldFromABaseThatIsEmptiedDuringTheDownload(t *testing.T) {
+	p := newPullTest(t)
+	p.nextNight(false)
+	if _, labelled := labelOf(p.job.Base); !labelled {
+		t.Skip("this file system has no extended attributes")
+	}
+	p.job.Progress = func(done, total int64) {
+		if done == total {
+			p.must(os.Truncate(p.job.Base, 0))
+		}
+	}
+	_, err := p.job.ToFile(t.Context(), p.paths.target)
+	must.Equal(t, "whether it is refused", strings.Contains(fmt.Sprint(err), "is now empty"), true)
+	must.Equal(t, "files of changes", must.Get(filepath.Glob(p.job.Changes.Path+"*")), nil)
 }

@@ -26,11 +26,17 @@ func (r *run) label(file finished) {
 	}
 }
 
+// labelOf returns a file's label, which may be that of earlier bytes.
+func labelOf(path string) (label copyLabel, labelled bool) {
+	text, _ := xattr(path, labelXattr) // one that cannot be read proves nothing
+	err := json.Unmarshal(text, &label)
+	return label, err == nil
+}
+
 // checkSameKey refuses a copy that is known to have had another primary key, since its owner would apply the changes by that one.
 func checkSameKey(ctx context.Context, path string, key []string) error {
-	var was copyLabel
-	text, _ := xattr(path, labelXattr)
-	if labelled := json.Unmarshal(text, &was) == nil; !labelled || slices.Equal(was.PrimaryKey, key) {
+	was, labelled := labelOf(path)
+	if !labelled || slices.Equal(was.PrimaryKey, key) {
 		return nil
 	}
 	if current, err := was.Content.matches(ctx, path); !current {

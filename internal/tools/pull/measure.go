@@ -25,6 +25,8 @@ type Measurement struct {
 	SHA256 Sums
 	// SnapshotTS is the instant that a Parquet copy is labelled with. It is empty for any other copy.
 	SnapshotTS string
+	// exportID is set for a Parquet file that a pull made of a whole export. One of an export's parts has none.
+	exportID string
 }
 
 // Wanted says which of a copy's [Sums] to compute. Each limits the speed to what one core can hash.
@@ -57,6 +59,7 @@ func Measure(ctx context.Context, stored io.Reader, text io.Writer, wanted Wante
 			hashing.Go(func() error { return copyAll(ofFile, buffered) })
 		}
 		labels, failure := parquetfile.Unpack(ctx, export, parquet, parquetBytes)
+		m.exportID = labels[exportLabel]
 		m.SnapshotTS, err = cmp.Or(labels[snapshotLabel], "none"), cmp.Or(failure, hashing.Wait())
 	default:
 		err = copyAll(export, buffered)

@@ -9,14 +9,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 )
 
-const snapshotLabel = "tidemark.snapshot_ts"
+const exportLabel, snapshotLabel = "tidemark.export_id", "tidemark.snapshot_ts"
 
 // newParquetWriter goes on after the first size bytes of a file.
 func newParquetWriter(w io.Writer, export client.Export, size int64) (*parquetfile.Writer, error) {
 	if export.Schema == nil {
 		return nil, fmt.Errorf("export %s does not describe its columns", export.ID)
 	}
-	labels := map[string]string{"tidemark.export_id": export.ID, snapshotLabel: export.SnapshotTS.String()}
+	labels := map[string]string{exportLabel: export.ID, snapshotLabel: export.SnapshotTS.String()}
 	return parquetfile.NewWriter(w, parquetfile.Export{Table: *export.Schema, Rows: export.Rows, Bytes: export.Bytes, Labels: labels}, size)
 }
 

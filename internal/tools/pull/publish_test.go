@@ -2,6 +2,7 @@ package pull
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,6 +64,7 @@ func TestTheLongestNameCanBePulled(t *testing.T) {
 func TestOnceChangesCanBeSeenTheirCopyFollows(t *testing.T) {
 	p := newPullTest(t)
 	p.nextNight(true)
+	must.Get(p.job.ToWriter(t.Context(), io.Discard)) // the copy that is staged below has been delivered
 	record := p.paths.record
 	r := must.Get(p.job.newRun(p.paths.target))
 	files := plan{Files: []placement{{Name: "delta", Changes: new(changesRecord)}, {Name: "copy"}}}
@@ -76,7 +78,7 @@ func TestOnceChangesCanBeSeenTheirCopyFollows(t *testing.T) {
 	must.Equal(t, "the changes", string(p.read(p.job.Changes.Path)), threeChanges)
 	must.Do(os.RemoveAll(record), os.Remove(p.job.Changes.Path)) // they have been applied
 
-	p.wantChanges(p.finish(2, ""), "")
+	p.wantChanges(p.finish(3, ""), "")
 }
 
 func TestAFileIsNotOverwrittenWithoutRoom(t *testing.T) {

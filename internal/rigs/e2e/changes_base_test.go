@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestChangesAreToldOnlyFromAProvedBase(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	const told, changed, unproved = "upsert,2,m,2\nEND", "has changed since it was pulled", "nothing proves"
+	shell(t, cluster, nil, nights+`printf 'id,memo,amount\n2,m,2\n' > rows.csv; tidemark load ledger rows.csv`)
+	// A key of another name sees none of the admin's deliveries.
+	stranger := tidemark(t, cluster, "keys", "create", "stranger", "--role", "partner", "--tables", "ledger")
+	for name, tc := range map[string]struct {
+		form, prepare, want string
+		needsLabel          bool
+	}{
+		"its label":                  {"csv", "pull -o old; forget", told, true},
+		"its delivery":               {"csv", "pull -o - > old", told, false},
+		"a delivery with no SHA-256": {"ndjson", "pull -o - --no-sha256 > old", told, false},
+		"another file's label":       {"csv", "pull -o old --columns id; pull -o first; cat first > old", told, false},
+		"its manifest":               {"csv", "pull -o d/; mkdir e; cp d/* e; ln -s e/ledger.csv old; forget", told, false},
+		"its zstd frames":            {"csv --zstd", "pull -o first; cat first > old; forget", told, false},
+		"its Parquet footer":         {"parquet", "pull -o first; cat first > old; forget", told, false},
+		"a first night":              {"csv", "touch old", "old is empty, as on a first night", false},
+
+		"cut at a line's end": {"csv", "pull -o old; head -n 2 old > cut; cat cut > old", changed, true},
+		"emptied":             {"ndjson", "pull -o old; : > old", "is now empty", true},
+		"copied in part":      {"ndjson", "pull -o first; head -n 1 first > old", unproved, false},
+		"edited":              {"csv", "pull -o first; sed s/2,m,1/2,m,3/ first > old", unproved, false},
+		"only a header":       {"csv", "echo id,memo,amount > old", unproved, false},
+		"forgotten":           {"csv", "pull -o - > old; forget", unproved, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if tc.needsLabel && unix.Setxattr(t.TempDir(), "user.test", []byte("1"), 0) != nil {
+				t.Skip("this file system has no extended attributes")
+			}
+			got := shell(t, cluster, []string{"FORM=" + tc.form, "STRANGER=" + strings.TrimSpace(stranger)}, `
+				pull() { tidemark pull ledger --snapshot monday --format $FORM "$@"; }
+				forget() { TIDEMARK_KEY=$STRANGER; }
+				`+tc.prepare+`
+				if tidemark pull ledger --format $FORM -o new --base old --changes changes.csv 2>&1; then cat changes.csv; echo END; else ls new* changes* 2>/dev/null || :; fi`)
+			if !strings.Contains(got, tc.want) || strings.Contains(got, "new.part") {
+				t.Errorf("got %q, want %q", got, tc.want)
+			}
+		})
+	}
+}
+
+func TestThePostgresRecipeReplacesTheRowsOnItsSecondNight(t *testing.T) {
+	t.Parallel()
+	needTool(t, "perl")
+	// The reader takes its snapshot before the second night, and first touches the table after it.
+	const reader = `BEGIN ISOLATION LEVEL REPEATABLE READ;
+SELECT 'begun';
+\! sh -c "$RECIPE"
+SELECT 'older ' || string_agg(amount::text, ' ' ORDER BY id) FROM ledger;`
+	got := shell(t, startCluster(t, 1), append(startPostgres(t), "RECIPE="+recipe(t, "Into PostgreSQL"), "READER="+reader), nights+`
+		amounts() { psql -Atc "SELECT '$1 ' || string_agg(amount::text, ' ' ORDER BY id) FROM ledger"; }
+		psql -qc 'CREATE TABLE ledger (id bigint, memo text, amount bigint CHECK (amount > 0))'
+		sh -c "$RECIPE"
+		night tuesday 70 2
+		printf '%s\n' "$READER" | psql -At
+		amounts second
+		night wednesday 60 0
+		sh -c "$RECIPE" 2>&1 || amounts failed`)
+	for _, want := range []string{"older 100 1\n", "second 70 2\n", "failed 70 2\n"} {
+		if !strings.Contains(got, want) {
+			t.Errorf("%q is not in:\n%s", want, got)
+		}
+	}
+}
