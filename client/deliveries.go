@@ -16,6 +16,7 @@ type Delivery struct {
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
+	LateSeconds  float64   `json:"late_s,omitzero"` // as in [Snapshot]
 	Since        string    `json:"since,omitempty"` // the earlier snapshot, if it took changes
 
 	// Columns and Where are as the request gave them, less any column that is now hidden from the key that asks.

@@ -35,6 +35,7 @@ const (
 	AlreadyExists      = base.AlreadyExists
 	InUse              = base.InUse
 	SnapshotExpired    = base.SnapshotExpired
+	SnapshotLate       = base.SnapshotLate
 	PreconditionFailed = base.PreconditionFailed
 	TooLarge           = base.TooLarge
 	Busy               = base.Busy

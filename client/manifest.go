@@ -67,6 +67,7 @@ type Manifest struct {
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
+	LateSeconds  float64   `json:"late_s,omitzero"` // as in [Snapshot]
 	// Since and SinceTS are set if the parts hold only the changes since that snapshot.
 	Since   string    `json:"since,omitempty"`
 	SinceTS Timestamp `json:"since_ts,omitzero,string"`
@@ -98,6 +99,7 @@ type FolderManifest[T any] struct {
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
+	LateSeconds  float64   `json:"late_s,omitzero"` // as in [Snapshot]
 	// Shard, if it is set, says that only those parts are sure to be there.
 	Shard  Shard `json:"shard,omitzero"`
 	Tables []T   `json:"tables"`

@@ -61,6 +61,8 @@ type ExportRequest struct {
 	Since string `json:"since,omitempty"`
 	// Wait is how long the client waits for a Snapshot that a schedule has yet to take. One that will never come fails at once.
 	Wait time.Duration `json:"-"`
+	// MaxLateSeconds is how long after its time a schedule may have taken Snapshot or Since. The default is 5. A later one gives [SnapshotLate].
+	MaxLateSeconds *float64 `json:"max_late_s,omitempty"`
 
 	// Columns, unless it is nil, has the only columns to export. It must include the key's.
 	Columns []string `json:"columns,omitzero"`
@@ -78,6 +80,7 @@ type Export struct {
 	SnapshotTS   Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"` // the instant by the wall clock, for people
 	Snapshot     string    `json:"snapshot,omitempty"`     // the snapshot's own name, even if a schedule's was asked for
+	LateSeconds  float64   `json:"late_s,omitzero"`        // as in [Snapshot]
 	Owner        string    `json:"owner"`
 	ExpiresAt    time.Time `json:"expires_at"`
 	Rows         int64     `json:"rows"`
@@ -153,6 +156,7 @@ type Snapshot struct {
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"` // the instant by the wall clock, for people
 	ExpiresAt    time.Time `json:"expires_at"`
 	Schedule     string    `json:"schedule,omitempty"` // the schedule that took it
+	LateSeconds  float64   `json:"late_s,omitzero"`    // how long after its scheduled time it was taken, or zero if it was on time
 	ETag         string    `json:"etag"`               // no other snapshot will have it
 }
 

@@ -104,6 +104,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A scheduled snapshot has not been taken, so partners cannot pull it."}
 
+      - alert: TidemarkSnapshotLate
+        expr: min by (job) (tidemark_cluster_late_schedules) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A scheduled snapshot was taken late, so partners get it only if they ask for a late one."}
+
       - alert: TidemarkRequestsFailing
         expr: sum by (job) (rate(tidemark_http_errors_total{code=~"unavailable|outcome_unknown"}[1m])) > 1
         for: 5m

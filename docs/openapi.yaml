@@ -1473,7 +1473,7 @@ components:
       type: string
       enum: [bad_request, bad_token, unauthorized, forbidden, not_found, table_not_found, row_not_found,
         export_not_found, snapshot_not_found, method_not_allowed, condition_failed, overflow, conflict,
-        already_exists, in_use, past_end, snapshot_expired, precondition_failed, precondition_required,
+        already_exists, in_use, past_end, snapshot_expired, snapshot_late, precondition_failed, precondition_required,
         too_large, range_not_satisfiable, busy, unavailable, outcome_unknown]
     Table:
       type: object
@@ -1556,6 +1556,7 @@ components:
         format: {$ref: "#/components/schemas/Format"}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {type: string, format: date-time}
+        late_s: {$ref: "#/components/schemas/Lateness"}
         snapshot: {type: string}
         since: {type: string, description: "The earlier snapshot, if it took changes."}
         columns: {$ref: "#/components/schemas/SliceColumns"}
@@ -1582,6 +1583,7 @@ components:
         idle_s: {type: number, minimum: 1, default: 1800, description: The export ends after this long without use.}
         storage_budget_bytes: {type: integer, format: int64, minimum: 0, description: The export ends once its held_bytes passes this. By default it has no budget.}
         snapshot: {type: string, description: "A named snapshot whose instant to take, or a schedule for the snapshot of its latest time."}
+        max_late_s: {type: number, minimum: 1, default: 5, description: "How long after its time a schedule may have taken `snapshot` or `since`. A later one gives 409 `snapshot_late`. It needs cluster version 6."}
         since:
           type: string
           description: >-
@@ -1603,6 +1605,7 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+        late_s: {$ref: "#/components/schemas/Lateness"}
         snapshot: {type: string, description: "The snapshot's own name, even if a schedule's was given."}
         since: {type: string, description: The earlier snapshot of an export of changes.}
         since_ts: {$ref: "#/components/schemas/Timestamp"}
@@ -1656,6 +1659,7 @@ components:
         owner: {type: string, description: "The key that made the export. Its grant, which is not shown, may have narrowed the rows."}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+        late_s: {$ref: "#/components/schemas/Lateness"}
         snapshot: {type: string}
         since: {type: string}
         since_ts: {$ref: "#/components/schemas/Timestamp"}
@@ -1680,12 +1684,16 @@ components:
         tables: {type: array, items: {type: string}}
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+        late_s: {$ref: "#/components/schemas/Lateness"}
         expires_at: {type: string, format: date-time}
         schedule: {type: string, description: The schedule that took it.}
         etag: {$ref: "#/components/schemas/ETag"}
     ETag:
       type: string
       description: Tells the object from every other that has its name, for If-Match. Lists always give it, and a creation ignores it.
+    Lateness:
+      type: number
+      description: How long after its time a schedule took the snapshot. It is present only if that is over 5 s.
     SnapshotTime:
       type: string
       format: date-time

@@ -39,7 +39,7 @@ A sixth field for seconds is refused, because `0 2 * * ? *`, which is nightly in
 
 | Question | Choice | Why |
 |---|---|---|
-| A time was missed | Take the latest one late | A cluster that was down took no writes, so the instant is nearly right. Skipping it would cost every partner a night. |
+| A time was missed | Take the latest one late | Skipping it would cost every partner a night. It may have later writes, so it is [exported only on request](bugs/late-night-passes-for-close.md). |
 | A partner asks at 02:00:00 | Its request waits for the pin | The pin is a few tenths of a second later. The partner would get 410 or, with a long lease, yesterday's close without a word. |
 | A record for each ended snapshot | None if its lease ran out | A schedule for every minute would leave 525,600 a year. The name and the schedule's last time give the same 410. |
 | Every minute, with the default lease | Keep 24 | It would otherwise hold 480 instants, and history buckets grow with the square of that. |

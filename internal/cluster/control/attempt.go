@@ -149,9 +149,7 @@ func (a *attempt) cut() error {
 
 func (a *attempt) complete() ([]meta.Result, error) {
 	takenAt, agreed := a.wallClock()
-	if !agreed {
-		takenAt = time.Now()
-	}
+	cutAt := time.Now()
 	a.pinner.beginSeal(a)
 	a.leaveTurn()
 	var sections [][]base.Extent
@@ -168,6 +166,9 @@ func (a *attempt) complete() ([]meta.Result, error) {
 	}
 	for _, w := range a.taken {
 		claim := w.claim
+		if !agreed { // the claim's date is the last on which the nodes agreed. By this node's clock, a late snapshot might seem on time.
+			takenAt = claim.WallTime.Add(cutAt.Sub(w.came))
+		}
 		claim.WallTime = claim.WallTime.Add(time.Since(w.came))
 		claim.SetTakenAt(takenAt)
 		finish.Claims = append(finish.Claims, claim)

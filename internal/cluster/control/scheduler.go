@@ -81,6 +81,8 @@ func (l *Leader) tryFiring(ctx context.Context, name string) error {
 		switch {
 		case err != nil:
 			return nil, err
+		case result.Err == nil && result.Snapshot.Lateness() > 0:
+			l.Logger.Warn("took a scheduled snapshot late", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String(), "late", result.Snapshot.Lateness())
 		case result.Err == nil:
 			l.Logger.Info("took a scheduled snapshot", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String())
 		case result.Err.Code != base.Conflict:

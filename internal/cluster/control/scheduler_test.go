@@ -48,3 +48,21 @@ func TestAnExportWaitsForTheFirstNightOfAScheduleThatIsNew(t *testing.T) {
 		must.Equal(t, cron+", earlier", isAwaited(s, night, night.Add(-2*earlyBy)), false)
 	}
 }
+
+func TestASnapshotThatWaitedForRoomIsLate(t *testing.T) {
+	r := newLeaderRig(t)
+	must.Do(r.Book.Transport.Raise(meta.LatenessSince))
+	r.startPinning()
+	r.addTable("t", 1)
+	night := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	r.apply(meta.Command{CreateSchedule: &meta.Schedule{
+		Name: "nightly", Tables: []string{"t"}, Cron: "@daily", TimeZone: "UTC", Lease: time.Hour, Created: night.Add(-time.Hour),
+	}})
+	claim := exportOf("a", "t", "nightly")
+	r.report(night, meta.Load{Budget: meta.Budget{Limit: 100, History: 90}})
+	must.Equal(t, "without room", codeOf(r.ask(claim)), base.Busy)
+	r.report(night.Add(time.Minute), meta.Load{})
+	must.Equal(t, "a minute later", codeOf(r.ask(claim)), base.SnapshotLate)
+	claim.Export.MaxLate = time.Hour
+	must.Equal(t, "the export's lateness", r.ask(claim).Export.Late.Truncate(time.Minute), time.Minute)
+}

@@ -168,13 +168,15 @@ type Snapshot struct {
 	Deadline  base.Time
 	ExpiresAt time.Time // Deadline by the wall clocks, as they were when it was created
 
-	TakenAt  time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
+	TakenAt  time.Time `msg:",omitempty"` // the instant by the wall clock
 	Schedule string    `msg:",omitempty"` // the schedule that took it, while that exists
 
 	CrossedGap bool          `msg:",omitempty"` // so ExpiresAt counts too; see [Gap]
 	Leeway     time.Duration `msg:",omitempty"` // its [Claim]'s
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
 	Expiries   Expiries      `msg:",omitempty" since:"5"`
+	// Orphaned says that a schedule took it, and has been deleted since.
+	Orphaned bool `msg:",omitempty" since:"6"`
 }
 
 // ExportID names an export. It has a stem, which all repeats of a request share, and then a random ending.
@@ -202,7 +204,7 @@ type Export struct {
 	Format    base.Format
 	TS        base.Timestamp
 	Snapshot  string    // the named snapshot that it was taken from, if any
-	TakenAt   time.Time `msg:",omitempty"` // the instant by the wall clock, for display only
+	TakenAt   time.Time `msg:",omitempty"` // the instant by the wall clock
 
 	Recipe   *Recipe      `msg:",omitempty"` // nil for a whole table
 	Since    Earlier      `msg:",omitzero"`
@@ -238,6 +240,8 @@ type Export struct {
 	Doubt      time.Duration `msg:",omitempty"` // only in format 3
 	Expiries   Expiries      `msg:",omitempty" since:"5"`
 	Lapsed     bool          `msg:"-"` // only in a node's cache; see [View.At]
+	// Late is the [Snapshot.Lateness] of its snapshot.
+	Late time.Duration `msg:",omitempty" since:"6"`
 }
 
 // ExportSpec asks for an export.
@@ -259,4 +263,6 @@ type ExportSpec struct {
 	Async bool `msg:",omitempty"`
 	// CountOnly says that only the totals are wanted. No export is kept, so it needs no place among the downloads.
 	CountOnly bool `msg:",omitempty"`
+	// MaxLate is the longest delay of a scheduled snapshot that it accepts. Zero means [OnTime].
+	MaxLate time.Duration `msg:",omitempty" since:"6"`
 }

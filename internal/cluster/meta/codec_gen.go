@@ -6993,8 +6993,8 @@ func (z *Expiry) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -7059,6 +7059,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Expiries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.Late == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7287,6 +7291,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa2, 0x41, 0x74)
 				o = msgp.AppendTime(o, z.Expiries[za0001].At)
 			}
+		}
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "Late"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x74, 0x65)
+			o = msgp.AppendDuration(o, z.Late)
 		}
 	}
 	return
@@ -7627,6 +7636,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Late":
+			z.Late, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7657,6 +7672,7 @@ func (z *Export) Msgsize() (s int) {
 	for za0001 := range z.Expiries {
 		s += 1 + 5 + z.Expiries[za0001].Node.Msgsize() + 3 + msgp.TimeSize
 	}
+	s += 5 + msgp.DurationSize
 	return
 }
 
@@ -7801,8 +7817,8 @@ func (z *ExportProgress) Msgsize() (s int) {
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Since == "" {
 		zb0001Len--
@@ -7816,8 +7832,12 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.MaxLate == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -7887,6 +7907,11 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CountOnly"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x4f, 0x6e, 0x6c, 0x79)
 			o = msgp.AppendBool(o, z.CountOnly)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "MaxLate"
+			o = append(o, 0xa7, 0x4d, 0x61, 0x78, 0x4c, 0x61, 0x74, 0x65)
+			o = msgp.AppendDuration(o, z.MaxLate)
 		}
 	}
 	return
@@ -8008,6 +8033,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CountOnly")
 				return
 			}
+		case "MaxLate":
+			z.MaxLate, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxLate")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8022,7 +8053,7 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 6 + msgp.BoolSize + 10 + msgp.BoolSize
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.DurationSize
 	return
 }
 
@@ -16132,8 +16163,8 @@ func (z *Slowness) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -16158,6 +16189,10 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Expiries == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Orphaned == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -16236,6 +16271,11 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa2, 0x41, 0x74)
 				o = msgp.AppendTime(o, z.Expiries[za0002].At)
 			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Orphaned"
+			o = append(o, 0xa8, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Orphaned)
 		}
 	}
 	return
@@ -16380,6 +16420,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Orphaned":
+			z.Orphaned, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orphaned")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16402,6 +16448,7 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0002 := range z.Expiries {
 		s += 1 + 5 + z.Expiries[za0002].Node.Msgsize() + 3 + msgp.TimeSize
 	}
+	s += 9 + msgp.BoolSize
 	return
 }
 

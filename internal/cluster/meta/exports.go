@@ -69,7 +69,7 @@ func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 		if then == nil {
 			return 0, notCovered(s, spec.Table)
 		}
-		if refusal := m.vetSince(spec, s, *then); refusal != nil {
+		if refusal := cmp.Or(m.vetSince(spec, s, *then), m.vetDelay(spec, s)); refusal != nil {
 			return 0, refusal
 		}
 		tables[0], ts = *then, s.TS
@@ -162,6 +162,9 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 	if named != nil {
 		e.Snapshot, e.TakenAt = named.Name, named.TakenAt
 		e.endWith(named)
+		if m.Format >= LatenessSince {
+			e.Late = named.Lateness()
+		}
 	}
 	if earlier, _ := m.earlierSnapshot(spec); earlier != nil {
 		e.Since = Earlier{Snapshot: earlier.Name, TS: earlier.TS, Needs: e.Needs}

@@ -122,7 +122,7 @@ func (m *Machine) deleteSchedule(name string) Result {
 	m.Catalog.Schedules = slices.DeleteFunc(m.Catalog.Schedules, func(s Schedule) bool { return s.Name == name })
 	for i := range m.Catalog.Snapshots {
 		if s := &m.Catalog.Snapshots[i]; s.Schedule == name {
-			s.Schedule = ""
+			s.Schedule, s.Orphaned = "", m.Format >= LatenessSince
 		}
 	}
 	m.changed()

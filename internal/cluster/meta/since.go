@@ -68,7 +68,7 @@ func (m *Machine) vetSince(spec *ExportSpec, later *Snapshot, table base.TableID
 	case m.Format >= 5 && m.copiedUnderOtherGrant(spec, table, s):
 		return new(failure(base.BadRequest, "the key's grant on table %q has changed since it exported snapshot %q, so no changes lead from that copy: take a whole copy of a later snapshot", spec.Table, s.Name))
 	}
-	return nil
+	return m.vetDelay(spec, s)
 }
 
 func notCovered(s *Snapshot, table string) *Result {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/timetable"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -91,7 +93,7 @@ func TestAScheduleFiresOnceThroughFailovers(t *testing.T) {
 		if now := r.snapshotsOf(name); len(now) != 1 || now[0].SnapshotTS != taken[name].SnapshotTS {
 			t.Errorf("schedule %s took %+v, and now has %+v", name, taken[name], now)
 		}
-		r.serves(r.export(`,"snapshot":"`+name+`"`), accountsAt(2+i))
+		r.serves(r.export(`,"max_late_s":600,"snapshot":"`+name+`"`), accountsAt(2+i))
 	}
 }
 
@@ -161,5 +163,44 @@ func TestAResumedPullKeepsItsScheduledInstant(t *testing.T) {
 	f.run(t, 0, "schedules", "delete", "nightly")
 	if _, stderr := f.run(t, 1, "pull", "ledger", "-o", file, "--snapshot", "nightly"); !strings.Contains(stderr, "no snapshot") {
 		t.Errorf("after the schedule was deleted, pull said %s", stderr)
+	}
+}
+
+func TestPullTakesALateSnapshotOnlyOnRequest(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	f, dir := newPullFixture(t), t.TempDir()
+	file := filepath.Join(dir, "ledger.ndjson")
+	r := &rig{t: t, Cluster: f.cluster}
+	due := r.scheduleSoon("close", `"tables":["ledger"]`)
+	killNodes(r.Nodes()...)
+	time.Sleep(time.Until(due.Add(6 * time.Second)))
+	r.revive()
+	r.awaitSnapshot("close", due)
+
+	wantRefusal := func(args ...string) {
+		t.Helper()
+		if _, said := f.run(t, 1, append(args, "--snapshot", "close")...); !strings.Contains(said, "pass --max-late") {
+			t.Errorf("%v said %q", args, said)
+		}
+	}
+	wantRefusal("exports", "create", "ledger")
+	wantRefusal("pull", "ledger", "-o", dir+"/lake/", "--format", "parquet")
+	cmd, _ := f.startSlowPull(t, file, 0, "--snapshot", "close", "--max-late", "1h")
+	killPull(t, cmd, file)
+	wantRefusal("pull", "ledger", "-o", file) // an earlier run's consent does not count
+
+	result, _ := f.run(t, 0, "pull", "ledger", "-o", file, "--snapshot", "close", "--max-late", "1h", "--json")
+	wantFile(t, file, f.content())
+	f.run(t, 0, "pull", "ledger", "-o", dir+"/books/", "--snapshot", "close", "--max-late", "1h")
+	var manifest client.FolderManifest[json.RawMessage]
+	noError(t, json.Unmarshal(must.Get(os.ReadFile(dir+"/books/manifest.json")), &manifest))
+	if !strings.Contains(result, `"late_s"`) || manifest.LateSeconds < 6 {
+		t.Errorf("the result is %s, and the manifest is %v s late", result, manifest.LateSeconds)
+	}
+	for _, list := range []string{"snapshots", "deliveries"} {
+		if text, _ := f.run(t, 0, list); !strings.Contains(text, " late)") {
+			t.Errorf("the %s are\n%s", list, text)
+		}
 	}
 }

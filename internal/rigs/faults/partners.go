@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 )
 
@@ -208,13 +210,20 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 	}
 	var answer struct {
 		ID, State, Checksum, URL, Snapshot string
-		TS                                 uint64 `json:"snapshot_ts,string"`
+		TS                                 uint64    `json:"snapshot_ts,string"`
+		Taken                              time.Time `json:"snapshot_time"`
+		Late                               float64   `json:"late_s"`
 		Rows, Bytes                        int64
 	}
 	var raw json.RawMessage
 	post := request{method: http.MethodPost, path: "/v1/exports", body: append(body, '}'), header: w.idempotent(w.serial.Add(1)), into: &raw, pins: snapshot == ""}
 	call := w.insist(w.finish, post)
-	if call.OK() && json.Unmarshal(raw, &answer) != nil {
+	wasRefused := call.Code == string(base.SnapshotLate)
+	if wasRefused {
+		post.body, post.header = append(body, `,"max_late_s":86400}`...), w.idempotent(w.serial.Add(1))
+		call = w.insist(w.finish, post)
+	}
+	if call.OK() && (json.Unmarshal(raw, &answer) != nil || !isLatenessTold(answer.Snapshot, answer.Taken, answer.Late, wasRefused)) {
 		w.complain(post, call)
 		return nil
 	}
@@ -230,6 +239,13 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 	x.Span, x.ID, x.TS, x.Rows, x.Bytes, x.Checksum = call.Span, answer.ID, answer.TS, answer.Rows, answer.Bytes, answer.Checksum
 	w.links.Store(x.ID, link.Path)
 	return &download{Export: x, path: link.Path, answer: raw, snapshot: answer.Snapshot}
+}
+
+// isLatenessTold reports whether an export says that its snapshot is late exactly if it is, and was given a late one only on request.
+func isLatenessTold(snapshot string, taken time.Time, lateSeconds float64, requested bool) bool {
+	schedule, due := meta.SplitSnapshotName(snapshot)
+	isLate := schedule != "" && taken.Sub(due) > meta.OnTime
+	return isLate == (lateSeconds > 0) && (requested || !isLate)
 }
 
 // release confirms the bytes below an offset, or finishes the export if that is zero.

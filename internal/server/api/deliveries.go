@@ -79,7 +79,7 @@ func flagIn(query url.Values, name string) (bool, error) {
 func describeDelivery(c *call, e *meta.Export) client.Delivery {
 	d := client.Delivery{
 		Export: string(e.ID), Owner: e.OwnerName, Table: e.TableName, Format: e.FormatName(),
-		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, Since: e.Since.Snapshot,
+		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, LateSeconds: lateSeconds(e.Late), Since: e.Since.Snapshot,
 		State: stateOf(e), Reason: string(e.Ended), CreatedAt: snapshotTime(e.CreatedAt), EndedAt: snapshotTime(e.EndedAt),
 		SentBytes: e.SentBytes(meta.ExportUsage{}), Verified: e.Verified, SHA256: e.SHA256,
 	}

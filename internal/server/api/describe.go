@@ -87,7 +87,7 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 	d := client.Export{
 		ID: string(e.ID), Table: e.TableName, Format: e.FormatName(), Owner: e.OwnerName,
 		Encoder: string(e.Encoder), State: stateOf(e), Reason: string(e.Ended),
-		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, ExpiresAt: e.ExpiresAt.UTC(),
+		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, LateSeconds: lateSeconds(e.Late), ExpiresAt: e.ExpiresAt.UTC(),
 		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
 		Since: e.Since.Snapshot, SinceTS: e.Since.TS,
 	}

@@ -60,7 +60,7 @@ func (s *server) deleteSchedule(c *call) error {
 
 func describeSchedule(s meta.Schedule) client.Schedule {
 	d := client.Schedule{Name: s.Name, Tables: s.Tables, Cron: s.Cron, TimeZone: s.TimeZone, LeaseSeconds: s.Lease.Seconds(), ETag: string(s.ETag())}
-	if times, err := timetable.Parse(s.Cron, s.TimeZone); err == nil { // only a zone that this machine lacks can fail
+	if times, err := timetable.Parse(s.Cron, s.TimeZone); err == nil { // only a zone that this release lacks can fail
 		d.NextAt = times.Next(s.Last)
 	}
 	if s.HasFired() {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (s *server) deleteSnapshot(c *call) error {
 // describeSnapshot leaves out the tables that the caller may not use.
 func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
 	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt), ExpiresAt: s.ExpiresAt.UTC(), Schedule: s.Schedule}
-	d.ETag = string(s.ETag())
+	d.ETag, d.LateSeconds = string(s.ETag()), lateSeconds(s.Lateness())
 	for _, id := range s.Tables {
 		if t := c.view.TableByID(id); t != nil && c.key.MayUse(t.Schema.Definition().Name) {
 			d.Tables = append(d.Tables, t.Schema.Definition().Name)
@@ -79,3 +80,8 @@ func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
 
 // snapshotTime keeps no more digits than Python and PostgreSQL can read.
 func snapshotTime(takenAt time.Time) time.Time { return takenAt.UTC().Truncate(time.Microsecond) }
+
+// lateSeconds rounds up to a millisecond, so that the figure is enough as a max_late_s.
+func lateSeconds(late time.Duration) float64 {
+	return math.Ceil(float64(late)/float64(time.Millisecond)) / 1000
+}

@@ -59,6 +59,9 @@ func exportSpec(req client.ExportRequest) (spec meta.ExportSpec, err error) {
 	if spec.Idle, err = input.Seconds("idle_s", req.IdleSeconds, defaultIdle); err != nil {
 		return spec, err
 	}
+	if spec.MaxLate, err = input.Seconds("max_late_s", req.MaxLateSeconds, 0); err != nil {
+		return spec, err
+	}
 	if budget := req.StorageBudgetBytes; budget != nil {
 		if *budget < 0 {
 			return spec, base.Errorf(base.BadRequest, "storage_budget_bytes must not be negative, but is %d", *budget)
@@ -86,6 +89,9 @@ func appendIdentity(dst []byte, spec meta.ExportSpec) []byte {
 	dst = appendSlice(fmt.Appendf(dst, "%q %s %q %d %d %d", spec.Table, spec.Encoder.FormatName(spec.Format), spec.Snapshot, spec.Lease, spec.Idle, spec.Budget), spec.Slice)
 	if spec.Since != "" {
 		dst = fmt.Appendf(dst, " since %q", spec.Since)
+	}
+	if spec.MaxLate != 0 {
+		dst = fmt.Appendf(dst, " late %d", spec.MaxLate)
 	}
 	return dst
 }
@@ -136,6 +142,9 @@ func (s *server) vetExports(c *call, asked []askedExport, about func(int, error)
 	for i, a := range asked {
 		if _, err := s.tableInTime(c, a.sent.Table); a.refusal != nil || err != nil {
 			return about(i, cmp.Or(a.refusal, err))
+		}
+		if a.sent.MaxLate != 0 && c.view.ClusterVersion < meta.LatenessSince {
+			return about(i, base.Errorf(base.BadRequest, "max_late_s needs cluster version %d: ask the operator to finish the upgrade", meta.LatenessSince))
 		}
 	}
 	return nil

@@ -43,6 +43,7 @@ var (
 	exportNodesDesc = prometheus.NewDesc("tidemark_cluster_export_nodes", "Those of the nodes that are export nodes, by state.", []string{"state"}, nil)
 	lateDesc        = clusterDesc("late_exports", "Exports that at their present rate will not finish within their leases.")
 	overdueDesc     = clusterDesc("overdue_schedules", "Schedules whose snapshot is over a minute late.")
+	belatedDesc     = clusterDesc("late_schedules", "Schedules whose latest snapshot is live, and was taken late.")
 	slowdownDesc    = clusterDesc("read_slowdown_ratio", "Point-read p99 over its baseline, on the node where that is highest; 0 without reads.")
 	pressureDesc    = clusterDesc("disk_pressure", "On the fullest storage node: 0 none, 1 no new instants, 2 no cache, 3 ending instants one by one, 4 ending all, 5 refusing writes.")
 	clusterGauges   = []clusterGauge{
@@ -62,7 +63,7 @@ var (
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
 	describeNodes(descs)
-	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, slowdownDesc, pressureDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc} {
 		descs <- desc
 	}
 	for _, g := range clusterGauges {
@@ -105,6 +106,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 	if view, err := c.cluster.View(); err == nil {
 		gauge(lateDesc, lateExports(view, &usage))
 		gauge(overdueDesc, OverdueSchedules(view, time.Now()))
+		gauge(belatedDesc, lateSchedules(view))
 	}
 	for state, count := range nodes {
 		gauge(nodesDesc, count, string(state))
@@ -132,4 +134,14 @@ func OverdueSchedules(v *meta.View, now time.Time) (overdue int64) {
 		}
 	}
 	return overdue
+}
+
+// lateSchedules counts the schedules whose name now means a late snapshot.
+func lateSchedules(v *meta.View) (late int64) {
+	for _, s := range v.Snapshots {
+		if schedule := v.Schedule(s.Schedule); schedule != nil && s.Lateness() > 0 && s.Name == schedule.SnapshotName(schedule.Last) {
+			late++
+		}
+	}
+	return late
 }

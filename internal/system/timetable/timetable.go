@@ -5,15 +5,14 @@
 package timetable
 
 import (
-	"path"
 	"sort"
 	"strings"
 	"time"
-	_ "time/tzdata" // for machines that have no zone files
 
 	cron "github.com/netresearch/go-cron"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/zones"
 )
 
 const (
@@ -39,10 +38,8 @@ type Timetable struct {
 
 // Parse reads a cron expression and the name of its time zone. Its errors are for the user.
 func Parse(expression, zone string) (t Timetable, err error) {
-	// These two names mean the zone of whichever machine reads them. The second is a file, so it has many spellings.
-	// The zones under right/ count leap seconds, and have no rules for the future.
-	if t.zone, err = time.LoadLocation(zone); err != nil || zone == "Local" || strings.HasPrefix(path.Clean(zone), "right/") || strings.EqualFold(path.Base(path.Clean(zone)), "localtime") {
-		return t, base.Errorf(base.BadRequest, "the time zone %.100q is not a name such as UTC or Europe/Berlin", zone)
+	if t.zone, err = zones.Load(zone); err != nil {
+		return t, base.Errorf(base.BadRequest, "%v", err)
 	}
 	refuse := func(why any) (Timetable, error) {
 		return t, base.Errorf(base.BadRequest, `the cron expression %.100q is not one such as "0 2 * * *": %.200v`, expression, why)

@@ -52,7 +52,7 @@ func deliveryRow(d client.Delivery) []string {
 	if d.Verified {
 		verified = "yes"
 	}
-	instant := cmp.Or(d.Snapshot, d.SnapshotTS.String())
+	instant := cmp.Or(d.Snapshot, d.SnapshotTS.String()) + lateness(d.LateSeconds)
 	if d.Since != "" {
 		instant += " since " + d.Since
 	}

@@ -117,7 +117,7 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Format", e.Format},
 		{"State", exportState(e)},
 		{"Snapshot", e.SnapshotTS.String()},
-		{"Taken", display.WallTime(e.SnapshotTime)},
+		{"Taken", display.WallTime(e.SnapshotTime) + lateness(e.LateSeconds)},
 		{"Expires", display.WallTime(e.ExpiresAt)},
 	}
 	if e.Since != "" {

@@ -66,6 +66,7 @@ type exportFlags struct {
 	snapshot    string
 	since       string
 	lease, idle time.Duration
+	maxLate     time.Duration
 	budget      byteSize
 }
 
@@ -76,6 +77,7 @@ func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))
 	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's latest, instead of the present")
 	flags.StringVar(&f.since, "since", "", "export only the changes from the earlier snapshot with this `name` to --snapshot; a first column, _op, says upsert or delete")
+	flags.DurationVar(&f.maxLate, "max-late", 0, "accept a scheduled snapshot that was taken up to this long after its time (default 5s)")
 	flags.DurationVar(&f.lease, "lease", 0, "hold the snapshot for at most this long (default 8h, or the key's limit if that is less)")
 	flags.DurationVar(&f.idle, "idle", 0, "end the export after this long without a download (default 30m)")
 	flags.Var(&f.budget, "storage-budget", "end the export if it holds more old versions than this, such as 50GB")
@@ -101,6 +103,9 @@ func (f *exportFlags) request(cmd *cobra.Command, table string) (req client.Expo
 		req.StorageBudgetBytes = new(int64(f.budget))
 	}
 	if req.LeaseSeconds, err = optionalSeconds(cmd, "lease", f.lease); err != nil {
+		return req, err
+	}
+	if req.MaxLateSeconds, err = optionalSeconds(cmd, "max-late", f.maxLate); err != nil {
 		return req, err
 	}
 	req.IdleSeconds, err = optionalSeconds(cmd, "idle", f.idle)

@@ -162,7 +162,7 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	if bar.OnTerminal() {
 		bar.Println(fmt.Sprintf("%s: %s rows, %s at snapshot %s, verified, in %s",
-			result.Table, display.Count(result.Rows), display.Size(result.Bytes), result.SnapshotTS, took.Round(100*time.Millisecond)))
+			result.Table, display.Count(result.Rows), display.Size(result.Bytes), result.SnapshotTS.String()+lateness(result.LateSeconds), took.Round(100*time.Millisecond)))
 	}
 	return nil
 }

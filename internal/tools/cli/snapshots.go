@@ -27,7 +27,7 @@ func newSnapshotsCommand() *cobra.Command {
 		}
 		header := []string{"NAME", "TABLES", "TIMESTAMP", "EXPIRES", "TAKEN"}
 		return printList(cmd, flags, "snapshots", snapshots, header, func(s client.Snapshot) []string {
-			return []string{s.Name, strings.Join(s.Tables, ","), s.SnapshotTS.String(), display.WallTime(s.ExpiresAt), display.WallTime(s.SnapshotTime)}
+			return []string{s.Name, strings.Join(s.Tables, ","), s.SnapshotTS.String(), display.WallTime(s.ExpiresAt), display.WallTime(s.SnapshotTime) + lateness(s.LateSeconds)}
 		})
 	})
 
@@ -68,4 +68,12 @@ func newSnapshotsCommand() *cobra.Command {
 		Example: `  tidemark snapshots delete nightly-0105`,
 	}, flags, (*client.Client).DeleteSnapshot, (*client.Client).DeleteSnapshotIfMatch))
 	return cmd
+}
+
+// lateness follows the name or the time of a snapshot. It is empty for one that was on time.
+func lateness(seconds float64) string {
+	if seconds == 0 {
+		return ""
+	}
+	return " (" + display.Seconds(seconds) + " late)"
 }

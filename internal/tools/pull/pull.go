@@ -79,6 +79,7 @@ type Result struct {
 	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
 	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
 	Snapshot     string           `json:"snapshot,omitempty"`
+	LateSeconds  float64          `json:"late_s,omitzero"`
 	Since        string           `json:"since,omitempty"`
 	Rows         int64            `json:"rows"`
 	Bytes        int64            `json:"bytes"`
@@ -90,7 +91,7 @@ type Result struct {
 }
 
 func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
-	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load(), nil}
+	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.LateSeconds, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load(), nil}
 }
 
 // ToFile pulls into the file at path. It goes on from wherever an earlier run stopped.

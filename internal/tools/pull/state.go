@@ -47,7 +47,8 @@ type mark struct {
 // serves reports whether the saved run asked for the same bytes as this one. Limits such as the lease may differ.
 func (s *state) serves(req client.ExportRequest, container Container) bool {
 	return s.Request.Table == req.Table && s.Request.Format == req.Format && s.Request.Since == req.Since &&
-		s.Request.Snapshot == req.Snapshot && s.Container == container && sameJSON(s.Request.Columns, req.Columns) && sameJSON(s.Request.Where, req.Where)
+		s.Request.Snapshot == req.Snapshot && sameJSON(s.Request.MaxLateSeconds, req.MaxLateSeconds) &&
+		s.Container == container && sameJSON(s.Request.Columns, req.Columns) && sameJSON(s.Request.Where, req.Where)
 }
 
 // sameJSON compares values as the state would hold them.
