@@ -220,7 +220,7 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 	call := w.insist(w.finish, post)
 	wasRefused := call.Code == string(base.SnapshotLate)
 	if wasRefused {
-		post.body, post.header = append(body, `,"max_late_s":86400}`...), w.idempotent(w.serial.Add(1))
+		post.body, post.header = fmt.Appendf(nil, `%s,"max_late_s":86400}`, body), w.idempotent(w.serial.Add(1))
 		call = w.insist(w.finish, post)
 	}
 	if call.OK() && (json.Unmarshal(raw, &answer) != nil || !isLatenessTold(answer.Snapshot, answer.Taken, answer.Late, wasRefused)) {
