@@ -30,7 +30,7 @@ type Stretch struct{ From, To int64 }
 
 // DownloadOptions adjust [Client.Download]. The zero value gives the defaults.
 type DownloadOptions struct {
-	// From is where to go on: a position that OnPiece was given for the same export.
+	// From is where to go on: a position that OnPiece was given for an export with the same bytes.
 	From Position
 	// Stretch, if set, takes the place of From, and confines the download to the pieces that begin in it. So several
 	// clients can share an export. Checksums then count only those pieces, and those of all stretches add up to the export's.
@@ -53,6 +53,9 @@ type DownloadOptions struct {
 	// Zstd says that the caller of [Client.Receive] would compress the text. While the link is quicker than that would be, pieces
 	// then come with the nodes' own zstd frames. Those are about twice as long as the columns that come otherwise.
 	Zstd bool
+	// Renew, if set, makes the export that takes the place of one that is [Export.Renewable]. See [Client.RenewalOf] and [NoRenewal].
+	// By default the download makes one with the default limits, and deletes it when it returns.
+	Renew Renewal
 }
 
 // Download writes an export's bytes to w, in order. Each write is one piece, which is a run of whole rows that
@@ -61,6 +64,7 @@ type DownloadOptions struct {
 // Pieces come from the nodes that hold them, several at once, as compressed columns if the export has its Schema.
 // Dropped links and dead or slow nodes cost only time. However slow w is, the export does not go idle.
 // Download waits for an export that is preparing. It neither confirms progress nor deletes the export.
+// If an export of a named snapshot ends before the snapshot does, Download goes on from its last byte under a new one.
 func (c *Client) Download(ctx context.Context, export Export, w io.Writer, opts DownloadOptions) error {
 	opts.Zstd = false
 	return c.Receive(ctx, export, opts, func(p *Received) error {
@@ -80,6 +84,20 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 	if err != nil {
 		return err
 	}
+	at := opts.From
+	if opts.Stretch != nil {
+		at = Position{Offset: opts.Stretch.From}
+	}
+	return c.renewing(ctx, export, opts.Renew, func(export Export) leg {
+		from := at
+		err := c.receiveFrom(ctx, export, &at, opts, take)
+		opts.Base = nil // it can be read only once
+		return leg{export, at != from, err}
+	})
+}
+
+// receiveFrom takes an active export's pieces from a position on, which it advances.
+func (c *Client) receiveFrom(ctx context.Context, export Export, at *Position, opts DownloadOptions, take func(*Received) error) error {
 	want, err := ParseChecksum(export.Checksum)
 	if err != nil {
 		return err
@@ -88,26 +106,26 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 	if path == "" {
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
 	}
-	d, at := c.newDownload(export, path, opts), opts.From
-	if opts.Stretch != nil {
-		at = Position{Offset: opts.Stretch.From}
-	}
-	from := at.Offset
+	d, from := c.newDownload(export, path, opts), at.Offset
 	list := func(ctx context.Context, group *sync.WaitGroup, queue chan<- *fetch) {
 		d.list(ctx, group, from, opts.Stretch, queue)
 	}
 	err = d.run(ctx, opts, list, func(f *fetch) error {
-		p := f.received(at)
-		at = p.End
-		if err := take(p); err != nil || opts.OnPiece == nil {
-			return err
+		p := f.received(*at)
+		*at = p.End
+		err := take(p)
+		if err == nil && opts.OnPiece != nil {
+			err = opts.OnPiece(*at)
 		}
-		return opts.OnPiece(at)
+		if err != nil {
+			return takeError{err}
+		}
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if opts.Stretch == nil && at != (Position{Offset: export.Bytes, Checksum: want}) {
+	if opts.Stretch == nil && *at != (Position{Offset: export.Bytes, Checksum: want}) {
 		return fmt.Errorf("export %s should have %d bytes with checksum %s, but its pieces make %d with %s",
 			export.ID, export.Bytes, export.Checksum, at.Offset, FormatChecksum(at.Checksum))
 	}

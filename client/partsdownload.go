@@ -37,12 +37,23 @@ type PartsOptions struct {
 	BytesPerSecond int64
 	Idle           time.Duration
 	WireBytes      *atomic.Int64
+	Renew          Renewal
 }
 
 // DownloadParts hands each part of a Parquet export to take, in order, once it has been checked against its SHA-256.
 // The bytes are valid only during that call. It begins while the export is preparing, and is otherwise like [Client.Download].
 func (c *Client) DownloadParts(ctx context.Context, export Export, opts PartsOptions, take func(p Part, data []byte) error) error {
-	all := &partsDownload{client: c, export: export, PartsOptions: opts, take: take}
+	all := &partsDownload{client: c, PartsOptions: opts, take: take}
+	return c.renewing(ctx, export, opts.Renew, func(export Export) leg {
+		before := all.takenTo
+		err := all.from(ctx, export)
+		return leg{*all.latest.Load(), all.takenTo > before, err}
+	})
+}
+
+// from takes the parts that are left from one export.
+func (all *partsDownload) from(ctx context.Context, export Export) error {
+	all.export = export
 	all.latest.Store(&export)
 	waiting, cancel := context.WithCancelCause(ctx)
 	var group sync.WaitGroup
@@ -50,7 +61,7 @@ func (c *Client) DownloadParts(ctx context.Context, export Export, opts PartsOpt
 	defer cancel(nil)
 	group.Go(func() {
 		orCancel(cancel, func() {
-			if active, err := c.AwaitExport(waiting, export, nil); err == nil { // the listing reports what is wrong
+			if active, err := all.client.AwaitExport(waiting, export, nil); err == nil { // the listing reports what is wrong
 				all.latest.Store(&active)
 			}
 		})
@@ -58,9 +69,7 @@ func (c *Client) DownloadParts(ctx context.Context, export Export, opts PartsOpt
 	for failures := 1; ; failures++ {
 		before := all.takenTo
 		err := all.pass(ctx)
-		if own, ok := errors.AsType[takeError](err); ok {
-			return own.error
-		} else if all.takenTo > before {
+		if all.takenTo > before {
 			failures = 1
 		}
 		// The parts' URLs change with the cluster's secret, and a new pass lists them again.
@@ -109,7 +118,7 @@ func (all *partsDownload) pass(ctx context.Context) error {
 	})
 }
 
-// takeError is the caller's own, which no further pass may hide.
+// takeError is the caller's own, which no further pass or export may hide. So it does not unwrap.
 type takeError struct{ error }
 
 // list starts a fetch for each span of the wanted parts from an offset on, as the window has room.

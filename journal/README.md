@@ -198,7 +198,7 @@ Some entries keep words that the code and the manual no longer use.
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | Its window was [replaced](download-window.md). |
 | [download-window](download-window.md) | What a download asks for at once, and links that lose packets | |
 | [pulling-parts](pulling-parts.md) | Fetching Parquet parts in spans, and shards | |
-| [publishing](publishing.md) | Putting a file, a folder or parts in place, in one way | |
+| [publishing](publishing.md) | Putting a file, a folder or parts in place, in one way | Swapping parts one by one, by [an exchange of folders](bugs/one-whole-copy.md) |
 | [column-types](column-types.md) | The forms of `date`, `uuid`, `json` and `bytes` | |
 | [backups](backups.md) | Backing up a whole cluster in parts, and restoring it in one step | |
 | [column-identity](column-identity.md) | Telling a backup's column from another of its name | |

@@ -16,6 +16,7 @@ None could finish after a kill without the cluster. If the export had ended mean
 
 Only the last was built. The plan names each staged file with its length, and a text file also with its CRC. Its steps can be repeated, and by several shards at once, so it needs no lock.
 A reader who ignores the manifest can still see a part of a table during the renames, or after a kill among them until the next run.
+That proved to be a wrong answer in plain use, so a plan now [exchanges each table's folder](bugs/one-whole-copy.md).
 
 Changes and their copy have one plan. With two, a job could apply and remove the changes of a copy that never followed, and the next changes would start from the wrong base.
 The first version dropped a plan if any of its files had gone, which brought just that back. A test showed it. The record of changes is now written before their rename, and proves that step done.

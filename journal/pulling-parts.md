@@ -9,7 +9,7 @@ A part of the ledger has 8 MB, where a piece has 0.5 MB on the wire. A link of 2
 A part is fetched in *spans*, by `Range`, and a span takes a piece's place in [the download's window](download-window.md). So parts get the same count of connections, and the same handling of stalls and failed nodes, from the same code.
 A span is what a connection brings in 3 s, from 96 KiB to 1 MiB, and grows to 4 MiB in a long download. Stripes off the ends of whole parts were not built: many parts would be unfinished at once, and a killed `pull` would lose them all.
 
-The files are their own state. A part with the right name and SHA-256 is not fetched again, so a second export of the same snapshot goes on where the first ended. Parts wait under hidden names, which readers skip.
+The files are their own state. A part with the right name and SHA-256 is not fetched again, so a second export of the same snapshot goes on where the first ended. Parts waited under hidden names, which we took readers to skip. They do not, so parts now [wait beside the folder](bugs/one-whole-copy.md).
 
 Shard 0 is the same as shard N, because schedulers number their tasks from 0 or from 1, and a wrong guess would lose parts silently. `verify` ignores the manifest's own word that it is a shard, since that is not signed.
 

@@ -9,7 +9,7 @@
 **Fix.** A run that finds an export of a schedule's earlier snapshot says so, even under cron, and finishes it.
 
 We first had it start again with the latest, and undid that when an older test failed. The manual promises that a resumed pull keeps its instant, and a download that outlasts its schedule's period would have lost its progress at every restart.
-The bug was only the silence. It also takes a lease that is longer than the period, since an export that has ended is never finished.
+The bug was only the silence. It also takes a lease that is longer than the period, since an export that has ended is [renewed](download-outlives-export.md) only if its snapshot is still the latest.
 
 **Tests.** `whole.TestARerunPullKeepsItsSnapshotAndSaysThatThereIsALaterOne` and `TestAResumedPullKeepsItsScheduledInstant`.
 

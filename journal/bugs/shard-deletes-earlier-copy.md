@@ -10,6 +10,6 @@
 
 Always waiting would never end in a folder that one shard has to itself. Waiting for just the shards that wrote last night fails when a machine gets another number. No shard has two parts in a row, so the parts' numbers tell the cases apart, and for a copy of one part the manifest does.
 
-**Test.** `e2e.TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome` and `TestAPullThatIsKilledAmongItsRenamesIsCompletedWithNoCluster`.
+**Test.** `e2e.TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome` and `TestAPullThatIsKilledAtAnyStepLeavesOneWholeCopyAndIsCompletedWithNoCluster`.
 
 **Cost.** The folder holds both nights until the last shard ends. That shard checks only the length of the others' parts, which each had hashed before naming them.

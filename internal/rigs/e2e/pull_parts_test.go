@@ -54,10 +54,11 @@ func TestPullReplacesAFolderOfPartsWholeAndResumes(t *testing.T) {
 	interrupt := func() {
 		slow := command(t, f.cluster, append(args, "--limit-rate", "30kB", "--parallel", "1")...)
 		noError(t, slow.Start())
-		await(t, "a part", func() bool { return len(must.Get(filepath.Glob(dir+"ledger/.part-*"))) > 0 })
+		await(t, "a part", func() bool { return len(must.Get(filepath.Glob(dir+".ledger.staged/.part-*"))) > 0 })
 		noError(t, slow.Process.Kill())
 		_ = slow.Wait()
 		f.run(t, 0, "verify", dir, "--public-key", key) // the earlier copy
+		must.Equal(t, "hidden files among the parts", len(must.Get(filepath.Glob(dir+"ledger/.*"))), 0)
 	}
 	f.run(t, 0, args...)
 	holds(f.content())

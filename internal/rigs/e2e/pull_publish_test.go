@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -134,7 +132,7 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 			sed 's/"ledger"/"other"/' later/manifest.json > lake/manifest.json; shard tuesday 1/2; holds tuesday --shard=1/2`,
 		"one part beside another table's manifest": `for i in 1 2; do shard monday $i/2 '--where=id<-5'; done; cp lake/manifest.json .
 			for i in 2 1; do rm -f lake/.ledger.shard-*; sed 's/"ledger"/"other"/' manifest.json > lake/manifest.json
-				rm -f lake/ledger/.part-*; shard tuesday $i/2; cp manifest.json lake; holds monday; done
+				rm -f lake/.ledger.staged/.part-*; shard tuesday $i/2; cp manifest.json lake; holds monday; done
 			rm lake/manifest.json; if shard wednesday 1/2 2> said; then exit 1; fi; grep 'may be a whole copy' said; shard wednesday 2/2; holds wednesday`,
 		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
 		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
@@ -170,21 +168,4 @@ func TestTheShardThatCompletesACopyReportsItAsVerified(t *testing.T) {
 		tidemark pull ledger -o lake/ --format parquet --snapshot monday --shard $i/2
 		test "$(tidemark deliveries --json | grep -o '"verified": *true' | wc -l)" -eq $((i-1))
 	done`))
-}
-
-func TestAPullThatIsKilledAmongItsRenamesIsCompletedWithNoCluster(t *testing.T) {
-	t.Parallel()
-	if out, err := exec.Command(needTool(t, "strace"), "true").CombinedOutput(); err != nil {
-		t.Skipf("strace does not work here: %s", out)
-	}
-	f, dir := newPullFixture(t, smallParts), t.TempDir()
-	const pull = "tidemark pull ledger -o $PWD/lake/ --format parquet"
-	mustRun(t, f.shell(t, dir, pull+"; tidemark public-key > key"))
-	f.change(t)
-	second := must.Get(filepath.Glob(dir + "/lake/ledger/*.parquet"))[1]
-	mustRun(t, f.shell(t, dir, "if strace -f -o /dev/null -P "+second+" -e trace=unlinkat -e inject=unlinkat:signal=KILL "+pull+"; then exit 1; fi; test ! -e lake/manifest.json"))
-	f.cluster.Kill()
-	mustRun(t, f.shell(t, dir, "if "+pull+" --retry-for 100ms; then exit 1; fi; tidemark verify lake/ --public-key key"))
-	mustRun(t, f.shell(t, dir, "rm -f lake/ledger/.parts*"))
-	must.Equal(t, "the copy is the new one", textOfParts(t, dir+"/lake/ledger") == string(f.content()), true)
 }

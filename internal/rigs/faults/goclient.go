@@ -70,7 +70,7 @@ func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Du
 		out.next.How += "+base"
 	}
 	var copied bytes.Buffer
-	err := c.Download(ctx, export, io.MultiWriter(out, &copied), client.DownloadOptions{Base: base})
+	err := c.Download(ctx, export, io.MultiWriter(out, &copied), client.DownloadOptions{Base: base, Renew: client.NoRenewal}) // the record is of this export
 	if gone, ok := errors.AsType[*client.Error](err); ok && gone.Code == client.SnapshotExpired {
 		f := out.next
 		f.End, f.Status, f.Code, f.Reason, f.Message = w.record.Now(), http.StatusGone, string(gone.Code), string(gone.Reason), gone.Message

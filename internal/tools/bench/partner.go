@@ -234,9 +234,9 @@ func (p *partner) download(ctx context.Context, c *Copy, export client.Export) e
 		err = p.runCommand(ctx, c, export.S3, takePart)
 	case c.Format == parquet:
 		take := func(part client.Part, data []byte) error { return takePart(part.SHA256, data) }
-		err = p.client.DownloadParts(ctx, export, client.PartsOptions{Idle: partnerPatience}, take)
+		err = p.client.DownloadParts(ctx, export, client.PartsOptions{Idle: partnerPatience, Renew: client.NoRenewal}, take)
 	default:
-		options := client.DownloadOptions{Idle: partnerPatience}
+		options := client.DownloadOptions{Idle: partnerPatience, Renew: client.NoRenewal} // an export that ends early is a finding
 		if cfg.BaseChanged > 0 {
 			options.Base = earlierCopy(p.worker.tables[c.Table], c.instant(), cfg.BaseChanged)
 		}

@@ -48,20 +48,20 @@ func newPullCommand() *cobra.Command {
 		Long: `Pull creates an export, downloads it, verifies it and deletes it.
 
 FILE is replaced only by a copy that is whole and verified. After any interruption, the same
-command goes on with the same export. The name of FILE sets the format, unless
+command goes on from its last byte. The name of FILE sets the format, unless
 --format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
 
 With -o FOLDER/, pull takes one or more tables at one instant. It writes a file for each,
 and then FOLDER/manifest.json, which exists only while the files are those that it describes.
 With --format parquet, each table is a folder of parts in place of a file, and the manifest is signed
-by the cluster. Earlier parts in that folder are removed, and those that are right are not fetched again.
+by the cluster. That folder is replaced in one step, and parts that are right are not fetched again.
 
 With --exec, sh runs COMMAND and gets the table as its input. If the pull fails or is
 killed, that input ends with a read error, and on Linux the later programs of a pipeline
 are killed before theirs ends, so a part of a table cannot pass for all of it.
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
-run (the next run starts a new export).`,
+run, or its export was deleted (the next run starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull entries accounts -o books/ --format csv --snapshot nightly@2027-01-06T01:00:00Z --wait 2h

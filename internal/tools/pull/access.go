@@ -17,8 +17,9 @@ import (
 
 const (
 	// maxXattrBytes is Linux's limit on an extended attribute, and on the list of their names.
-	maxXattrBytes = 64 << 10
-	aclXattr      = "system.posix_acl_access"
+	maxXattrBytes   = 64 << 10
+	aclXattr        = "system.posix_acl_access"
+	defaultACLXattr = "system.posix_acl_default"
 )
 
 // inheritAccess opens a part file to those who may use its target. A failure is no reason to endanger the target by overwriting it.
@@ -61,6 +62,24 @@ func imitate(path, model string, old fs.FileInfo) error {
 		return errors.Join(err, unlisted)
 	}
 	return errors.Join(os.Chmod(path, mode), unlisted)
+}
+
+// imitateFolder is [imitate] for a folder, which also hands a group and rights down to the files that are made in it.
+func imitateFolder(path, model string) error {
+	old, err := os.Stat(model)
+	if err != nil {
+		return err
+	}
+	_ = unix.Removexattr(path, defaultACLXattr) // it has one only if it inherited its folder's
+	if err := imitate(path, model, old); err != nil {
+		return err
+	}
+	const special = fs.ModeSetgid | fs.ModeSticky
+	now, err := os.Stat(path)
+	if err != nil || now.Mode()&special == old.Mode()&special {
+		return err
+	}
+	return os.Chmod(path, now.Mode().Perm()|old.Mode()&special)
 }
 
 // imitateNew gives a file the permissions of a new one, since it is private if it was begun beside a target that has gone since.

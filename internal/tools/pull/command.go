@@ -52,7 +52,7 @@ func (j Job) ToCommand(ctx context.Context, c Command) (_ Result, err error) {
 
 	var stored atomic.Bool
 	stored.Store(true)
-	defer j.keep(ctx, export, &stored)() // however long the command takes
+	defer j.keep(ctx, s.latest(export), &stored)() // however long the command takes
 	return result, c.run(ctx, shell, input, j.Container)
 }
 

@@ -24,7 +24,7 @@ import (
 //
 //  1. Every table is downloaded before any file is replaced, so a failure leaves the earlier copy whole.
 //  2. One plan replaces the files and the manifest: see publish.go.
-//  3. The exports end only after that. A later run goes on only if all of them are still active.
+//  3. The exports end only after that. If one ends sooner, all are renewed: see renewal.go.
 
 // A small export takes several round trips and little else, so up to tablesAtOnce are fetched together.
 // One with more than smallExportBytes can fill a link by itself, and those take turns.
@@ -64,9 +64,12 @@ func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err erro
 	}
 	saved, _ := loadState(f.manifest.paths.state) // resume reports what is wrong with it
 	for _, j := range jobs {
-		r, err := j.newFileRun(ctx, f.path(j.FileName()))
+		r, err := f.newTableRun(ctx, j)
 		if err != nil {
 			return Manifest{}, err
+		}
+		if j.Container == Parts {
+			defer f.partsOf(j.Request).tidy()
 		}
 		defer r.claim.release()
 		f.tables = append(f.tables, r)
@@ -82,20 +85,46 @@ func ToFolder(ctx context.Context, dir string, jobs []Job) (_ Manifest, err erro
 			manifest, err = f.begin(ctx)
 		}
 	}
+	err = goOn(ctx, f.tables, err, func() (err error) {
+		manifest, err = f.renew(ctx)
+		return err
+	})
 	if lost := f.manifest.claim.check(); err != nil && lost != nil {
 		return Manifest{}, lost
 	}
-	if client.CodeOf(err) == client.SnapshotExpired {
+	if client.CodeOf(err) == client.SnapshotExpired && f.manifest.isGone(ctx, f.tables[0].state.source()) {
 		err = errors.Join(err, f.discard(ctx))
 	}
 	return manifest, err
 }
 
-// FileName returns the name of the job's file within a folder.
+// newTableRun claims a table. The caller must release the claim.
+func (f *folderRun) newTableRun(ctx context.Context, j Job) (r *run, err error) {
+	claim := func() error {
+		r, err = j.newFileRun(ctx, f.stemOf(j))
+		return err
+	}
+	if j.Container == Parts {
+		err = f.partsOf(j.Request).inStaging(claim)
+	} else {
+		err = claim()
+	}
+	return r, err
+}
+
+// stemOf returns the path after which a table's working files are named.
+func (f *folderRun) stemOf(j Job) string {
+	if j.Container == Parts {
+		return f.partsOf(j.Request).staging + runStem
+	}
+	return f.path(j.FileName())
+}
+
+// FileName returns the name within a folder of the job's file, or of the folder of its parts.
 func (j Job) FileName() string {
 	switch j.Container {
 	case Parts:
-		return j.Request.Table + "/.parts" // only the stem of its working files
+		return j.Request.Table + "/"
 	case Zstd:
 		return j.Request.Table + "." + j.Request.Format + ".zst"
 	}
@@ -131,7 +160,7 @@ func (f *folderRun) checkTarget(ctx context.Context, r *run) error {
 		return r.checkReplaceable(ctx, r.Request.Since != "")
 	}
 	folder := f.partsOf(r.Request)
-	if err := folder.stranger(isPartName); err != nil {
+	if err := folder.stranger(func(name string) bool { return isPartName(name) || name == barrierName }); err != nil {
 		return fmt.Errorf("%w: move it away, or choose another folder", err)
 	}
 	shown, err := folder.shown()
@@ -167,8 +196,12 @@ func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
 	}) {
 		return Manifest{}, unusable("the unfinished download is of other tables, or of another slice, format or snapshot")
 	}
+	before, _ := loadState(f.tables[0].paths.state) // without one, it has no export
 	exports, err := f.ask(ctx)
-	if code := client.CodeOf(err); code == client.BadRequest || code == client.Forbidden {
+	if err == nil && m.state.Renewal != nil && (before.Export == nil || before.Export.ID != exports[0].ID) { // only this run has made them
+		err = m.checkCurrent(ctx, exports[0], "the last run's exports have ended")
+	}
+	if code := client.CodeOf(err); code == client.BadRequest || code == client.Forbidden || code == client.NotFound && m.state.Renewal != nil {
 		return Manifest{}, unusable(fmt.Sprintf("the last run's request is refused (%v)", err))
 	} else if err == nil {
 		m.noteOlderSnapshot(ctx, exports[0])
@@ -178,7 +211,10 @@ func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
 		manifest, err = f.complete(ctx, exports)
 	}
 	if client.CodeOf(err) == client.SnapshotExpired && !slices.ContainsFunc(f.tables, func(r *run) bool { return r.gained }) {
-		return Manifest{}, unusable(fmt.Sprintf("an export of the last run has ended (%v)", err))
+		if err := m.checkCurrent(ctx, f.tables[0].state.source(), unusable(fmt.Sprintf("an export of the last run has ended (%v)", err))); err != nil {
+			return Manifest{}, err
+		}
+		return f.renew(ctx)
 	}
 	return manifest, err
 }
@@ -207,11 +243,15 @@ func (f *folderRun) begin(ctx context.Context) (Manifest, error) {
 func (f *folderRun) discard(ctx context.Context) error {
 	m := f.manifest
 	for _, req := range m.state.Batch {
-		p, err := pathsFor(f.path(Job{Request: req, Container: m.state.Container}.FileName()), m.Shard)
+		if m.state.Container == Parts {
+			defer f.partsOf(req).tidy()
+			_ = f.partsOf(req).makeStaging() // to find what an earlier release staged; the table's folder may be gone
+		}
+		p, err := pathsFor(f.stemOf(Job{Request: req, Container: m.state.Container}), m.Shard)
 		if err != nil {
 			return err
 		}
-		if s, err := loadState(p.state); err == nil && s.IdempotencyKey == m.state.IdempotencyKey {
+		if s, err := loadState(p.state); err == nil && (s.IdempotencyKey == m.state.IdempotencyKey || m.state.Renewal != nil && s.source().Snapshot == m.state.Renewal.Snapshot) {
 			m.release(ctx, s.Export, nil)
 			if err := errors.Join(removeIfThere(p.part), removeIfThere(p.state)); err != nil {
 				return err
@@ -232,7 +272,11 @@ func (f *folderRun) discard(ctx context.Context) error {
 func (f *folderRun) ask(ctx context.Context) ([]client.Export, error) {
 	m := f.manifest
 	m.state.Batch[0].Wait = m.Request.Wait
-	exports, err := m.Client.StartExports(ctx, m.state.IdempotencyKey, m.state.Batch...)
+	var batch []client.ExportRequest
+	for _, req := range m.state.Batch {
+		batch = append(batch, m.state.Renewal.pin(req))
+	}
+	exports, err := m.Client.StartExports(ctx, m.state.IdempotencyKey, batch...)
 	if err != nil {
 		return nil, err
 	}
@@ -279,12 +323,18 @@ func (f *folderRun) eachTable(work func(i int, r *run) error) error {
 	return group.Wait()
 }
 
-// join gives a table's run the state that an earlier run left for the same export, or else a fresh one.
+// join gives a table's run the state that an earlier run left for the same export or instant, or else a fresh one.
 func (r *run) join(fresh state) (err error) {
-	if r.state, err = loadState(r.paths.state); err == nil && r.state.Export != nil && r.state.Export.ID == fresh.Export.ID {
+	r.state, err = loadState(r.paths.state)
+	switch s := &r.state; {
+	case err == nil && s.Export != nil && s.Export.ID == fresh.Export.ID:
 		return nil
+	case err != nil || r.Container == Parts || s.Container != r.Container || s.source().SnapshotTS != fresh.Export.SnapshotTS:
+		return r.reset(fresh)
 	}
-	return r.reset(fresh)
+	r.state.setAside()
+	r.state.Request, r.state.IdempotencyKey, r.state.Export = fresh.Request, fresh.IdempotencyKey, fresh.Export
+	return r.save()
 }
 
 func (f *folderRun) fetch(ctx context.Context, exports []client.Export) ([]ready, error) {
@@ -417,7 +467,7 @@ func (f *folderRun) withdrawLinkedManifests(p plan) error {
 		if r.Container != Parts {
 			listings = listingsOf(named)
 		} else if len(p.Parts[i].Stale) > 0 {
-			named, listings = string(f.partsOf(r.Request)), f.partsOf(r.Request).listings()
+			named, listings = f.partsOf(r.Request).path, f.partsOf(r.Request).listings()
 		}
 		maps.DeleteFunc(listings, func(path string, _ listing) bool { return samePlace(path, f.manifest.paths.target) })
 		if err := r.withdrawManifests(named, listings); err != nil {

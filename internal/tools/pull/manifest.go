@@ -106,7 +106,7 @@ func listingsOf(path string) map[string]listing {
 // listings is [listingsOf] for a table's parts.
 func (f partsFolder) listings() map[string]listing {
 	found := map[string]listing{}
-	path := string(f)
+	path := f.path
 	for range maxLinks {
 		path = strings.TrimRight(path, "/") // with a slash, the system would follow the link
 		dir, table := filepath.Split(path)

@@ -3,7 +3,6 @@ package pull
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -14,12 +13,10 @@ import (
 	"github.com/quarrytide/tidemark/client"
 )
 
-// partsFolder is the path, with its last slash, of the folder that has one table's Parquet parts.
-// Tools read every file in it that is not hidden, so it must show one instant's parts and nothing else.
-type partsFolder string
-
-// A part waits under a hidden name until all tables are there.
-const stagedPrefix, stagedSuffix = ".", ".part"
+// partsFolder is the folder that has one table's Parquet parts. Tools read every file in it, so it must show one instant's parts and nothing else.
+type partsFolder struct {
+	path, staging string // each with its last slash; see staging.go
+}
 
 // partName is narrow, because pull removes the files that it matches.
 var partName = regexp.MustCompile(`^part-(\d{7,})-(\d+)-[0-9a-f]{8}\.parquet$`)
@@ -37,14 +34,20 @@ func instantOfPart(name string) client.Timestamp {
 	return client.Timestamp(instant)
 }
 
-func partsIn(dir, table string) partsFolder { return partsFolder(dir + table + "/") }
+// copyOfPart returns what the names of all the parts of one copy have in common.
+func copyOfPart(name string) string {
+	return name[strings.LastIndex(name[:strings.LastIndex(name, "-")], "-"):]
+}
 
-func (f partsFolder) placed(name string) string { return string(f) + name }
-func (f partsFolder) staged(name string) string { return f.placed(stagedPrefix + name + stagedSuffix) }
+func partsIn(dir, table string) partsFolder {
+	return partsFolder{path: dir + table + "/", staging: stagingOf(dir, table)}
+}
+
+func (f partsFolder) placed(name string) string { return f.path + name }
 
 // stranger returns an error if the folder has something that a tool would take for a part, and that does not belong.
 func (f partsFolder) stranger(belongs func(name string) bool) error {
-	entries, err := os.ReadDir(string(f))
+	entries, err := os.ReadDir(f.path)
 	for _, e := range entries {
 		hidden := strings.ContainsAny(e.Name()[:1], "._") && !strings.HasSuffix(e.Name(), ".parquet")
 		if !hidden && !belongs(e.Name()) {
@@ -56,7 +59,7 @@ func (f partsFolder) stranger(belongs func(name string) bool) error {
 
 // shown returns the names of the parts that are in place, in order.
 func (f partsFolder) shown() (names []string, _ error) {
-	entries, err := os.ReadDir(string(f))
+	entries, err := os.ReadDir(f.path)
 	for _, e := range entries {
 		if isPartName(e.Name()) {
 			names = append(names, e.Name())
@@ -73,18 +76,6 @@ func (f partsFolder) has(p client.ManifestPart) bool {
 		}
 	}
 	return false
-}
-
-// sweep removes the staged parts that are stale. It leaves all other files.
-func (f partsFolder) sweep(stale func(name string) bool) error {
-	entries, err := os.ReadDir(string(f))
-	for _, e := range entries {
-		name := strings.TrimSuffix(strings.TrimPrefix(e.Name(), stagedPrefix), stagedSuffix)
-		if f.staged(name) == f.placed(e.Name()) && isPartName(name) && stale(name) {
-			err = errors.Join(err, removeIfThere(f.staged(name)))
-		}
-	}
-	return err
 }
 
 // checkPart returns an error unless the file at path is a part.

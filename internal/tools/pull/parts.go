@@ -66,7 +66,7 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, q *queued) (read
 	}
 	r.state.SHA256 = new(Sums)
 	copied := r.describe(r.found.Load())
-	copied.File, copied.Rows, copied.Bytes = r.Request.Table+"/", 0, 0
+	copied.Rows, copied.Bytes = 0, 0
 	for _, p := range q.manifest.PartsOf(r.Shard) {
 		if _, has := r.files.Load(p); !has {
 			return ready{}, fmt.Errorf("export %s does not list %.100q as its manifest does", export.ID, p.Name)
@@ -88,7 +88,8 @@ func (r *partsRun) download(ctx context.Context, export client.Export, turn *syn
 	}()
 	options := client.PartsOptions{
 		Shard: r.Shard, Parallel: r.Parallel, BytesPerSecond: r.BytesPerSecond, Idle: idleLimit(r.Request), WireBytes: r.wire,
-		Has: func(p client.Part) bool { return r.find(ctx, describePart(p)) },
+		Renew: client.NoRenewal, // the folder renews all of its exports together
+		Has:   func(p client.Part) bool { return r.find(ctx, describePart(p)) },
 	}
 	return r.Client.DownloadParts(ctx, export, options, func(p client.Part, data []byte) error {
 		if err := r.stage(describePart(p), data); err != nil {

@@ -77,15 +77,20 @@ func pathsFor(target string, shard client.Shard) (paths, error) {
 			return paths{}, fmt.Errorf("cannot write beside %s, nor in a cache folder: %w", target, err)
 		}
 	}
-	if len(name) > maxStemBytes {
-		name = strings.ToValidUTF8(name[:maxStemBytes/2], "") + "-" + shortHash(name)
-	}
+	name = shortStem(name)
 	plan, record := dir+name+".part.plan", dir+"."+name+".changes"
 	if shard.N > 0 {
 		name += fmt.Sprintf(".%d-of-%d", shard.I, shard.N)
 	}
 	part := dir + name + ".part"
 	return paths{target: target, part: part, state: part + ".json", lock: part + ".lock", owner: part + ".owner", plan: plan, record: record}, nil
+}
+
+func shortStem(name string) string {
+	if len(name) > maxStemBytes {
+		return strings.ToValidUTF8(name[:maxStemBytes/2], "") + "-" + shortHash(name)
+	}
+	return name
 }
 
 func shortHash(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }

@@ -4,7 +4,8 @@ package pull
 //
 //  1. Everything new is whole and synced under a working name.
 //  2. A plan that names it all is saved. Until then the earlier copy is untouched.
-//  3. The manifest is removed, then the stale parts. The new files are renamed, and the new manifest comes last.
+//  3. The manifest is removed. Each table is replaced in one step, by a rename of its file or an exchange of its folder
+//     (see exchange.go). The new manifest comes last.
 //  4. The plan is removed.
 //
 // A run that finds a plan carries it out before it does anything else, and needs no cluster for that. So from step 2 on,

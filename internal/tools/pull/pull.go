@@ -10,7 +10,7 @@
 //     tell that file from an older one. publish.go has the steps around the rename.
 //  4. The export is deleted after the rename, and the state after that.
 //
-// A part is continued only for the same request, and only if the cluster knows its export.
+// A part is continued only for the same request, under its own export or another that is the same file: see renewal.go.
 package pull
 
 import (
@@ -124,13 +124,17 @@ func (j Job) ToFile(ctx context.Context, path string) (_ Result, err error) {
 		r.release(ctx, r.state.Export, nil)
 		result, err = r.begin(ctx)
 	}
+	err = goOn(ctx, []*run{r}, err, func() (err error) {
+		result, err = r.renew(ctx)
+		return err
+	})
 	if err == nil {
 		return result, nil
 	}
 	if lost := r.claim.check(); lost != nil {
 		return Result{}, lost // any other error was caused by losing the claim
 	}
-	if client.CodeOf(err) == client.SnapshotExpired {
+	if client.CodeOf(err) == client.SnapshotExpired && r.isGone(ctx, r.state.source()) {
 		err = errors.Join(err, r.reset(state{Expired: true}))
 	}
 	return Result{}, err
@@ -190,15 +194,31 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 		return Result{}, unusable("the last run's snapshot expired")
 	case !r.state.serves(r.Request, r.Container):
 		return Result{}, unusable("the unfinished download is of another table, slice, format or snapshot")
+	case r.state.Export == nil && r.state.Earlier != nil:
+		if err := r.checkCurrent(ctx, *r.state.Earlier, "the last run's export has ended"); err != nil {
+			return Result{}, err
+		} else if r.state.Renewal == nil || !sameJSON(r.state.Request, r.Request) {
+			return r.renew(ctx)
+		}
+	case r.state.Export == nil && r.state.Renewal != nil: // it has no bytes, and its snapshot may be an old one by now
+		return Result{}, unusable("the last run's export has ended")
 	case r.state.Export == nil && !sameJSON(r.state.Request, r.Request):
 		return Result{}, unusable("the last run asked for an export with other limits, and got no answer")
 	}
 	result, err := r.continueExport(ctx)
 	// A node may learn a few seconds late that an export has ended, so only new bytes show that this run has used it.
 	if client.CodeOf(err) == client.SnapshotExpired && !r.gained {
-		return Result{}, unusable(fmt.Sprintf("the last run's export has ended (%v)", err))
+		return r.renewIfCurrent(ctx, unusable(fmt.Sprintf("the last run's export has ended (%v)", err)))
 	}
 	return result, err
+}
+
+// renewIfCurrent goes on with an earlier run's bytes under a new export, or returns why its own export cannot be used.
+func (r *run) renewIfCurrent(ctx context.Context, why unusable) (Result, error) {
+	if err := r.checkCurrent(ctx, r.state.source(), why); err != nil {
+		return Result{}, err
+	}
+	return r.renew(ctx)
 }
 
 // continueExport completes the export that the state names, or that its idempotency key finds.
@@ -208,7 +228,7 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 		r.noteOlderSnapshot(ctx, *r.state.Export)
-		return r.complete(ctx)
+		return r.completeUnlessDelivered(ctx)
 	}
 
 	if spent, err := r.hasSpentBase(ctx); err != nil {
@@ -223,8 +243,8 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 	current, err := r.Client.Export(ctx, saved.ID)
 	// An admin can see a partner's export, but must not take what that partner's grant leaves for the table.
 	if client.CodeOf(err) == client.ExportNotFound || (err == nil && (current.SnapshotTS != saved.SnapshotTS || current.Grant != nil)) {
-		r.state.Export = nil // not ours to release
-		return Result{}, unusable("the unfinished download is from another cluster or key")
+		r.state.setAside() // it is not ours to release, or it ended so long ago that the cluster has forgotten it
+		return r.renewIfCurrent(ctx, "the unfinished download is from another cluster or key")
 	} else if err != nil {
 		return Result{}, err
 	}
@@ -236,19 +256,23 @@ func (r *run) continueExport(ctx context.Context) (Result, error) {
 		if err := r.adopt(ctx, current); err != nil {
 			return Result{}, err
 		}
-		return r.complete(ctx)
+		return r.completeUnlessDelivered(ctx)
 	}
 	if current.State != "active" {
 		return Result{}, base.Expired(base.EndReason(current.Reason))
 	}
+	// The nodes' addresses may have changed, and so may the secret that signs the URL.
+	r.state.Export.URL, r.state.Export.URLs = current.URL, current.URLs
+	return r.completeUnlessDelivered(ctx)
+}
+
+func (r *run) completeUnlessDelivered(ctx context.Context) (Result, error) {
 	if delivered, err := r.delivered(ctx); err != nil {
 		return Result{}, err
 	} else if delivered {
 		r.Notify(fmt.Sprintf("the last run was stopped after it had put %s in place, so this run only ends that export; run again for a newer copy", r.paths.target))
-		return r.finish(ctx, saved.Bytes)
+		return r.finish(ctx, r.state.Export.Bytes)
 	}
-	// The nodes' addresses may have changed, and so may the secret that signs the URL.
-	r.state.Export.URL, r.state.Export.URLs = current.URL, current.URLs
 	return r.complete(ctx)
 }
 
@@ -298,7 +322,7 @@ func (r *run) reset(empty state) error {
 
 func (r *run) create(ctx context.Context) error {
 	r.state.Request.Wait = r.Request.Wait
-	export, err := r.Client.StartExport(ctx, r.state.IdempotencyKey, r.state.Request)
+	export, err := r.Client.StartExport(ctx, r.state.IdempotencyKey, r.state.Renewal.pin(r.state.Request))
 	if err != nil {
 		return err
 	}
@@ -321,6 +345,9 @@ func (r *run) adopt(ctx context.Context, export client.Export) (err error) {
 	}
 	if export.State != "active" { // a repeat finds the export as it is now
 		return base.Expired(base.EndReason(export.Reason))
+	}
+	if err := r.inherit(ctx, export); err != nil {
+		return err
 	}
 	r.state.Export = &export
 	return r.save()

@@ -57,7 +57,12 @@ func (j Job) noteOlderSnapshot(ctx context.Context, export client.Export) {
 		return
 	}
 	live, _ := j.Client.Snapshots(ctx) // the download reports a cluster that cannot be asked
-	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Schedule == name && s.SnapshotTS > export.SnapshotTS }) {
+	if j.hasMovedOn(live, export) {
 		j.Notify(fmt.Sprintf("this finishes the download of the snapshot %q; %q now means a later one, so run the command again to get that", export.Snapshot, name))
 	}
+}
+
+// hasMovedOn reports whether the job names a schedule that has taken a later snapshot than an export's.
+func (j Job) hasMovedOn(live []client.Snapshot, e client.Export) bool {
+	return slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Schedule == j.Request.Snapshot && s.SnapshotTS > e.SnapshotTS })
 }

@@ -123,7 +123,8 @@ func (t turnout) isOfAll() bool {
 // mustWait reports whether the shard's parts have to stay hidden until others come. It fails if they did not come last time either, and it is new to the folder.
 func (t turnout) mustWait() (wait bool, _ error) {
 	lacksParts := func(s partsSwap) bool {
-		return slices.ContainsFunc(listingOf(t.old, s.Table).Parts, func(part client.ManifestPart) bool { return !partsIn(t.dir, s.Table).has(part) })
+		folder := partsIn(t.dir, s.Table)
+		return slices.ContainsFunc(listingOf(t.old, s.Table).Parts, func(part client.ManifestPart) bool { return !folder.has(part) })
 	}
 	switch {
 	case t.isWhole():
@@ -142,7 +143,7 @@ func (t turnout) mustWait() (wait bool, _ error) {
 			return false, fmt.Errorf("shard %s stays hidden, since %s has a whole copy that only other shards wrote: pull the rest into it too, or empty it if it is now this shard's", t.own, t.dir)
 		}
 		if writers == nil && !isListed && len(s.Stale) == 1 && t.own.Has(0) && t.hasWaitedInVain(s) {
-			return false, fmt.Errorf("shard %s stays hidden, since the one part in %s may be a whole copy: pull the other shards into it too, or empty it if it is this shard's alone", t.own, partsIn(t.dir, s.Table))
+			return false, fmt.Errorf("shard %s stays hidden, since the one part in %s may be a whole copy: pull the other shards into it too, or empty it if it is this shard's alone", t.own, partsIn(t.dir, s.Table).path)
 		}
 		wait = wait || writers == nil || !s.rolls[t.instant].includes(writers)
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 // The state of a slice has a version of its own, since a release that knows no slices would take it for that of the whole table.
-const stateVersion, sliceVersion = 1, 2
+// So has that of a renewal, since a release that knows none would not check that the new export is the same file.
+const stateVersion, sliceVersion, renewalVersion = 1, 2, 3
 
 // state is what one run leaves for the next.
 type state struct {
@@ -26,6 +27,9 @@ type state struct {
 	Export         *client.Export       `json:"export,omitempty"`
 	Mark           mark                 `json:"mark"`
 	Writers        writers              `json:"writers,omitzero"`
+	Renewal        *renewal             `json:"renewal,omitempty"`
+	// Earlier is the export that brought the bytes so far, until Export is known to be the same file.
+	Earlier *client.Export `json:"earlier,omitempty"`
 	// Typed is the text from which the conditions were read.
 	Typed []string `json:"typed_where,omitempty"`
 	// Batch takes the place of Request in the state of a folder's manifest.
@@ -67,7 +71,7 @@ func loadState(path string) (state, error) {
 	if json.Unmarshal(data, &s) != nil || s.Version == 0 {
 		return state{}, unusable(path + " is damaged")
 	}
-	if s.Version != stateVersion && s.Version != sliceVersion {
+	if s.Version < stateVersion || s.Version > renewalVersion {
 		return state{}, fmt.Errorf("%s was written by another release of tidemark: finish with that one, or delete the file", path)
 	}
 	return s, nil
@@ -78,7 +82,10 @@ func loadState(path string) (state, error) {
 func (r *run) save() error {
 	r.state.Version = max(r.state.Version, stateVersion)
 	if s := r.state; s.Request.Columns != nil || s.Request.Where != nil || s.Request.Since != "" || s.Export != nil && s.Export.Preparing() {
-		r.state.Version = sliceVersion
+		r.state.Version = max(r.state.Version, sliceVersion)
+	}
+	if r.state.Renewal != nil || r.state.Earlier != nil {
+		r.state.Version = renewalVersion
 	}
 	data, err := json.Marshal(r.state)
 	if err != nil {

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,6 +40,7 @@ func (j Job) ToWriter(ctx context.Context, w io.Writer) (Result, error) {
 
 // end deletes the stream's export, if it has one. It reports a verified copy only if the whole pull has succeeded.
 func (s *stream) end(ctx context.Context, export client.Export, failure error) {
+	export = s.latest(export)
 	if failure == nil {
 		s.release(ctx, &export, new(s.hashes.sums()))
 	} else if export.ID != "" {
@@ -67,9 +69,10 @@ func (j Job) createForStream(ctx context.Context) (client.Export, error) {
 // stream is one export on its way to a reader.
 type stream struct {
 	Job
-	hashes *hashes
-	marker marker
-	guard  *guard
+	renewed atomic.Pointer[client.Export] // has taken the first export's place
+	hashes  *hashes
+	marker  marker
+	guard   *guard
 }
 
 func (j Job) newStream(w io.Writer, marker marker) *stream {
@@ -95,7 +98,7 @@ func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export,
 	if s.guard.dismiss(); outcome != nil {
 		return Result{}, outcome
 	}
-	return s.resultOf(export, 0, s.hashes.sums()), nil
+	return s.resultOf(s.latest(export), 0, s.hashes.sums()), nil
 }
 
 // open puts a zstd stream inside a frame, so that the guard's marker reaches the text's reader even if there is no export yet.
@@ -133,9 +136,25 @@ func (s *stream) write(ctx context.Context, w io.Writer, export client.Export, f
 	return err
 }
 
+// renew is the stream's [client.Renewal].
+func (s *stream) renew(ctx context.Context, ended client.Export, cause error) (client.Export, error) {
+	req := s.Request
+	req.Where = ended.Where
+	next, err := s.Client.RenewalOf(req)(ctx, ended, cause)
+	if err == nil {
+		s.renewed.Store(&next)
+	}
+	return next, err
+}
+
+// latest returns the export that the stream ends with.
+func (s *stream) latest(first client.Export) client.Export {
+	return *cmp.Or(s.renewed.Load(), &first)
+}
+
 // download calls endPiece after each piece has been written.
 func (s *stream) download(ctx context.Context, w io.Writer, export client.Export, endPiece func() error) error {
-	t := &transfer{Job: s.Job, export: export, hash: s.hashes.export}
+	t := &transfer{Job: s.Job, export: export, hash: s.hashes.export, renew: s.renew}
 	return t.run(ctx, func(p *client.Received, _ []byte) error {
 		if err := writeAll(w, p.Text); err != nil {
 			return err

@@ -14,7 +14,7 @@ func StretchToZstd(ctx context.Context, c *client.Client, export client.Export, 
 	if err != nil {
 		return err
 	}
-	err = c.Receive(ctx, export, client.DownloadOptions{Stretch: &stretch, Idle: assumedIdle, Zstd: true}, func(p *client.Received) error {
+	err = c.Receive(ctx, export, client.DownloadOptions{Stretch: &stretch, Idle: assumedIdle, Zstd: true, Renew: client.NoRenewal}, func(p *client.Received) error {
 		defer p.Release()
 		if err := see(p); err != nil {
 			return err

@@ -1,13 +1,9 @@
 package pull
 
 import (
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // partsSwap is the step of a [plan] that replaces one table's Parquet parts.
@@ -61,28 +57,21 @@ func (s partsSwap) isConfined() bool {
 
 func (s partsSwap) check(dir string) error {
 	folder := partsIn(dir, s.Table)
+	defer folder.tidy()
+	if err := folder.inStaging(func() error { return nil }); err != nil { // the plan may be an earlier release's
+		return changedIfGone(folder.path, err)
+	}
 	if i := slices.IndexFunc(s.Fresh, func(p client.ManifestPart) bool { return !folder.has(p) }); i >= 0 {
 		return changedError(folder.staged(s.Fresh[i].Name))
 	}
-	return nil
+	_, err := s.namesToShow(folder)
+	return err
 }
 
-// carryOut removes the earlier copy before it shows the new one, so that the folder never has parts of both.
+// carryOut writes the record last, so that it never names as changes what has not been shown.
 func (s partsSwap) carryOut(dir string) error {
-	folder := partsIn(dir, s.Table)
-	for _, name := range s.Stale {
-		if err := removeIfThere(folder.placed(name)); err != nil {
-			return err
-		}
-	}
-	if err := recordChanges(dir, s.Table, s.Changes); err != nil {
+	if err := partsIn(dir, s.Table).show(s); err != nil {
 		return err
 	}
-	for _, p := range s.Fresh {
-		err := os.Rename(folder.staged(p.Name), folder.placed(p.Name))
-		if err != nil && (!errors.Is(err, fs.ErrNotExist) || !folder.has(p)) {
-			return changedIfGone(folder.staged(p.Name), err)
-		}
-	}
-	return durable.SyncFolder(string(folder))
+	return recordChanges(dir, s.Table, s.Changes)
 }

@@ -34,6 +34,8 @@ type transfer struct {
 	hash   hash.Hash // of the text; nil if none is wanted
 	// takesFrames says that pieces may come with the nodes' zstd frames.
 	takesFrames bool
+	// renew is nil if the caller sees to an export that ends.
+	renew client.Renewal
 	// safe is the offset below which bytes will never be needed again.
 	safe atomic.Int64
 }
@@ -49,7 +51,8 @@ func idleLimit(req client.ExportRequest) time.Duration {
 // run hands the pieces to store, in order, each with the state of the hash after it.
 // Hashing takes one core all of its time, so store is called on another goroutine, while later pieces are hashed.
 func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashState []byte) error) error {
-	defer t.confirm(ctx, t.export, &t.safe)()
+	stopConfirming := t.confirm(ctx, t.export, &t.safe)
+	defer func() { stopConfirming() }()
 
 	earlier, closeBase := t.openBase()
 	defer closeBase()
@@ -60,6 +63,17 @@ func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashS
 	storing := inorder.New[struct{}](storingPieces)
 	options := client.DownloadOptions{
 		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Base: earlier, Zstd: t.takesFrames,
+		Renew: client.NoRenewal,
+	}
+	if t.renew != nil {
+		options.Renew = func(ctx context.Context, ended client.Export, cause error) (client.Export, error) {
+			stopConfirming()
+			next, err := t.renew(ctx, ended, cause)
+			if err == nil {
+				stopConfirming = t.confirm(ctx, next, &t.safe)
+			}
+			return next, err
+		}
 	}
 	err := t.Client.Receive(ctx, t.export, options, func(p *client.Received) error {
 		if t.hash != nil {
