@@ -15,6 +15,8 @@ const (
 	MaxFruitlessRenewals = 3
 	// abandonTimeout bounds the deletion of an export that only this package knows of. One that misses it ends by its idle limit.
 	abandonTimeout = 10 * time.Second
+	// anyDelay is the longest that a request may allow a snapshot to be late.
+	anyDelay = 10 * 365 * 24 * time.Hour
 )
 
 // A Renewal returns an active export with the same bytes as one that has ended for some cause. That export is then its maker's to end.
@@ -45,6 +47,10 @@ func (c *Client) RenewalOf(req ExportRequest) Renewal {
 	return func(ctx context.Context, ended Export, cause error) (Export, error) {
 		req.Snapshot, req.Since, req.Wait = ended.Snapshot, ended.Since, 0
 		next, err := c.CreateExport(ctx, req)
+		if CodeOf(err) == SnapshotLate { // the first export accepted that
+			req.MaxLateSeconds = new(anyDelay.Seconds())
+			next, err = c.CreateExport(ctx, req)
+		}
 		if err == nil && next.State != "active" {
 			err = base.Expired(base.EndReason(next.Reason))
 		} else if err == nil && !ended.SameBytes(next) {

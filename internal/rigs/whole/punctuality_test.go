@@ -2,6 +2,7 @@ package whole
 
 import (
 	"context"
+	"io"
 	"testing"
 	"time"
 
@@ -59,6 +60,11 @@ func TestALateSnapshotIsExportedOnlyOnRequestAndSaysSo(t *testing.T) {
 		delivery := must.Get(b.partner.Deliveries(ctx, client.DeliveryFilter{Snapshot: late}))[0]
 		must.Equal(t, "the lateness of the export, its manifest and its delivery",
 			[]float64{e.LateSeconds, manifest.LateSeconds, delivery.LateSeconds}, []float64{lateness, lateness, lateness})
+
+		idle := must.Get(export(client.ExportRequest{Snapshot: late, MaxLateSeconds: &lateness, IdleSeconds: new(2.0)}))
+		time.Sleep(40 * time.Second)
+		must.Equal(t, "why the export ended", must.Get(b.partner.Export(ctx, idle.ID)).Reason, "idle")
+		c.check(b.partner.Download(ctx, idle, io.Discard, client.DownloadOptions{})) // under a new export, which is allowed the same delay
 
 		wantOnTime(client.ExportRequest{Snapshot: after})
 		wantRefused(client.ExportRequest{Snapshot: after, Since: late})
