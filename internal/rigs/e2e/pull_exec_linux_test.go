@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -79,12 +78,12 @@ func TestPullExec(t *testing.T) {
 		t.Run("nothing runs or is left if "+name+" midway", func(t *testing.T) {
 			earlier := must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{}))
 			pull := start(t, "touch started; cat >copy", "--limit-rate", "20kB", "--parallel", "1")
-			var last client.Delivery
+			var all []client.Delivery
 			await(t, "the download to begin", func() bool {
-				last = must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{Limit: 1}))[0]
-				return last.SentBytes > 0 && !slices.ContainsFunc(earlier, func(d client.Delivery) bool { return d.Export == last.Export })
+				all = must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{}))
+				return len(all) > len(earlier) && all[0].SentBytes > 0
 			})
-			noError(t, fail(pull.Process, last.Export))
+			noError(t, fail(pull.Process, all[0].Export))
 			must.Equal(t, "whether the pull succeeded", pull.Wait() == nil, false)
 			must.Equal(t, "the files in its folder", len(must.Get(os.ReadDir(pull.Dir))), 0)
 		})
