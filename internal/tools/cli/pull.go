@@ -56,9 +56,9 @@ and then FOLDER/manifest.json, which exists only while the files are those that 
 With --format parquet, each table is a folder of parts in place of a file, and the manifest is signed
 by the cluster. That folder is replaced in one step, and parts that are right are not fetched again.
 
-With --exec, sh runs COMMAND and gets the table as its input. If the pull fails or is
-killed, that input ends with a read error, and on Linux the later programs of a pipeline
-are killed before theirs ends, so a part of a table cannot pass for all of it.
+With --exec, a shell runs COMMAND once the whole copy is verified in a temporary file in
+$TMPDIR, which is its input. It runs with -e and -o pipefail, so pull fails if any stage fails.
+A program behind a failed filter still sees an ordinary end, so commit only after &&.
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired during this
 run, or its export was deleted (the next run starts a new export).`,
@@ -73,7 +73,7 @@ run, or its export was deleted (the next run starts a new export).`,
   tidemark pull ledger -o lake/ --format parquet --snapshot nightly@2027-01-06T01:00:00Z --shard 2/8
   tidemark pull ledger --format csv --exec 'gzip > new.csv.gz && mv new.csv.gz ledger.csv.gz'
   tidemark pull ledger -o ledger.csv && f=$(mktemp filtered.XXXXXX) && perl -pe 's/^\\\./"$&"/; s/\0/\xff/' ledger.csv > "$f" &&
-    { rm "$f"; psql -c "COPY ledger FROM STDIN (FORMAT csv, HEADER MATCH, ENCODING 'UTF8')"; } < "$f"`,
+    { rm "$f"; psql -c "LOCK ledger IN SHARE ROW EXCLUSIVE MODE; DELETE FROM ledger; COPY ledger FROM STDIN (FORMAT csv, HEADER MATCH, ENCODING 'UTF8')"; } < "$f"`,
 		Args: tableArgs,
 		RunE: p.run,
 	}
