@@ -1,5 +1,7 @@
 # A witness with no telling mark overwrote the last acknowledged write
 
+[A copy of every discarded entry](../discards.md) has ended this bug, and replaced the fixes below and most of their tests.
+
 **Found by** a model's reading of the code, as [witness-overwrites](witness-overwrites.md) was fixed.
 
 **How it showed.** B's image lacked only the last write before A lost power. An operator vouched for B and C. A returned, found none of its marks in B's gap, was admitted, and Raft replaced that entry.
@@ -40,10 +42,10 @@ A node that missed such a restart may also leave a needless file and a warning. 
 A model-run tester killed a node within two seconds of its writing the file. Only the run that wrote one deleted it or warned of it, so it stayed in silence.
 Each start now warns of every such file. It does not delete any, since the log that it could be compared with has been replaced. The test is `whole.TestEveryStartWarnsOfTheLastWritesThatAreKept`.
 
-## What is left
+## What those fixes left
 
 **No waiver awaits a node that answers.** Three of the meta group's five voters log a change, two of their disks go back, and all five restart. The other four elect a leader, which replaces the third's entry.
-`whole.TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite` shows that, and is expected to fail.
+`whole.TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite` showed that.
 
 We tried having every node write its tails out at every start. That story then lost the key in none of 32 runs. But the loss of one leader's power, with no disk rolled back, left a file and a warning in 1 run of 8.
 It would also keep every node that restarts on a full disk from the peers that could free it, and it does nothing for a witness that keeps running. So it was not kept.

@@ -51,7 +51,7 @@ A witness is rebuilt from its peers, even if they turn out to have had all of it
 ## What is left
 
 - Waivers need cluster version 5.
-- A witness knows only what its marks show, so it [writes its last entries out](witness-lacks-mark.md) before it is admitted.
+- A witness knows only what its marks show, so it [keeps a copy of the entries that it discards](../discards.md).
 - Two disks that go back unseen need no vouch. They [have since come to make waivers too](../late-witnesses.md).
 - A witness that some range cannot spare waits with its data. The operator rescues its rows, gives it up, and recovers that range.
 

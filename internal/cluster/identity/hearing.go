@@ -23,8 +23,6 @@ type Remains struct {
 	Runs map[base.NodeID]base.Run
 	// Whole says that MarksByRun lacks nothing.
 	Whole bool
-	// OwesTails says that the store has passed a waiver, and has yet to write out its last writes.
-	OwesTails bool
 }
 
 // Name stands for a member of one lineage. A log's marks mean nothing without it, since every cluster has the same ids.
@@ -73,7 +71,7 @@ func Hear(store Remains, answers Answers) Hearing {
 	settles := func(p heard) bool { return p.Serving && (r.isStorage() || forgetful+silent(p) < 2 || silent(p) == 0) }
 	h := Hearing{Refuted: refuted, Over: len(refuted) == 0 && peers.any(func(p heard) bool { return settles(p) || p.Waivers.Objection() != "" })}
 	switch {
-	case store.OwesTails || len(refuted) > 0 || forgetful >= 2 || peers.any(func(p heard) bool { return store.mayDisprove(p.Waivers) }):
+	case len(refuted) > 0 || forgetful >= 2 || peers.any(func(p heard) bool { return store.mayDisprove(p.Waivers) }):
 		h.Fate = Keep
 	case peers.any(settles):
 		h.Fate = Spare

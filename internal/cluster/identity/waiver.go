@@ -184,13 +184,6 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 	})
 }
 
-// PassesWaiver reports whether a storage node, in taking its next waivers from some that it was given, strikes itself from one.
-func (s Self) PassesWaiver(given, next Waivers) bool {
-	return s.isStorage() && slices.ContainsFunc(given, func(w Waiver) bool {
-		return slices.Contains(w.Unheard, s.Node) && !s.Waivers.has(w) && next.has(w)
-	})
-}
-
 // HearWaivers is [Self.WithWaivers] for those of the members that have answered.
 func HearWaivers(self Self, answers Answers) Waivers {
 	for _, p := range newRound(self, answers).kin {

@@ -18,13 +18,21 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-// startOnFullDisk restarts a lone node after a file in its folder has taken all the room.
-func startOnFullDisk(t *testing.T, file string) (*localcluster.Cluster, *localcluster.Node) {
+// startOnFullDisk restarts a lone node after a file in its folder has taken all the room, and that of its reserve unless it is to have one.
+func startOnFullDisk(t *testing.T, file string, hasReserve bool) (*localcluster.Cluster, *localcluster.Node) {
 	dir := t.TempDir()
 	mountSmallDisk(t, dir)
 	cluster := startWatched(t, localcluster.Config{Dir: dir, Nodes: 1})
 	node := cluster.Nodes()[0]
+	reserve := filepath.Join(node.Dir, "reserve")
+	await(t, "the node to make its reserve", func() bool {
+		info, err := os.Stat(reserve)
+		return err == nil && info.Size() > 0
+	})
 	noError(t, node.Stop())
+	if !hasReserve {
+		noError(t, os.Remove(reserve))
+	}
 	node.Log = filepath.Join(t.TempDir(), "node.log") // where there is room
 	if os.WriteFile(filepath.Join(node.Dir, file), make([]byte, smallDisk), 0o600) == nil {
 		t.Fatal("the disk did not fill")
@@ -35,14 +43,21 @@ func startOnFullDisk(t *testing.T, file string) (*localcluster.Cluster, *localcl
 
 func TestANodeThatStartsOnAFullDiskDropsItsSpill(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startOnFullDisk(t, "data/log/0000000001.spill")
+	cluster, _ := startOnFullDisk(t, "data/log/0000000001.spill", false)
 	noError(t, cluster.WaitReady(t.Context()))
 	newCaller(t, cluster).post("/v1/tables", accountsTable("t")).is(201)
 }
 
+func TestANodeStartsOnAFullDiskFromItsReserve(t *testing.T) {
+	t.Parallel()
+	cluster, node := startOnFullDisk(t, "junk", true)
+	noError(t, cluster.WaitReady(t.Context()))
+	must.Equal(t, "whether it says so", strings.Contains(readText(t, node.Log), "deleted its reserve to start"), true)
+}
+
 func TestANodeThatWaitsForRoomSaysSoAndStops(t *testing.T) {
 	t.Parallel()
-	_, node := startOnFullDisk(t, "junk")
+	_, node := startOnFullDisk(t, "junk", false)
 	await(t, "the node to say why it waits", func() bool { return strings.Contains(node.LogTail(20), "the store waits for room") })
 	noError(t, node.Stop())
 }

@@ -37,11 +37,12 @@ type disk struct {
 
 	stalledTo atomic.Pointer[time.Time] // before which no sync of the Raft log ends
 
-	noRoom *atomic.Pointer[regexp.Regexp] // the machine's: see [Machine.LeaveNoRoomFor]
+	noRoom   *atomic.Pointer[regexp.Regexp] // the machine's: see [Machine.LeaveNoRoomFor]
+	capacity *atomic.Pointer[capacity]      // likewise: see [Machine.LeaveRoom]
 }
 
 func newDisk(from Image) *disk {
-	d := &disk{MemFS: from.files.CrashClone(vfs.CrashCloneCfg{}), noRoom: new(atomic.Pointer[regexp.Regexp])}
+	d := &disk{MemFS: from.files.CrashClone(vfs.CrashCloneCfg{}), noRoom: new(atomic.Pointer[regexp.Regexp]), capacity: new(atomic.Pointer[capacity])}
 	d.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: freeBytes})
 	return d
 }
@@ -135,12 +136,18 @@ type file struct {
 func (f file) Write(p []byte) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
+	if err := f.disk.fit(f.File, func(size int64) int64 { return size + int64(len(p)) }); err != nil {
+		return 0, err
+	}
 	return f.File.Write(p)
 }
 
 func (f file) WriteAt(p []byte, at int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
+	if err := f.disk.fit(f.File, func(int64) int64 { return at + int64(len(p)) }); err != nil {
+		return 0, err
+	}
 	return f.File.WriteAt(p, at)
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/server/rescue"
@@ -323,17 +322,27 @@ func TestAMemberThatMissedARecoveryKeepsItsWritesThoughItIsDamagedOrGivenUp(t *t
 	})
 }
 
-// lastWrites returns the lines that a machine has kept of its logs' tails.
-func lastWrites(m *Machine) (lines string) {
+// discards returns the lines that a machine has kept of the entries that it has discarded.
+func discards(m *Machine) (lines string) {
 	files := newDisk(m.Image())
 	for _, path := range filesUnder(files, Dir) {
-		if strings.HasPrefix(files.PathBase(path), "last-writes-") {
+		if strings.HasPrefix(path, Dir+"/discards/") && strings.HasSuffix(path, ".ndjson") {
 			file := must.Get(files.Open(path))
 			lines += string(must.Get(io.ReadAll(file)))
 			must.Do(file.Close())
 		}
 	}
 	return lines
+}
+
+// putFive stands in the place of a fifth count, so that no earlier count can pass for it.
+const putFive = `{"op":"put","table":"counter","row":{"id":1,"n":5}}`
+
+// hasDiscardedFive reports whether a machine has, or soon gets, a copy of putFive.
+func hasDiscardedFive(m *Machine) bool {
+	return Await(failoverTime, func() bool {
+		return strings.Contains(discards(m), `{"op":"put","table":"counter","key":{"id":1},"row":{"id":1,"n":5}`)
+	})
 }
 
 // forgetLastCount has the cluster go on without the count of 5, which only a witness that is off has.
@@ -343,7 +352,9 @@ func (c *Cluster) forgetLastCount() *Machine {
 	c.Storage[2].PowerOff()
 	c.count(c.Storage[:2], "kept", 4)
 	image := forgetful.Image()
-	c.count(c.Storage[:2], "lost", 1)
+	if _, err := commitOnce(c.Storage[:2], "lost0", putFive); err != nil {
+		c.Fatalf("count: %v", err)
+	}
 	witness.PowerOff()
 	forgetful.PutBack(image)
 	witness.Harmed = true
@@ -379,10 +390,10 @@ func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 						}
 						return
 					}
-					c.awaitLogged("last writes, so they are kept in a file")
-					if kept := lastWrites(witness); !strings.Contains(kept, `{"table":"counter","key":{"id":1},"row":`+strings.TrimSpace(countRow(1, 5))) {
-						c.Fatalf("the witness has overwritten the count of 5, and kept %q", kept)
+					if !hasDiscardedFive(witness) {
+						c.Fatalf("the witness has overwritten the count of 5, and kept %q", discards(witness))
 					}
+					c.awaitLogged("kept a copy of discarded log entries")
 				})
 			}
 		})
@@ -405,9 +416,9 @@ func TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut(t *testing.T) {
 		paths string
 		next  func(*Machine)
 	}{
-		"it is given room":                  {"last-writes", func(*Machine) {}},
-		"it restarts, with no note of this": {`last-writes|identity\.json`, (*Machine).Stop},
-		"it is rebuilt":                     {"last-writes", func(m *Machine) { m.EditDisk(markBadBlock) }},
+		"it is given room":                  {"discards", func(*Machine) {}},
+		"it restarts, with no note of this": {`discards|identity\.json`, (*Machine).Stop},
+		"it is rebuilt":                     {"discards", func(m *Machine) { m.EditDisk(markBadBlock) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			untilUnmarked(t, Options{Storage: 3}, func(c *Cluster) bool {
@@ -416,13 +427,13 @@ func TestAWitnessKeepsItsLastWriteThoughItCannotWriteItOut(t *testing.T) {
 				c.Mend()
 				c.mustOnlyRead(6, 20*time.Second)
 				c.count(c.Storage[1:3], "meanwhile", 1)
-				unmarked := c.Logged("rejoins once") > 0
+				unmarked := c.Logged("could not keep the files of discarded log entries") > 0
 				story.next(witness)
 				witness.LeaveNoRoomFor(nil)
 				witness.Start()
 				c.AwaitWhole()
-				if kept := c.rescued(witness, "counter") + lastWrites(witness); !strings.Contains(kept, strings.TrimSpace(countRow(1, 5))) {
-					c.Fatalf("the witness has overwritten the count of 5, and kept %q", kept)
+				if kept := c.rescued(witness, "counter"); !strings.Contains(kept, strings.TrimSpace(countRow(1, 5))) && !hasDiscardedFive(witness) {
+					c.Fatalf("the witness has overwritten the count of 5, and kept %q", kept+discards(witness))
 				}
 				return unmarked
 			})
@@ -462,8 +473,9 @@ func TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch(t *
 			return false
 		}
 		c.AwaitWhole()
+		time.Sleep(2 * time.Second) // for the file
 		hasKey := func(line string) bool { return strings.Contains(line, forgottenKey) && json.Valid([]byte(line)) }
-		if kept := lastWrites(witness); !slices.ContainsFunc(strings.Split(kept, "\n"), hasKey) {
+		if kept := discards(witness); !slices.ContainsFunc(strings.Split(kept, "\n"), hasKey) {
 			c.Fatalf("the witness has overwritten the key, and kept %q", kept)
 		}
 		return true
@@ -473,40 +485,43 @@ func TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch(t *
 // No waiver awaits a node that has answered, and the other four can elect a leader without it.
 func TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite(t *testing.T) {
 	needLongStories(t)
-	known.Bug(t, "witness-lacks-mark", func() error {
-		for seed := range uint64(32) { // in some runs it has a mark, or wins the election
-			var lost bool
-			Run(t, Options{Seed: 1 + seed, Storage: 5}, func(c *Cluster) {
-				witness, _ := c.forgetLastKey()
-				witness.SetDelay(100 * time.Millisecond)
-				c.cutPowerAndStart(c.Storage...)
-				var keys json.RawMessage
-				if time.Sleep(20 * time.Second); c.Logged("this node's disk has gone back") > 1 {
-					c.Vouch()
-					return
-				}
-				c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/keys", "", &keys) })
-				lost = !strings.Contains(string(keys), "forgotten") && !strings.Contains(lastWrites(witness), forgottenKey)
-			})
-			if lost {
-				return known.Broken("in run %d, the witness has overwritten the only copy of a key", 1+seed)
+	for seed := range uint64(32) { // in some runs it has a mark, or wins the election
+		Run(t, Options{Seed: 1 + seed, Storage: 5}, func(c *Cluster) {
+			witness, _ := c.forgetLastKey()
+			witness.SetDelay(100 * time.Millisecond)
+			c.cutPowerAndStart(c.Storage...)
+			var keys json.RawMessage
+			if time.Sleep(20 * time.Second); c.Logged("this node's disk has gone back") > 1 {
+				c.Vouch()
+				return
 			}
-		}
-		return nil
-	})
+			c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/keys", "", &keys) })
+			if !strings.Contains(string(keys), "forgotten") && !strings.Contains(discards(witness), forgottenKey) {
+				c.Fatalf("the witness has overwritten the only copy of a key")
+			}
+		})
+	}
 }
 
-func TestEveryStartWarnsOfTheLastWritesThatAreKept(t *testing.T) {
-	untilUnmarked(t, Options{Storage: 3}, func(c *Cluster) bool {
-		witness := c.forgetLastCount()
-		c.Mend()
-		if c.AwaitWhole(); c.rescued(witness, "counter") != "" {
+// No vouch is made, so nothing but its tail tells that its store may have an acknowledged write.
+func TestAWitnessThatIsRebuiltBeforeItReturnsKeepsItsLastWrite(t *testing.T) {
+	untilUnmarked(t, Options{Storage: 5}, func(c *Cluster) bool {
+		witness, others := c.forgetLastKey()
+		cutPower(0, others...)
+		time.Sleep(20 * time.Second)
+		witness.EditDisk(markBadBlock)
+		witness.Start()
+		if time.Sleep(20 * time.Second); c.Logged("this node does not serve") > 0 { // it has marks, and shows the rollback
+			for range 3 {
+				c.Vouch()
+				time.Sleep(10 * time.Second)
+			}
 			return false
 		}
-		c.awaitLogged("last writes, so they are kept in a file")
-		witness.PowerOff()
-		witness.Start()
-		c.awaitLogged("last writes of an earlier run")
+		c.AwaitWhole()
+		if !Await(outageTime, func() bool { return strings.Contains(discards(witness), forgottenKey) }) {
+			c.Fatalf("the witness has deleted the key, and kept %q", discards(witness))
+		}
 		return true
 	})
 }
@@ -523,8 +538,9 @@ func TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas(t *testin
 		c.goOnByAVouch(Without(c.Storage, late))
 		c.count(Without(c.Storage, late), "later", 2)
 		c.Mend()
-		if c.AwaitWhole(); !Await(failoverTime, func() bool { return lastWrites(late) == "" }) {
-			c.Fatalf("it has kept %q", lastWrites(late))
+		c.AwaitWhole()
+		if time.Sleep(failoverTime); strings.Contains(discards(late), `"op":`) {
+			c.Fatalf("it has kept %q", discards(late))
 		}
 	})
 }

@@ -48,11 +48,12 @@ type Machine struct {
 	// Tune, if it is set, changes the node's settings at each start, after [Options.Tune].
 	Tune func(*node.Config)
 
-	cluster *Cluster
-	label   string
-	host    *host
-	clocks  clocks
-	noRoom  atomic.Pointer[regexp.Regexp]
+	cluster  *Cluster
+	label    string
+	host     *host
+	clocks   clocks
+	noRoom   atomic.Pointer[regexp.Regexp]
+	capacity atomic.Pointer[capacity]
 
 	mu      sync.Mutex
 	rng     *rand.Rand
@@ -121,7 +122,7 @@ func (m *Machine) startWith(carryover string) {
 	c := m.cluster
 	ctx, signal := context.WithCancel(context.Background())
 	p := &process{sockets: c.net.open(m.host), disk: newDisk(m.stored), signal: signal, gone: make(chan struct{})}
-	m.process, p.disk.noRoom = p, &m.noRoom
+	m.process, p.disk.noRoom, p.disk.capacity = p, &m.noRoom, &m.capacity
 	p.disk.blow = func() { m.exit(p, "power cut in a sync", func() { m.end(true) }) }
 
 	var leftOpen struct {

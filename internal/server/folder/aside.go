@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
+	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 )
 
 // formerName is the identity of a store that was set aside, until its successor has saved its own.
@@ -86,9 +87,12 @@ func (f *Folder) readFormer() (Identity, error) {
 }
 
 // Sweep deletes the set-aside stores that can be spared. It keeps those that must stay from ever being swept, and returns their new paths.
-// It gives judge the node that [Folder.SetAside] was given.
-func (f *Folder) Sweep(judge func(node base.NodeID, dir string) identity.Fate) (kept []string, _ error) {
+// It gives judge the node that [Folder.SetAside] was given. It deletes no log until saveDiscards has succeeded for its directory.
+func (f *Folder) Sweep(judge func(node base.NodeID, dir string) identity.Fate, saveDiscards func(log string) error) (kept []string, _ error) {
 	names, err := f.fs.List(f.dir)
+	if slices.Contains(names, discardedName) {
+		err = errors.Join(err, f.purge(filepath.Join(f.dir, discardedName), saveDiscards))
+	}
 	for _, name := range names {
 		var node base.NodeID
 		if _, mismatch := fmt.Sscanf(name, "set-aside-%d-", &node); mismatch != nil {
@@ -97,7 +101,7 @@ func (f *Folder) Sweep(judge func(node base.NodeID, dir string) identity.Fate) (
 		switch dir := filepath.Join(f.dir, name); judge(node, dir) {
 		case identity.Undecided:
 		case identity.Spare:
-			err = errors.Join(err, f.discard(dir))
+			err = errors.Join(err, f.discard(dir, saveDiscards))
 		case identity.Keep:
 			path := filepath.Join(f.dir, outgrown(name))
 			if failure := f.fs.Rename(dir, path); failure != nil {
@@ -106,19 +110,29 @@ func (f *Folder) Sweep(judge func(node base.NodeID, dir string) identity.Fate) (
 			kept, err = append(kept, path), errors.Join(err, f.syncDir(f.dir))
 		}
 	}
-	if slices.Contains(names, discardedName) {
-		err = errors.Join(err, f.fs.RemoveAll(filepath.Join(f.dir, discardedName)))
-	}
 	return kept, err
 }
 
 // discard renames a store before it deletes it, so that no crash leaves a part of it to be judged.
-func (f *Folder) discard(dir string) error {
+func (f *Folder) discard(dir string, saveDiscards func(log string) error) error {
 	discarded := filepath.Join(f.dir, discardedName)
-	if err := errors.Join(f.fs.RemoveAll(discarded), f.fs.Rename(dir, discarded)); err != nil {
-		return f.fs.RemoveAll(dir) // a full disk may refuse the new name
+	if f.exists(discarded) || f.fs.Rename(dir, discarded) != nil { // a full disk may refuse the new name
+		return f.purge(dir, saveDiscards)
 	}
-	return errors.Join(f.syncDir(f.dir), f.fs.RemoveAll(discarded))
+	return errors.Join(f.syncDir(f.dir), f.purge(discarded, saveDiscards))
+}
+
+// purge deletes the rows first, which makes room for what must be kept of the log.
+func (f *Folder) purge(dir string, saveDiscards func(log string) error) error {
+	log := filepath.Join(dir, "log")
+	if err := f.fs.RemoveAll(filepath.Join(dir, "store")); err != nil {
+		return err
+	}
+	raftlog.RemoveSpill(f.fs, log)
+	if err := saveDiscards(log); err != nil {
+		return err
+	}
+	return f.fs.RemoveAll(dir)
 }
 
 func outgrown(name string) string { return strings.Replace(name, "set-aside", "outgrown", 1) }

@@ -23,6 +23,8 @@ import (
 //	LOCK
 //	data/          one store: identity.json, log/, store/
 //	cache/         rendered pieces; disposable
+//	reserve        room for a start on a full disk
+//	discards/      copies of log entries that were discarded, and not known to have committed
 //	set-aside-*/   an earlier data/, kept until the cluster has rebuilt what it held
 //	outgrown-*/    an earlier data/ that may have writes which the cluster lacks, kept until an operator deletes it
 //	rescued/       the rows of replicas that a recovery went on without, kept until an operator deletes them
@@ -95,6 +97,9 @@ func (f *Folder) Role() meta.NodeRole { return f.role }
 func (f *Folder) Data(name ...string) string {
 	return filepath.Join(append([]string{f.dir, "data"}, name...)...)
 }
+
+// Discards returns the directory for copies of discarded log entries.
+func (f *Folder) Discards() string { return filepath.Join(f.dir, "discards") }
 
 // Identity returns the identity as it was last loaded or saved. It never waits for the disk, since heartbeats need it.
 func (f *Folder) Identity() Identity {

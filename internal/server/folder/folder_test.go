@@ -101,7 +101,7 @@ func sweep(f *Folder, spent func(base.NodeID) bool) error {
 			return identity.Spare
 		}
 		return identity.Undecided
-	})
+	}, func(string) error { return nil })
 	return err
 }
 

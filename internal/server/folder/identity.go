@@ -76,8 +76,6 @@ type Identity struct {
 	Survivors []string `json:"survivors,omitempty"`
 	// Waivers has the starts that went on without some members, this node's own and others'.
 	Waivers identity.Waivers `json:"waivers,omitempty"`
-	// OwesTails says that the node has passed a waiver that was made without it, and has yet to write out the tails of its logs.
-	OwesTails bool `json:"owes_tails,omitempty"`
 
 	Checksum uint32 `json:"checksum,omitempty"`
 }

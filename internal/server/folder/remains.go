@@ -14,7 +14,7 @@ func (f *Folder) Remains(dir string) identity.Remains {
 	text, _ := f.readFile(filepath.Join(dir, identityName))
 	id, _ := f.decode(text) // empty if it is missing or damaged
 	log := raftlog.ReadRemains(f.fs, filepath.Join(dir, "log"), store.ReadMarks(f.fs, filepath.Join(dir, "store")))
-	r := identity.Remains{Names: log.Names, Runs: id.Runs, OwesTails: id.OwesTails, Whole: log.Whole && log.Seq >= id.Reached}
+	r := identity.Remains{Names: log.Names, Runs: id.Runs, Whole: log.Whole && log.Seq >= id.Reached}
 	r.Report = identity.Report{Cluster: id.Cluster, Lineage: id.Lineage(), Node: id.Node, Token: id.Token, Role: f.role, Roster: id.Roster(), Waivers: id.Waivers}
 	r.MarksByRun = map[base.NodeID][]uint64{}
 	for _, marks := range [...]map[base.NodeID][]uint64{log.SeqsByRun, id.Marks} {

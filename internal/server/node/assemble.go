@@ -25,6 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/operator"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
+	"github.com/quarrytide/tidemark/internal/server/rescue"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -104,6 +105,7 @@ func (n *node) assembleMembership() {
 	})
 	n.housekeeper = housekeeping.New(n.life, housekeeping.Config{
 		Folder: n.folder, Book: n.book, Ranges: &n.ranges, Directory: n.directory, Catalog: n.catalog, Peers: n.peers, Logger: n.Logger, Log: n.log.Load,
+		Discards: rescue.Discards{FS: n.FS, Dir: n.folder.Discards()}, Now: n.clock.Now, Wall: n.Clock.Wall,
 		Pressure: func() control.Pressure { return control.PressureOf(n.member.Load().keeper.Load()) },
 	})
 }

@@ -79,9 +79,9 @@ func (n *node) openLog() error {
 	if !fitsNewStore(disk) { // the disk guard would drop it, but runs only once the store has had room to open
 		raftlog.RemoveSpill(n.FS, n.folder.Data("log"))
 	}
-	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+	log, err := raftlog.Open(n.FS, n.folder.Data("log"), int64(upkeep.LogSegmentBytes(disk)))
 	for n.acceptsCut(err) { // zeros can complete a header, whose record is then cut short
-		log, err = raftlog.Open(n.FS, n.folder.Data("log"), int64(logSegmentBytes(disk)))
+		log, err = raftlog.Open(n.FS, n.folder.Data("log"), int64(upkeep.LogSegmentBytes(disk)))
 	}
 	switch {
 	case err != nil:

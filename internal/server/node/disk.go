@@ -5,10 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/upkeep"
 )
-
-// A log segment is allocated whole, so it must be small compared with the free space at which the disk guard acts.
-func logSegmentBytes(disk vfs.DiskUsage) uint64 { return min(max(disk.TotalBytes/256, 1<<20), 64<<20) }
 
 // settleDiskLimits fills in the default limits. The default for the cache leaves room for rows on a disk that is already partly full.
 func (n *node) settleDiskLimits() error {
@@ -26,7 +24,7 @@ func (n *node) settleDiskLimits() error {
 const segmentsToJoin = 8
 
 func fitsNewStore(disk vfs.DiskUsage) bool {
-	return disk.AvailBytes >= segmentsToJoin*logSegmentBytes(disk)
+	return disk.AvailBytes >= segmentsToJoin*upkeep.LogSegmentBytes(disk)
 }
 
 func (n *node) hasRoomToJoin() (bool, error) {

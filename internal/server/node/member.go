@@ -89,7 +89,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
 		Governor: n.governor, Exports: n.exports, Logger: n.Logger,
 		FS: n.FS, ProcessCPU: n.Cores.ProcessCPU, Dir: n.Dir, SplitBytes: n.SplitBytes, CacheBytes: n.CacheBytes, ExportDiskBytes: n.ExportDiskBytes,
-		Nudged: nudged, Now: n.clock.Now, View: n.directory.View, RequestHeartbeat: n.directory.RequestHeartbeat, OwesTails: n.peers.OwesTails,
+		Nudged: nudged, Now: n.clock.Now, View: n.directory.View, RequestHeartbeat: n.directory.RequestHeartbeat,
 		Remember:   func(view *meta.View) error { return m.heartbeats.Remember(view) },
 		MapVersion: func() meta.MapVersion { return m.heartbeats.MapVersion() },
 	})
@@ -121,6 +121,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	n.leases.Start(n.life, m.host)
 	go m.heartbeats.Run()
 	go n.housekeeper.Run(m.host, id.LoneVoter)
+	go n.housekeeper.KeepDiscards(m.host)
 	go n.peers.KeepRoster()
 	go m.scrubber.Run(n.life)
 	if n.damage.Damaged() {

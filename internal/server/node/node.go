@@ -29,6 +29,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/operator"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
+	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -96,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := store.MakeRoom(n.FS, n.folder.Data("store"), n.Logger); err != nil {
 		n.Logger.Warn("could not delete the store's unfinished files", "error", err)
 	}
+	upkeep.SpendReserve(n.FS, n.Dir, n.Logger)
 	if err := n.folder.SettleRole(cfg.Role); err != nil {
 		return err
 	}

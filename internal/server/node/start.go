@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarrytide/tidemark/internal/server/node/carryover"
+	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -50,11 +51,7 @@ func (n *node) becomeMember(ctx context.Context) (*member, error) {
 	}
 	n.membership.Identify(n.run)
 	close(n.joined)
-	m, err := n.startMember(db)
-	if err == nil {
-		go n.membership.KeepTails(m.host, n.FS)
-	}
-	return m, err
+	return n.startMember(db)
 }
 
 // start returns once the process may act as its node, with its run begun. A new store's first run follows no other.
@@ -67,6 +64,7 @@ func (n *node) start(ctx context.Context) error {
 		n.directory.LiftRefusal()
 		return err
 	}
+	upkeep.SpendReserve(n.FS, n.Dir, n.Logger) // the disk may have filled during that wait
 	n.inheritedTrust = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
 	n.run, err = n.membership.BeginRun(floor, n.inheritedTrust.Vouched || n.inheritedTrust.Meta || len(n.inheritedTrust.Spans) > 0)
 	return err

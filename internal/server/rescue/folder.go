@@ -9,11 +9,13 @@ import (
 	"math"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -25,7 +27,8 @@ import (
 
 const segmentBytes, cacheBytes = 64 << 20, 64 << 20
 
-// Folder is [Write] for every replica of a stopped node's folder, or of data that a node has set aside. It calls done after each.
+// Folder is [Write] for every replica of a stopped node's folder, or of data that a node has set aside. It calls done after each,
+// and after each file of the discarded entries that the node had yet to write out.
 func Folder(ctx context.Context, files vfs.FS, from, to string, done func(Replica)) error {
 	data := filepath.Clean(from)
 	if _, err := files.Stat(files.PathJoin(data, "data")); err == nil {
@@ -85,22 +88,43 @@ func (r reader) writeAll(ctx context.Context, to string, done func(Replica)) err
 	open := func(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
 		return ranges.Open(state, s)
 	}
+	tables := map[base.TableID]*schema.Table{}
 	for id, rec := range (record.Disk{Log: log, Store: db}).Records(0, math.MaxUint64) {
 		if id == base.MetaRange {
 			continue
 		}
-		written, err := Write(r.files, to, replay.Replayer{
+		replica := replay.Replayer{
 			Range: id, Store: db, Open: open, Fail: r.fail, EntriesAfter: replay.Log{Log: log, Range: id, Fail: r.fail}.EntriesAfter,
 			SplitEntries: func(child base.RangeID) iter.Seq[raftpb.Entry] {
 				return replay.Log{Log: log, Range: child, Fail: r.fail}.EntriesAfter(record.Record{ID: rec.ID, Applied: record.Origin})
 			},
-		}.Around(rec, math.MaxUint64, ranges.Guessing{}))
+		}.Around(rec, math.MaxUint64, ranges.Guessing{})
+		written, err := Write(r.files, to, replica)
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		done(written)
+		noteTable(tables, replica)
 	}
-	return noLog
+	discards, _, err := Discards{r.files, r.files.PathJoin(to, "discards")}.Drain(log, 0, Catalog{
+		Table: func(id base.TableID) *schema.Table { return tables[id] }, Deleted: func(base.TableID) bool { return false }, Wall: time.Now(),
+	})
+	for _, file := range discards.Files {
+		done(file)
+	}
+	return errors.Join(noLog, err)
+}
+
+// noteTable adds a replica's columns, unless another has later ones.
+func noteTable(tables map[base.TableID]*schema.Table, m *replay.Result) {
+	summary, _ := ranges.Summarize(m.LastStates()) // its rows have just been written
+	table, err := schema.Compile(summary.Table)
+	if err == nil {
+		table, err = table.Alter(summary.Changes...)
+	}
+	if id := m.Descriptor.Span.Start.Table(); err == nil && (tables[id] == nil || tables[id].Revision() < table.Revision()) {
+		tables[id] = table
+	}
 }
 
 func (r reader) openLog() (*raftlog.Log, error) {

@@ -1,4 +1,5 @@
-// Package rescue writes out the rows of replicas that the cluster has gone on without, since they may have the only copy of some writes.
+// Package rescue writes out the rows of replicas that the cluster has gone on without, and the log entries that a node has discarded,
+// since they may have the only copy of some writes.
 package rescue
 
 import (
@@ -61,7 +62,7 @@ func WriteOlder(files vfs.FS, dir string, in *ranges.Range, fill func(keep func(
 	return out, err
 }
 
-const pendingSuffix = ".pending"
+const pendingSuffix, draftSuffix = ".pending", ".new"
 
 // writePending also returns the replica, and the ranges that its log splits off.
 func writePending(files vfs.FS, dir string, m *replay.Result) (out Replica, parts []*ranges.Range, _ error) {
@@ -113,7 +114,7 @@ func writeFile(files vfs.FS, path string, write func(io.Writer) error) error {
 	if err := raftlog.MakeDir(files, files.PathDir(path)); err != nil {
 		return err
 	}
-	draft := path + ".new"
+	draft := path + draftSuffix
 	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -124,7 +125,11 @@ func writeFile(files vfs.FS, path string, write func(io.Writer) error) error {
 	if err != nil {
 		return errors.Join(err, files.Remove(draft))
 	}
-	dir, err := files.OpenDir(files.PathDir(path))
+	return syncDir(files, files.PathDir(path))
+}
+
+func syncDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
 	if err != nil {
 		return err
 	}

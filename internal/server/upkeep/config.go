@@ -52,8 +52,6 @@ type Config struct {
 	MapVersion func() meta.MapVersion
 	// RequestHeartbeat asks the node to report to the meta leader now.
 	RequestHeartbeat func()
-	// OwesTails reports whether the node must write out its last writes before it may rejoin.
-	OwesTails func() bool
 	// Remember saves what the node needs to find its cluster after a restart.
 	Remember func(*meta.View) error
 }
@@ -74,9 +72,7 @@ func (k *Keeper) Start(ctx context.Context) {
 	k.ctx = ctx
 	go k.run()
 	go k.diskBudget.run()
-	if k.feed == nil { // an export node makes room by dropping its observers
-		go k.keepBallast()
-	}
+	go k.keepRoom()
 }
 
 // Feed returns the feed of an export node's observers, or nil on a storage node.

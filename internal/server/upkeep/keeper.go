@@ -44,6 +44,7 @@ type Keeper struct {
 	feed       *observer.Feed // nil on a storage node
 	diskBudget diskBudget
 	ballast    ballast
+	reserve    reserve
 	busy       sync.Map // the tasks under way
 	unpins     *rate.Limiter
 	replays    sync.Map      // the *replay.Result of each retired replica that has been read

@@ -43,6 +43,9 @@ package raftlog
 // one's index on, except in a checkpoint. Trimming writes one record with a higher floor, a checkpoint of every group, and the
 // entries still needed from below that floor. It syncs this record before it removes a file.
 //
+// The range 2^64-1, whose replica is zero, holds copies of the entries that other groups have discarded without knowing them to have
+// committed. The data of each of its entries is such a group's range, as a varint, and then the raftpb.Entry.
+//
 // What a node finds at its start decides what it does:
 //   - A bad record in the last segment, and no later one says that it was durable: It is a torn tail, and is dropped with everything
 //     after it.

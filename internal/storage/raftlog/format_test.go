@@ -18,7 +18,8 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the golden segment")
 
-const goldenPath = "testdata/v2.segment"
+// The second is of the same writes, by a release that kept no copy of the entry which they replace.
+const goldenPath, copylessPath = "testdata/v2-discards.segment", "testdata/v2.segment"
 
 // writeGolden returns a segment that has every kind of change, and what it holds.
 func writeGolden() ([]byte, model) {
@@ -59,8 +60,14 @@ func TestGoldenSegment(t *testing.T) {
 	if !bytes.Equal(written, golden) {
 		t.Errorf("the format has changed, so it needs a new version:\n got %x\nwant %x", written, golden)
 	}
-	if got := content(t, must.Get(openSegment(golden))); !reflect.DeepEqual(got, want) {
-		t.Errorf("the golden segment holds %v, want %v", got, want)
+	for path, copies := range map[string][]Discard{goldenPath: {{1, entry(12, 2, 4)}}, copylessPath: nil} {
+		l := must.Get(openSegment(must.Get(os.ReadFile(path))))
+		if got := content(t, l); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s holds %v, want %v", path, got, want)
+		}
+		discards, _, err := l.Discards(0, 1<<20)
+		must.Do(err)
+		must.Equal(t, "the copies in "+path, discards, copies)
 	}
 }
 

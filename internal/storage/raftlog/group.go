@@ -39,6 +39,7 @@ type Group struct {
 	stored    bool
 	replica   base.ReplicaID
 	hardState raftpb.HardState
+	applied   uint64         // by this process, since the entries were last emptied
 	compacted Position       // the entry before index[0]
 	index     []location     // of every entry
 	cache     []raftpb.Entry // a suffix of the entries
@@ -173,10 +174,11 @@ func (g *Group) BytesAfter(index uint64) (bytes int64) {
 	return bytes
 }
 
-// Applied lets the cache drop the entries up to index. They can still be read, from disk.
+// Applied says that the entries up to index have committed, and lets the cache drop them. They can still be read, from disk.
 func (g *Group) Applied(index uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.applied = index
 	g.uncacheThrough(index)
 }
 
@@ -229,7 +231,7 @@ func (g *Group) apply(c *change, fresh []raftpb.Entry) {
 
 func (g *Group) restart(after Position) {
 	g.uncacheThrough(g.last())
-	g.compacted, g.index = after, nil
+	g.compacted, g.index, g.applied = after, nil, 0
 }
 
 func (g *Group) append(entries []indexed, fresh []raftpb.Entry) {

@@ -12,6 +12,7 @@
 //   - A segment's file goes on beyond its last record, so a file that was cut short is always noticed.
 //   - The loss of a record that was attested is always noticed.
 //   - A segment is removed only once a synced checkpoint holds all that is needed from it.
+//   - An entry that is not known to have committed is discarded only by a record that holds a copy of it.
 //   - Readers never wait for a write or a sync.
 package raftlog
 
@@ -119,6 +120,10 @@ func (l *Log) Group(id base.RangeID) *Group {
 
 // Groups lists, in order, the groups that have been written to and not dropped since.
 func (l *Log) Groups() []base.RangeID {
+	return slices.DeleteFunc(l.storedGroups(), func(id base.RangeID) bool { return id == discardsGroup })
+}
+
+func (l *Log) storedGroups() []base.RangeID {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	var ids []base.RangeID
@@ -166,13 +171,27 @@ func (l *Log) Append(writes []Write, sync bool) error {
 	l.encoder.begin(seq, l.files.floor, marks)
 	clear(l.staged)
 	defer func() { clear(l.fresh); l.fresh = l.fresh[:0] }()
+	var discarding []base.RangeID
 	for _, w := range writes {
+		if w.discardsFrom(l.stagedBounds(w.Range)) {
+			discarding = append(discarding, w.Range)
+		}
 		var err error
 		if w.Entries, err = l.stage(w); err != nil {
 			return err
 		}
 		l.encoder.write(w)
 		l.fresh = append(l.fresh, w.Entries)
+	}
+	if len(discarding) > 0 {
+		copies, err := l.copyDiscards(writes, discarding)
+		if err != nil {
+			return err
+		}
+		if len(copies.Entries) > 0 {
+			l.encoder.write(copies)
+			l.fresh = append(l.fresh, nil) // they are not worth caching
+		}
 	}
 	if err := l.files.makeRoom(l.Seq()); err != nil {
 		return err
@@ -183,13 +202,18 @@ func (l *Log) Append(writes []Write, sync bool) error {
 // bounds says that a group holds the entries in (compacted, last].
 type bounds struct{ compacted, last uint64 }
 
+// stagedBounds returns a group's, as the earlier writes of an Append leave them.
+func (l *Log) stagedBounds(id base.RangeID) bounds {
+	if b, ok := l.staged[id]; ok {
+		return b
+	}
+	return l.Group(id).bounds()
+}
+
 // stage checks that w can follow the earlier writes of its Append, and returns its entries without
 // any that are compacted already.
 func (l *Log) stage(w Write) ([]raftpb.Entry, error) {
-	b, ok := l.staged[w.Range]
-	if !ok {
-		b = l.Group(w.Range).bounds()
-	}
+	b := l.stagedBounds(w.Range)
 	if w.Drop {
 		b = bounds{}
 	}

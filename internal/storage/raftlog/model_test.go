@@ -241,6 +241,18 @@ func (s *simulation) append() {
 	s.attempt("Append", next, sync, func() error { return s.log.Append(writes, sync) })
 }
 
+// release forgets the copies of discarded entries once there are a few, as a node does. Until then, trims must carry them.
+func (s *simulation) release() {
+	log, next := s.log, s.now
+	next.seq++
+	if copies := log.Group(discardsGroup).bounds().last; copies > 4 {
+		s.attempt("ReleaseDiscards", next, true, func() error {
+			_, err := log.ReleaseDiscards(copies)
+			return err
+		})
+	}
+}
+
 func (s *simulation) trim() {
 	s.durable = make(map[base.RangeID]uint64)
 	for _, id := range s.log.Groups() {
@@ -277,6 +289,7 @@ func (s *simulation) step() {
 	case p < 80:
 		s.append()
 	case p < 90:
+		s.release()
 		s.trim()
 	case p < 98:
 		id := base.RangeID(1 + s.rng.IntN(modelGroups))

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,27 +77,32 @@ func (l *Log) readMarks(ids []segmentID) bool {
 	}
 	if err != nil {
 		for _, id := range ids {
-			l.gleanMarks(id, &img)
+			for range l.intactRecords(id, &img) {
+				l.marks.saved(l.record.marks)
+			}
 		}
 	}
 	return err == nil
 }
 
-// gleanMarks takes in those of a segment's intact records. If its header is damaged, the first record may still have the salt.
-func (l *Log) gleanMarks(id segmentID, img *image) {
-	img.data = nil
-	if s, err := img.load(l.files, id); err == nil {
-		_ = s.close() // it was only read
-	} else if !errors.Is(err, ErrCorrupt) {
-		return
-	}
-	if len(img.data) < segmentHeaderSize+recordHeaderSize {
-		return
-	}
-	for _, s := range slices.Compact([]salt{salt(img.data[saltOffset:]), salt(img.data[segmentHeaderSize:])}) {
-		for offset := range s.headersFrom(img.data, segmentHeaderSize) {
-			if payload, intact := s.payload(img.data[offset:]); intact && l.record.decode(payload, place{}) == nil {
-				l.marks.saved(l.record.marks)
+// intactRecords yields the payloads of a segment's intact records, each once it is decoded in l.record.
+// If its header is damaged, the first record may still have the salt.
+func (l *Log) intactRecords(id segmentID, img *image) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		img.data = nil
+		if s, err := img.load(l.files, id); err == nil {
+			_ = s.close() // it was only read
+		} else if !errors.Is(err, ErrCorrupt) {
+			return
+		}
+		if len(img.data) < segmentHeaderSize+recordHeaderSize {
+			return
+		}
+		for _, s := range slices.Compact([]salt{salt(img.data[saltOffset:]), salt(img.data[segmentHeaderSize:])}) {
+			for offset := range s.headersFrom(img.data, segmentHeaderSize) {
+				if payload, intact := s.payload(img.data[offset:]); intact && l.record.decode(payload, place{}) == nil && !yield(payload) {
+					return
+				}
 			}
 		}
 	}

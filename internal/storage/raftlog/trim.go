@@ -54,9 +54,11 @@ func (l *Log) trimCandidates(keepBytes int64, durable func(base.RangeID) uint64)
 	if len(candidates) == 0 {
 		return nil, nil
 	}
-	for _, id := range l.Groups() {
+	for _, id := range l.storedGroups() {
 		g := trimmedGroup{Group: l.Group(id)}
-		g.durable = min(max(durable(id), g.compacted.Index), g.last())
+		if id != discardsGroup {
+			g.durable = min(max(durable(id), g.compacted.Index), g.last())
+		}
 		groups = append(groups, g)
 		for _, loc := range g.index[g.slot(g.durable+1):] {
 			if i := int(loc.segment - f.floor); i < len(candidates) {

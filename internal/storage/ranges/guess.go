@@ -135,7 +135,7 @@ func (g *guesser) Apply(term uint64, encoded []byte) statemachine.Outcome {
 			delete(g.doubts.rows, w.Key)
 		}
 	}
-	for _, v := range c.verdicts() {
+	for _, v := range c.Verdicts() {
 		if waiting := g.prepared[v.Txn]; waiting != nil && g.doubts.strayed {
 			g.mayHaveDeleted(waiting.Writes, waiting.TS)
 		}

@@ -38,7 +38,7 @@ func hindsightOf(commands statemachine.Commands) hindsight {
 		case c.Prepare != nil:
 			h.lastPrepare[attemptPart{c.Prepare.Txn, c.Prepare.Writes[0].Key}] = n
 		}
-		for _, v := range c.verdicts() {
+		for _, v := range c.Verdicts() {
 			h.passed[v.Txn] = h.passed[v.Txn] || v.TS != 0
 		}
 	}
@@ -56,8 +56,8 @@ func (h hindsight) splitOff(n int, c *Split) bool {
 	return h.logged[c.Right] && h.lastSplit[c.Right] == n
 }
 
-// verdicts returns those that the command brings, or that a coordinator proposes to an anchor.
-func (c *Command) verdicts() []Verdict {
+// Verdicts returns those that the command brings, or that a coordinator proposes to an anchor.
+func (c *Command) Verdicts() []Verdict {
 	switch {
 	case c.Commit != nil:
 		return []Verdict{{c.Commit.Txn, c.Commit.TS}}

@@ -96,7 +96,7 @@ func (c *Command) writesTo(table base.TableID) bool {
 func possibleWrites(logs [][][]byte, table base.TableID, get func(string) []byte) (txns []loggedWrites) {
 	commits, listed := map[TxnID]base.Timestamp{}, map[attemptPart]bool{}
 	for _, command := range slices.Concat(logs...) {
-		for _, v := range commandIn(command).verdicts() {
+		for _, v := range commandIn(command).Verdicts() {
 			commits[v.Txn] = max(commits[v.Txn], v.TS)
 		}
 	}
@@ -165,7 +165,7 @@ func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp) map[int]bool {
 				byKey[w.Key] = append(byKey[w.Key], holding{i, w})
 			}
 		}
-		for _, v := range c.verdicts() {
+		for _, v := range c.Verdicts() {
 			if v.TS != 0 {
 				pass(committing[v.Txn])
 				delete(committing, v.Txn)

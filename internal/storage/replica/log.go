@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -81,6 +82,19 @@ func (h *Host) dropLog(id base.RangeID, replica base.ReplicaID) {
 	_ = h.writer.Exclusively(func() { // fails only when the host stops
 		h.writer.Append([]raftlog.Write{{Range: id, Replica: replica, Drop: true}})
 	})
+}
+
+// ReleaseDiscards is [raftlog.Log.ReleaseDiscards]. It does not wait for room on the disk.
+func (h *Host) ReleaseDiscards(through uint64) bool {
+	var released atomic.Bool
+	_ = h.writer.Exclusively(func() { // fails only when the host stops
+		h.writer.Cut(func() error {
+			done, err := h.Log.ReleaseDiscards(through)
+			released.Store(done)
+			return err
+		})
+	})
+	return released.Load()
 }
 
 // recordCommit syncs the commit index, which otherwise waits for the next entries. Members that

@@ -14,7 +14,7 @@ import (
 )
 
 func (r *Replica) replayer() replay.Replayer {
-	log := replay.Log{Log: r.host.Log, Range: r.rangeID, Fail: r.host.Fail}
+	log := r.host.logOf(r.rangeID)
 	return replay.Replayer{Range: r.rangeID, Store: r.host.Store, Open: r.host.Open, EntriesAfter: log.EntriesAfter, Fail: r.host.Fail}
 }
 
@@ -124,4 +124,8 @@ func (r *Replica) InspectUncommitted(f func(statemachine.Machine)) {
 		}
 		f(m)
 	})
+}
+
+func (h *Host) logOf(id base.RangeID) replay.Log {
+	return replay.Log{Log: h.Log, Range: id, Fail: h.Fail}
 }

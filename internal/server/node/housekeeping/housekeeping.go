@@ -1,4 +1,5 @@
-// Package housekeeping looks after a node's folder. It saves what the next start will want to know, and deletes data that was set aside once the cluster can spare it.
+// Package housekeeping looks after a node's folder. It saves what the next start will want to know, deletes data that was set aside once the cluster can spare it,
+// and keeps the copies of discarded log entries.
 package housekeeping
 
 import (
@@ -8,12 +9,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
+	"github.com/quarrytide/tidemark/internal/server/rescue"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -35,7 +38,11 @@ type Config struct {
 	Directory *directory.Directory
 	Catalog   *catalog.Client
 	Peers     *peers.Service
+	Discards  rescue.Discards
 	Logger    *slog.Logger
+	// Now returns the cluster's time, and Wall the time of day.
+	Now  func() base.Time
+	Wall func() time.Time
 	// Log returns the node's log, or nil while that is not open.
 	Log func() *raftlog.Log
 	// Pressure says how short of disk the node is. It is called only on a member.
@@ -46,10 +53,14 @@ type Config struct {
 type Keeper struct {
 	cfg  Config
 	life context.Context
+	// discardsTurn has a token while a sweep writes among the discards, or their drafts are being removed.
+	discardsTurn chan struct{}
 }
 
 // New returns a keeper whose loop ends with ctx.
-func New(ctx context.Context, cfg Config) *Keeper { return &Keeper{cfg, ctx} }
+func New(ctx context.Context, cfg Config) *Keeper {
+	return &Keeper{cfg: cfg, life: ctx, discardsTurn: make(chan struct{}, 1)}
+}
 
 // Run saves what the next start will want to know, and deletes data that was set aside.
 // wasAlone is whether the folder named the node a lone voter before the replicas started.

@@ -25,7 +25,7 @@ func (k *Keeper) sweep(view *meta.View) error {
 }
 
 func (k *Keeper) sweepBy(judge func(base.NodeID, string) identity.Fate) error {
-	kept, err := k.cfg.Folder.Sweep(judge)
+	kept, err := k.cfg.Folder.Sweep(judge, k.saveDiscards)
 	for _, path := range kept {
 		k.cfg.Logger.Error("a range may have gone on without this node's earlier data, so that is kept until you delete it: 'tidemark ranges rescue' reads its rows", "folder", path)
 	}

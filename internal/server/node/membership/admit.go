@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -42,9 +41,6 @@ func (g *Guard) admit(peer transport.Identity, addr string) error {
 	if roster.Has(peer.Token) && g.cfg.Peers.Waivers().Awaits(peer.Node) {
 		g.cfg.Peers.Settle(addr)
 		return fmt.Errorf("the cluster restarted while node %d was away, and that node has not shown that it has the same history", peer.Node)
-	}
-	if g.cfg.Peers.OwesTails() {
-		return errors.New("the cluster went on without this node, which first writes out its last writes")
 	}
 	return identity.Admit(g.cfg.Folder.Role(), roster, g.cfg.Log().Witnessed(peer.Node),
 		identity.Report{Node: peer.Node, Token: peer.Token, Addr: addr, Moves: peer.Moves, Skipped: peer.Skipped})

@@ -45,7 +45,7 @@ func (s *Service) ask(ctx context.Context, q *question, addrs []string, methods 
 	body := statemachine.Encode(nil, q)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	var given identity.Waivers
+	var anyWaivers bool
 	answers := identity.Answers{}
 	for _, addr := range addrs {
 		for _, method := range methods {
@@ -58,13 +58,14 @@ func (s *Service) ask(ctx context.Context, q *question, addrs []string, methods 
 				if err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					answers[addr], given = r, append(given, r.Waivers...)
+					answers[addr], anyWaivers = r, anyWaivers || len(r.Waivers) > 0
 				}
 			})
 		}
 	}
-	if asking.Wait(); len(given) > 0 {
-		s.changeWaivers(given, func(self identity.Self) identity.Waivers { return identity.HearWaivers(self, answers) })
+	asking.Wait()
+	if anyWaivers {
+		s.changeWaivers(func(self identity.Self) identity.Waivers { return identity.HearWaivers(self, answers) })
 	}
 	return answers
 }

@@ -73,6 +73,5 @@ type Service struct {
 func New(ctx context.Context, cfg Config) *Service {
 	return &Service{
 		cfg: cfg, life: ctx, callers: callers{called: make(chan struct{}, 1)}, unsaved: make(chan struct{}, 1),
-		waivers: waivers{tailsWanted: make(chan struct{}, 1)},
 	}
 }

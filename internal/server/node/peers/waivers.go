@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
@@ -20,10 +18,6 @@ type waivers struct {
 	latest   identity.Waivers
 	token    string   // of the store that those belong to, which may have been set aside since
 	settling sync.Map // the addresses that [Service.Settle] is asking
-
-	owesTails   atomic.Pointer[bool]
-	tailsWanted chan struct{}
-	complained  time.Time // of having no room to pass a waiver; it needs changing
 }
 
 // Waivers returns the latest that the node has. The caller must not change them.
@@ -43,10 +37,10 @@ func (s *Service) latestWaivers() identity.Waivers {
 
 // TakeWaivers takes in some more.
 func (s *Service) TakeWaivers(more identity.Waivers) {
-	s.changeWaivers(more, func(self identity.Self) identity.Waivers { return self.WithWaivers(more) })
+	s.changeWaivers(func(self identity.Self) identity.Waivers { return self.WithWaivers(more) })
 }
 
-func (s *Service) changeWaivers(given identity.Waivers, change func(identity.Self) identity.Waivers) {
+func (s *Service) changeWaivers(change func(identity.Self) identity.Waivers) {
 	log := s.cfg.Log()
 	if log == nil || s.cfg.Folder.Identity().Node == 0 {
 		return
@@ -58,20 +52,7 @@ func (s *Service) changeWaivers(given identity.Waivers, change func(identity.Sel
 	if next.Equal(self.Waivers) {
 		return
 	}
-	passes := self.PassesWaiver(given, next)
-	if passes {
-		s.waivers.owesTails.Store(new(true))
-		wait.Signal(s.waivers.tailsWanted)
-	}
-	owes := s.OwesTails()
-	switch err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers, id.OwesTails = next, owes }); {
-	case err != nil && passes: // it stays awaited, or else a restart would forget what it owes
-		if time.Since(s.waivers.complained) > time.Minute {
-			s.waivers.complained = time.Now()
-			s.cfg.Logger.Error("the cluster went on without this node, which rejoins once it has room to record that", "error", err)
-		}
-		return
-	case err != nil:
+	if err := s.cfg.Folder.Update(func(id *folder.Identity) { id.Waivers = next }); err != nil {
 		s.cfg.Logger.Warn("could not record which nodes the cluster went on without", "error", err)
 	}
 	s.waivers.mu.Lock()
@@ -115,23 +96,4 @@ func (s *Service) Settle(addr string) {
 			_ = wait.For(s.life, RetryPause) // the call itself has it refused again
 		}()
 	}
-}
-
-// OwesTails returns the latest [folder.Identity.OwesTails].
-func (s *Service) OwesTails() bool {
-	if owes := s.waivers.owesTails.Load(); owes != nil {
-		return *owes
-	}
-	return s.cfg.Folder.Identity().OwesTails
-}
-
-// TailsWanted has a token once that has been set.
-func (s *Service) TailsWanted() <-chan struct{} { return s.waivers.tailsWanted }
-
-// NoteTailsKept clears it.
-func (s *Service) NoteTailsKept() {
-	s.waivers.changing.Lock()
-	defer s.waivers.changing.Unlock()
-	s.waivers.owesTails.Store(new(false))
-	_ = s.cfg.Folder.Update(func(id *folder.Identity) { id.OwesTails = false }) // at worst, the next start writes them out again
 }
