@@ -31,6 +31,11 @@ A folder of 0.5 that still owes its tails has them in its log, where the rule co
 
 A file goes after 30 days of the cluster's time, which no wrong clock moves, or with its table. A dropped column is erased from the files, and the log is wiped if its copies may have had one. No bound on size deletes a file, since that could be the one that matters.
 
+## On real nodes
+
+Three nodes were rolled from release 0.5, and took 33,357 commits from 16 clients. Three times, two were paused, all were killed, and the third returned last. No commit was lost, and the two that could write their copies out had two files, of 11 KB together.
+The other's folder for them was blocked. `ranges rescue` read its copies from the log, and release 0.5 then started on that log as the same node. That was one run.
+
 ## What went wrong
 
 - The first version cached the copies like any fresh entries. Nothing applies them, so they stayed in memory, which the log's model test showed.

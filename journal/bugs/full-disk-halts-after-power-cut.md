@@ -14,6 +14,8 @@ The running node makes the file again, but takes at most half of the room, so th
 Freeing 1 or 8 MiB just before the start had all ranges serving in 2 s, in 3 runs with 10 MB of rows. A start may also need a segment of the log, and a larger store has a larger manifest.
 So the file begins at 1 MiB, doubles as the store and the log grow, and stops at a segment and 16 MiB, which is 80 MiB, or at a 128th of a small disk.
 
+With the fix, three real nodes, one on a full disk of 400 MB, served all ten ranges 1 s after their start, in one run.
+
 | Option that lost | Against |
 |---|---|
 | A fixed 64 MiB | It is too little for a segment and a manifest, and every small node and test would pay for it. |
@@ -23,4 +25,4 @@ So the file begins at 1 MiB, doubles as the store and the log grow, and stops at
 **What is left.** A program that takes the freed room within the moment of the start wins it. The node then waits for room, and `nodes vouch` ends its peers' wait, which took 1 s in 2 runs.
 
 **Tests.** `whole.TestTwoNodesServeAfterAPowerCutThoughTheThirdHasNoRoom`, with two power cuts, on a full disk and at a quota. Its first form refused every new file, whatever the node had freed, which no disk does. It now has a disk that counts bytes.
-Also `upkeep.TestTheReserveIsDeletedOnlyForWantOfRoom`.
+Also `e2e.TestANodeStartsOnAFullDiskFromItsReserve` and `upkeep.TestTheReserveIsDeletedOnlyForWantOfRoom`.
