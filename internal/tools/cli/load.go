@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrytide/tidemark/internal/system/zones"
 	"github.com/quarrytide/tidemark/internal/tools/load"
 )
 
@@ -173,7 +174,7 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 	case d != "":
 		return usageErrorf("--delimiter is tab, or one ASCII character other than a quote or a line end, not %q", d)
 	}
-	if opts.Zone, err = time.LoadLocation(f.zone); err != nil {
+	if opts.Zone, err = zones.Load(f.zone); err != nil {
 		return usageErrorf("--time-zone: %v", err)
 	}
 	return nil
