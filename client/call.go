@@ -74,6 +74,7 @@ type call struct {
 	ofDownload     bool          // it is quick, and may take one of the many connections that a download has left idle
 	rescue         bool          // a node that cannot serve may still answer it
 	sent           string        // the date of the present attempt, if it has one
+	firstSent      string        // that of the first attempt that may have been carried out, once there has been one
 	began          base.Time     // by the cluster's clock; zero if its next attempt is to set it
 	stalled        bool          // it is a commit that a stall of its node has held up
 	authorization  []string      // nil: the client's key
@@ -115,6 +116,9 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 		}
 		if f == nil {
 			return body, nil
+		}
+		if f.uncertain || f.code == Pending {
+			call.firstSent = cmp.Or(call.firstSent, call.sent)
 		}
 		if f.code == Conflict { // its date may be older than its table
 			call.began = 0
@@ -310,6 +314,9 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	}
 	if call.sent != "" {
 		req.Header[base.SentHeader] = []string{call.sent}
+	}
+	if call.admin && call.sent != "" {
+		req.Header[base.FirstSentHeader] = []string{cmp.Or(call.firstSent, call.sent)}
 	}
 	if call.body != nil {
 		req.Header["Content-Type"] = jsonType

@@ -75,6 +75,31 @@ func TestAnAdminsChangePassesAProxyThatAnswersHealthChecksItself(t *testing.T) {
 	})
 }
 
+func TestAnAdminsChangeKeepsTheDateOfItsFirstTryThatMayHaveActed(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		var sent, first []string
+		now := base.Time(time.Hour)
+		cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			now = now.Add(time.Hour)
+			w.Header().Set(base.TimeHeader, now.Header())
+			if r.Method != http.MethodDelete {
+				serve(w, r)
+				return
+			}
+			sent, first = append(sent, r.Header.Get(base.SentHeader)), append(first, r.Header.Get(base.FirstSentHeader))
+			if len(sent) == 4 {
+				w.WriteHeader(http.StatusNoContent)
+				return
+			}
+			w.Header().Set("Tidemark-Error", string([]base.Code{base.Conflict, base.OutcomeUnknown, base.Unavailable}[len(sent)-1]))
+			w.WriteHeader([]int{409, 504, 503}[len(sent)-1])
+		})
+		must.Do(cluster.Client(t, client.Config{}).DeleteTable(t.Context(), "x"))
+		must.Equal(t, "the dates of the first try", first, []string{sent[0], sent[1], sent[1], sent[1]})
+	})
+}
+
 func TestAStalledCommitIsDatedWhenItBeganUntilItGetsAConflict(t *testing.T) {
 	fake.Simulate(t, func(t *testing.T) {
 		cluster := fake.New(t, 1)

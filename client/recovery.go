@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
+	"strings"
 )
 
 // Recovery says which of a table's ranges are lost, and which have been recovered.
@@ -84,10 +86,36 @@ type MetaRecovery struct {
 	Keys         []KeptKey   `json:"keys"`
 	Tables       []string    `json:"tables"`
 	TableChanges []TableFate `json:"table_changes"`
+	// Loads has those whose end no running node knows. The plan counts each as unfinished, and is refused, until it is named in the [LoadEnds].
+	Loads []OpenLoad `json:"loads,omitempty"`
 	// InDoubt has the transactions that were under way, and may be torn.
 	InDoubt       []PreparedWrites `json:"in_doubt"`
 	EndsExports   []string         `json:"ends_exports"`
 	EndsSnapshots []string         `json:"ends_snapshots"`
+}
+
+// OpenLoad is a load, or a table's creation, that may or may not have finished when the meta group was lost.
+type OpenLoad struct {
+	ID      string `json:"id"`
+	Table   string `json:"table"`
+	Restore string `json:"restore,omitempty"`
+	// Used says that it has been written, pinned or altered, and so had finished. False says nothing.
+	Used bool `json:"used"`
+	// End is "finished" or "unfinished", once the operator has said which.
+	End string `json:"end,omitempty"`
+}
+
+// LoadEnds is the operator's word on a plan's loads. Each is named by its id, by its table if that has no other, or by its restore.
+type LoadEnds struct {
+	Finished   []string `json:"finished,omitempty"`
+	Unfinished []string `json:"unfinished,omitempty"`
+}
+
+func joinEnds(ends []LoadEnds) (all LoadEnds) {
+	for _, e := range ends {
+		all.Finished, all.Unfinished = append(all.Finished, e.Finished...), append(all.Unfinished, e.Unfinished...)
+	}
+	return all
 }
 
 // KeptKey is an API key that outlasts a recovery of the meta group.
@@ -115,11 +143,21 @@ const metaRecoveryPath = "/v1/recovery"
 
 // PlanMetaRecovery finds out whether the meta group has lost its majority for good, and changes nothing. The client's key must then
 // be a [SecretProof]. It fails with [InUse] while a member is down, and has not been given up.
-func (c *Client) PlanMetaRecovery(ctx context.Context) (MetaRecovery, error) {
-	return exchange[MetaRecovery](ctx, c, call{method: http.MethodGet, path: metaRecoveryPath, rescue: true}, nil)
+func (c *Client) PlanMetaRecovery(ctx context.Context, ends ...LoadEnds) (MetaRecovery, error) {
+	all, query := joinEnds(ends), url.Values{}
+	for name, loads := range map[string][]string{"finished": all.Finished, "unfinished": all.Unfinished} {
+		if len(loads) > 0 {
+			query.Set(name, strings.Join(loads, ","))
+		}
+	}
+	return exchange[MetaRecovery](ctx, c, call{method: http.MethodGet, path: metaRecoveryPath, query: query.Encode(), rescue: true}, nil)
 }
 
-// RecoverMeta carries out a plan. It fails with [Conflict], and changes nothing, if that no longer holds. A repeat gets an answer without a plan.
-func (c *Client) RecoverMeta(ctx context.Context, plan string) (MetaRecovery, error) {
-	return exchange[MetaRecovery](ctx, c, call{method: http.MethodPost, path: metaRecoveryPath, effect: idempotent, rescue: true}, map[string]string{"plan": plan})
+// RecoverMeta carries out a plan, and takes the same ends. It fails with [Conflict], and changes nothing, if that no longer holds. A repeat gets an answer without a plan.
+func (c *Client) RecoverMeta(ctx context.Context, plan string, ends ...LoadEnds) (MetaRecovery, error) {
+	body := struct {
+		Plan string `json:"plan"`
+		LoadEnds
+	}{plan, joinEnds(ends)}
+	return exchange[MetaRecovery](ctx, c, call{method: http.MethodPost, path: metaRecoveryPath, effect: idempotent, rescue: true}, body)
 }

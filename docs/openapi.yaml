@@ -51,7 +51,7 @@ paths:
     post:
       operationId: createTable
       summary: Create a table (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
@@ -92,7 +92,7 @@ paths:
       description: >-
         A name that is taken gets 409 already_exists, and a column that a grant's where uses gets 409 in_use.
         A repeat of the last change to its columns succeeds, and changes nothing, unless it both drops and adds the same names.
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -112,7 +112,7 @@ paths:
       operationId: deleteTable
       summary: Delete a table and its rows (admin)
       description: It is refused while an export, a snapshot or a schedule holds the table. Partners' grants on it end.
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
@@ -340,7 +340,7 @@ paths:
       operationId: beginLoad
       summary: Create a hidden table, to be filled and then swapped in (admin)
       description: It is filled with parts, and cannot be read, written or exported.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -465,7 +465,7 @@ paths:
       description: >-
         Export the tables from the snapshot, and then delete it. If the snapshot exists, the answer has its tables, and the settings as they are now.
         It is then 409 condition_failed if a table of which a partner has a slice has been altered or replaced since. A cluster without tables takes no snapshot.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -508,7 +508,7 @@ paths:
       operationId: beginRestore
       summary: Begin or resume a load of each of some tables (admin)
       description: Send each load its parts. Renewing or abandoning one of them does the same to all. The body may have 48 MiB.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -556,7 +556,7 @@ paths:
       description: >-
         The answers are as for one load. A new cluster takes the settings in the same step, but keeps its own keys and schedules where the names are the same.
         Any other cluster takes only the drops. If the restore was told `new_cluster`, and a table has been created or restored since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 48 MiB.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -909,7 +909,7 @@ paths:
     post:
       operationId: createSnapshot
       summary: Pin and name an instant (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -945,7 +945,7 @@ paths:
     delete:
       operationId: deleteSnapshot
       summary: End a snapshot; its exports run on (admin)
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -954,7 +954,7 @@ paths:
     post:
       operationId: createSchedule
       summary: Take a snapshot at set times (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -992,7 +992,7 @@ paths:
     delete:
       operationId: deleteSchedule
       summary: Stop a schedule; its snapshots live on (admin)
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -1001,7 +1001,7 @@ paths:
     post:
       operationId: createKey
       summary: Create an API key (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
@@ -1027,7 +1027,7 @@ paths:
     patch:
       operationId: changeKey
       summary: Change a key, and end the exports that it no longer allows (admin)
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -1050,7 +1050,7 @@ paths:
     delete:
       operationId: deleteKey
       summary: Revoke a key and end its exports (admin)
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
@@ -1062,7 +1062,7 @@ paths:
       operationId: rotateKey
       summary: Give a key a new secret (admin)
       description: Its exports run on. A repeat with the same Idempotency-Key gets the same secret.
-      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         content:
           application/json:
@@ -1081,7 +1081,7 @@ paths:
     delete:
       operationId: removeNode
       summary: Drain a node, and then remove it (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "204": {description: Draining has begun.}
         default: {$ref: "#/components/responses/Error"}
@@ -1091,7 +1091,7 @@ paths:
     post:
       operationId: cordonNode
       summary: Move a node's leaderships away, and keep its replicas for it for some time (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, additionalProperties: false, required: [for_s], properties: {for_s: {type: number, minimum: 1}}}}}
@@ -1104,7 +1104,7 @@ paths:
     post:
       operationId: uncordonNode
       summary: End a node's cordon (admin)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "204": {description: The node has no cordon.}
         default: {$ref: "#/components/responses/Error"}
@@ -1114,7 +1114,7 @@ paths:
       operationId: finishUpgrade
       summary: Turn on the formats of the release that every node runs (admin)
       description: It gets 409 `in_use` while a node is down, has a full disk, or runs an earlier release than another.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       responses:
         "200":
           description: No node can run a release that does not know this version.
@@ -1149,16 +1149,19 @@ paths:
       operationId: planMetaRecovery
       summary: Say whether the meta group has lost its majority, and what a recovery would do (admin)
       description: While that group is down, the bearer must be the proof of the cluster's secret that init takes. It gets 409 while a member is down and has not been given up.
+      parameters:
+        - {name: finished, in: query, description: "The plan's loads that had finished, separated by commas. Each is named by its id, its table or its restore.", schema: {type: string}}
+        - {name: unfinished, in: query, description: Those that had not., schema: {type: string}}
       responses:
         "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/MetaRecovery"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: recoverMeta
       summary: Recover the meta group (admin)
-      description: It takes the same bearer. It gets 409 `conflict` if the plan no longer holds. A repeat gets an answer without a plan.
+      description: It takes the same bearer. It gets 409 `conflict` if the plan no longer holds. A repeat gets an answer without a plan. It takes the same lists of loads as the request for the plan, and gets 428 unless they name every one.
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false, required: [plan], properties: {plan: {type: string}}}}}
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [plan], properties: {plan: {type: string}, finished: {type: array, items: {type: string}}, unfinished: {type: array, items: {type: string}}}}}}
       responses:
         "200": {description: What was done., content: {application/json: {schema: {$ref: "#/components/schemas/MetaRecovery"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -1254,6 +1257,11 @@ components:
       in: header
       description: With respond-async, a whole export whose size is not known after a change of columns gets 202, and not 429.
       schema: {type: string}
+    FirstSent:
+      name: Tidemark-First-Sent
+      in: header
+      description: The Tidemark-Sent of the request's first try, the same in every retry. Once the meta group has been recovered, a change with an Idempotency-Key needs this or If-Match, and otherwise gets 428. One from before the recovery whose answer is lost gets condition_failed.
+      schema: {type: string, pattern: "^[0-9]+$"}
     Sent:
       name: Tidemark-Sent
       in: header
@@ -1423,8 +1431,21 @@ components:
         tables: {type: array, items: {type: string}}
         table_changes:
           type: array
-          description: The tables whose replicas show the catalog to be out of date. One that is `set_aside` has a new name, since it may be an unfinished load.
+          description: The tables whose replicas show the catalog to be out of date. One that is `set_aside` has a new name, since it is an unfinished load, or may have been deleted or replaced.
           items: {type: object, additionalProperties: false, required: [table, change], properties: {table: {type: string}, change: {type: string, enum: [deleted, found, altered, unaltered, set_aside]}}}
+        loads:
+          type: array
+          description: The loads and creations of tables whose end no running node knows, if any. The rest of the plan counts one without an `end` as unfinished.
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, table, used]
+            properties:
+              id: {type: string}
+              table: {type: string}
+              restore: {type: string}
+              used: {type: boolean, description: "It has been written, pinned or altered, and so had finished. False says nothing."}
+              end: {type: string, enum: [finished, unfinished]}
         in_doubt:
           type: array
           description: Each range's part of the transactions that were under way, and may be torn.

@@ -30,7 +30,7 @@ The first draft took a table for deleted if a running member had no replica of i
 
 **What no rule can know.** C is down. In one history A and B delete a key, and in the other they do not. Both are then lost, and C starts on the same disk. A cluster of three must take that deletion with one node down, so C can only ask.
 
-**What is left.** The results of admins' requests that only the lost entries had are gone, so a late retry is carried out again, [unless the recovery knows of its request](meta-recovery-repeats-deletion.md). An expulsion that only they had, and that no running node has cached, is forgotten.
+**What is left.** The results of admins' requests that only the lost entries had are gone, so a late retry [is refused](meta-recovery-first-sent.md). An expulsion that only they had, and that no running node has cached, is forgotten.
 Nodes that were given up while they were only cut off, and that are a majority of the old group, go on serving whoever reaches them.
 
 **The tests** of whole nodes are `whole.TestTheMetaGroupIsRecoveredFromAMinority`, `whole.TestARecoveredMetaGroupTakesInWhatOnlyOtherNodesHaveHeard` and `e2e.TestAClusterThatHasLostTwoOfThreeDisksIsRecoveredFromTheThird`.

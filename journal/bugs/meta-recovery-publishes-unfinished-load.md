@@ -13,7 +13,7 @@ The plan no longer says that a table which is set aside is unfinished.
 
 **The cost.** A load that had finished, unknown to every running node, is set aside unless it was used. Its rows are kept.
 
-**Tests.** `whole.TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName` and `recovery.TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished`. In the model, a table that serves was given a write as well as a time.
+**Tests.** `whole.TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName` and `recovery.TestOnlyAWriteIsGivenAsASignThatALoadHasFinished`. In the model, a table that serves was given a write as well as a time.
 A second reader found that this left idle tables out. The model now runs both ways, and lets an idle one whose load the catalog lists be set aside only if the plan says so.
 
 ## A gap in that fix
@@ -31,9 +31,9 @@ The list has only tables that have their names, so a second run with `--tables` 
 
 **The cost.** Finishing a load takes one more command for each range, and waits up to 2 s for those. The test is `recovery.TestOneReplicaShowsThatAllOfARestoreHasFinished`, and `control.TestTheRangesOfAFinishedLoadAreToldSoBeforeItsClient` covers the telling.
 
-## What is left
+## What was left
 
 A restore that no running node's catalog shows is still split if no replica that is left was told. That is so before `upgrade finish`, if the meta leader dies between finishing and telling and no client asks again, or if only replicas that missed the list are left.
 The list also leaves out a table whose columns changed during the restore, which would otherwise come back without that change. A table that no catalog lists and that has no replica left cannot be named at all.
 Then only the tables that were used since get their names. The others are set aside and listed in the plan, and the tables that they had replaced keep their names unless they were closed.
-`recovery.TestARestoreThatOnlyReplicasShowHasAllOfItsTablesOrNone` is expected to fail.
+The recovery now [asks the operator](meta-recovery-splits-restore.md), and the telling and its tests are deleted.

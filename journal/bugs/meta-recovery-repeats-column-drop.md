@@ -14,3 +14,5 @@ Sending each request's id on to the replicas would be exact, but would change th
 **What it does not cover.** A change that left no trace on any running node is lost with its outcome, as the plan warns, so its retry is carried out. So is a retried creation or addition that only replicas showed, which destroys nothing.
 
 **The test** is `recovery.TestNoRetryRepeatsAChangeThatOnlyReplicasShowed`.
+
+[A date in each retry](meta-recovery-first-sent.md) has since replaced these records.

@@ -22,6 +22,6 @@ That is an ordinary record of an outcome, so every release reads it alike. From 
 
 **Test.** `recovery.TestNoRetryRepeatsAChangeThatARecoveryHasKept`. The earlier fix's test now expects an error where it expected the retry to be carried out, and still allows no false success.
 
-## What is left
+## What was left
 
-If the founder lagged over 256 such changes behind a cached catalog, the earliest of them can be repeated. `recovery.TestNoRetryRepeatsAChangeThatTheFounderLaggedFarBehind` is marked as expected to fail.
+A change of which no survivor had a trace could still be repeated. [A date in each retry](meta-recovery-first-sent.md) has replaced the list of ids.

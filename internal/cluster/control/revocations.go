@@ -148,7 +148,6 @@ func (l *Leader) revoke(ctx context.Context, c *meta.Command) (resp Response, er
 		return resp, err
 	}
 	version := l.catalogVersion()
-	l.tellNaming(c)
 	if resp.WaitingFor, err = l.awaitRevocations(ctx, c.Revokes()); err != nil {
 		return resp, err
 	}

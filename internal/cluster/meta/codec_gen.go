@@ -10968,6 +10968,34 @@ func (z *Load) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LoadEnd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LoadEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = LoadEnd(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LoadEnd) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z LoadID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -11916,6 +11944,102 @@ func (z *OldSecret) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *OpenLoad) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "ID"
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Table"
+	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Table)
+	// string "Restore"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+	o = msgp.AppendString(o, string(z.Restore))
+	// string "Used"
+	o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Used)
+	// string "End"
+	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+	o = msgp.AppendString(o, string(z.End))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OpenLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Table":
+			z.Table, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Restore":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restore")
+					return
+				}
+				z.Restore = RestoreID(zb0002)
+			}
+		case "Used":
+			z.Used, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
+		case "End":
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "End")
+					return
+				}
+				z.End = LoadEnd(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OpenLoad) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 6 + msgp.StringPrefixSize + len(z.Table) + 8 + msgp.StringPrefixSize + len(string(z.Restore)) + 5 + msgp.BoolSize + 4 + msgp.StringPrefixSize + len(string(z.End))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *OpenPin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -12034,8 +12158,8 @@ func (z *OpenPin) Msgsize() (s int) {
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.IfMatch == nil {
 		zb0001Len--
@@ -12060,6 +12184,10 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Route == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.FirstSent.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -12111,6 +12239,15 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Route"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
 			o = msgp.AppendString(o, z.Route)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "FirstSent"
+			o = append(o, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x6e, 0x74)
+			o, err = z.FirstSent.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstSent")
+				return
+			}
 		}
 	}
 	return
@@ -12209,6 +12346,12 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Route")
 				return
 			}
+		case "FirstSent":
+			bts, err = z.FirstSent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstSent")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12227,7 +12370,7 @@ func (z *Origin) Msgsize() (s int) {
 	for za0001 := range z.IfMatch {
 		s += msgp.StringPrefixSize + len(string(z.IfMatch[za0001]))
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route)
+	s += 8 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route) + 10 + z.FirstSent.Msgsize()
 	return
 }
 
@@ -17172,6 +17315,71 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Trail.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z StatedEnd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Load"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x6f, 0x61, 0x64)
+	o = msgp.AppendString(o, z.Load)
+	// string "End"
+	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+	o = msgp.AppendString(o, string(z.End))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StatedEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Load":
+			z.Load, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Load")
+				return
+			}
+		case "End":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "End")
+					return
+				}
+				z.End = LoadEnd(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StatedEnd) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Load) + 4 + msgp.StringPrefixSize + len(string(z.End))
 	return
 }
 

@@ -18,6 +18,12 @@ func (m *Machine) upgrade(to base.Version) {
 	if from < 5 && to >= 5 {
 		m.endOutlivedGrants()
 	}
+	if from < FirstSentSince && to >= FirstSentSince {
+		m.Catalog.Recent = nil
+		if m.Catalog.Version >= versionLeap { // it has been recovered
+			m.noteRecovery()
+		}
+	}
 }
 
 // raiseVersion records that the nodes may take a version. It changes nothing else, since the replica that applies it may not have taken that yet.

@@ -66,8 +66,11 @@ func (c *Command) tablesNamed() (names []string) {
 	return append(names, key.Tables...)
 }
 
+// recalled is the date of a [Recall].
+const recalled = base.Time(-2 * base.RequestLifetime)
+
 // Recall returns a command that gets the recorded outcome of a request. It is overdue, and so gets [base.Conflict] if there is none.
 func Recall(o Origin) Command {
-	o.Sent = base.Time(-2 * base.RequestLifetime)
+	o.Sent = recalled
 	return Command{Origin: &o}
 }

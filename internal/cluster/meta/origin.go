@@ -25,6 +25,9 @@ type Origin struct {
 	Doubted bool `msg:",omitempty"`
 
 	GuessedOrigin `msg:",flatten"`
+
+	// FirstSent is the date of the request's first try, as clients see dates, or zero if its client has not said.
+	FirstSent base.Time `msg:",omitzero" since:"6"`
 }
 
 // Subject is the name that a change acts on, after its kind: `table "ledger"`.
@@ -123,10 +126,12 @@ func (m *Machine) screen(o *Origin, key *Key) *Result {
 		return &done.Result
 	case m.vetCaller(o.Key) != nil:
 		return m.vetCaller(o.Key)
-	case Overdue(o.Sent, m.Now) != nil:
-		return &Result{Err: Overdue(o.Sent, m.Now)}
 	}
-	return nil
+	overdue, precedes := Overdue(o.Sent, m.Now), m.mayPrecedeRecovery(o)
+	if overdue == nil || o.Sent == recalled && precedes != nil { // a recall that finds nothing lets its node do the work
+		return precedes
+	}
+	return &Result{Err: overdue}
 }
 
 // Screen returns the answer to a command that is a repeat, or may not be made any more. Otherwise it returns nil.

@@ -31,7 +31,8 @@ type Evidence struct {
 	Overtaken bool
 	// LastSure is the last table that the replica is known to have made by a committed entry. Another history may have used the later ids.
 	LastSure base.TableID
-	Now      base.Time // the latest that a node was told
+	Now      base.Time   // the latest that a node was told
+	Ends     []StatedEnd // the operator's word on the loads whose end no catalog shows
 }
 
 // Sighting is one replica of a table's range.
@@ -40,8 +41,9 @@ type Sighting struct {
 	ranges.Summary `msg:"Summary"`
 }
 
-// Refound makes the machine that of a new group with one member. It returns what it has done to the tables.
-func (m *Machine) Refound(d base.Descriptor, e Evidence) []TableFate {
+// Refound makes the machine that of a new group with one member. It returns what it has done to the tables, and the loads that the operator must speak for.
+// After an error the machine is of no use.
+func (m *Machine) Refound(d base.Descriptor, e Evidence) ([]TableFate, []OpenLoad, error) {
 	reached := m.Catalog.Version
 	if e.Overtaken { // whatever of the log was committed is in that leader's catalogs
 		reached = 0
@@ -52,23 +54,27 @@ func (m *Machine) Refound(d base.Descriptor, e Evidence) []TableFate {
 	m.State.Descriptor, m.GapTerm, m.DoubtTerm, m.Sent = d, 0, 0, nil
 	own := m.Catalog.Stored()
 	m.takeCatalog(e.Catalogs, reached)
-	m.takeRecent()
 	m.takeMembers(e)
 	m.passTimestamps(e)
 	m.takeEndings(e.Catalogs)
 	m.takeUnseenDrops(own)
-	fates := m.takeTables(e)
+	fates, loads, err := m.takeTables(e)
+	if err != nil {
+		return nil, nil, err
+	}
 	m.doubtUnseenTables(own)
 	m.LastNode, m.LastKey, m.Catalog.LastTable = m.LastNode+nodeLeap, m.LastKey+idLeap, m.Catalog.LastTable+idLeap
 	m.Catalog.Version += versionLeap
 	m.Catalog.Era = Era{m.Catalog.Era.Number + eraLeap, m.Now}
+	m.noteRecovery()
+	m.raiseVersion(FirstSentSince) // every running node has this release, and no other would keep to that record
 	m.MapVersion += versionLeap
 	for i := range m.Ranges {
 		m.MapVersion++
 		m.Ranges[i].Version = m.MapVersion
 	}
 	m.changed()
-	return fates
+	return fates, loads, nil
 }
 
 // takeCatalog takes the definitions from the latest of some catalogs, unless the machine's own log had reached a later version.

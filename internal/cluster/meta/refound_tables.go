@@ -26,29 +26,23 @@ type Fate string
 // The fates.
 const (
 	TableDeleted   Fate = "deleted"   // it had been deleted or replaced
-	TableFound     Fate = "found"     // it had been created or loaded
+	TableFound     Fate = "found"     // the operator says that it had been created or loaded
 	TableAltered   Fate = "altered"   // its columns had changed
 	TableUnaltered Fate = "unaltered" // a change of its columns may never have committed, so it is left out
-	TableSetAside  Fate = "set_aside" // it may be an unfinished load, or have been deleted, so it is kept under a new name
+	TableSetAside  Fate = "set_aside" // it is an unfinished load, or may have been deleted or replaced, so it is kept under a new name
 )
 
 // takeTables makes the catalog and the range map agree with the replicas. It drops no rows that are not known to have been deleted.
-func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
+func (m *Machine) takeTables(e Evidence) (fates []TableFate, loads []OpenLoad, _ error) {
 	seen, deleted := map[base.TableID]ranges.Summary{}, map[base.TableID]bool{}
 	for _, s := range e.Replicas {
 		id := s.Range.Descriptor.Span.Start.Table()
 		seen[id] = s.With(seen[id])
 	}
 	for id, s := range seen { // first, since one of the catalogs may share its lists with the machine's
-		listed := slices.ContainsFunc(e.Catalogs, func(c Catalog) bool { return c.Deleted(id) })
-		if deleted[id] = s.Closed || listed; s.Closed && !listed && !m.Catalog.Deleted(id) {
-			name := s.Table.Name
-			if t := find(m.Catalog.Tables, hasID(id)); t != nil { // an earlier recovery may have renamed it
-				name = t.Definition.Name
-			}
-			m.noteUnseenLoss(name, "")
-		}
+		deleted[id] = s.Closed || slices.ContainsFunc(e.Catalogs, func(c Catalog) bool { return c.Deleted(id) })
 	}
+	listed := m.Catalog.listedLoads(e.Catalogs, seen)
 	for _, t := range slices.Clone(m.Catalog.Tables) {
 		if s, has := seen[t.ID]; has && t.ID > e.LastSure && !sameEncoding(new(t.First()), &s.Table) { // its creation never committed, and another table got its id
 			m.unname(t)
@@ -60,15 +54,21 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 	}
 	before := m.Catalog
 	before.Tables, m.Catalog.Loads = slices.Clone(before.Tables), nil
-	told := before.takeNamings(seen, e.LastSure)
+	loads = before.openLoads(listed, seen, deleted)
+	if err := takeEnds(loads, e.Ends); err != nil {
+		return nil, nil, err
+	}
+	finished := map[base.TableID]bool{}
+	for _, l := range loads {
+		finished[l.table] = l.End == LoadFinished
+		if finished[l.table] && listed[l.table] != nil {
+			seen[l.table] = listed[l.table].asFinished(seen[l.table])
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(seen)) {
-		if m.Catalog.LastTable = max(m.Catalog.LastTable, id); !deleted[id] && !slices.ContainsFunc(before.Tables, hasID(id)) {
-			if rival := m.table(seen[id].Table.Name); told[id] && rival != nil && slices.ContainsFunc(before.Tables, hasID(rival.ID)) { // which is earlier, whatever it was sent since
-				s := seen[id]
-				s.Now = max(s.Now, seen[rival.ID].Now+1)
-				seen[id] = s
-			}
-			fates = append(fates, m.adopt(id, seen, told[id] || before.showsNamed(id, seen))...)
+		m.Catalog.LastTable = max(m.Catalog.LastTable, id)
+		if !deleted[id] && !slices.ContainsFunc(before.Tables, hasID(id)) {
+			fates = append(fates, m.adopt(id, seen[id], finished[id])...)
 		}
 	}
 	for i := range m.Catalog.Tables {
@@ -81,7 +81,7 @@ func (m *Machine) takeTables(e Evidence) (fates []TableFate) {
 		}
 	}
 	m.takeRanges(e)
-	return fates
+	return fates, loads, nil
 }
 
 // unname frees a table's name, and ends all that went by it.
@@ -94,78 +94,17 @@ func (m *Machine) unname(t Table) {
 	m.noteChange(&Origin{}, subject("table", name), true)
 }
 
-// NamedBy returns the loaded tables that have the names which a command gives to loads.
-// It leaves out those that have changes of columns, since they would come back without them if their replicas had not heard of those.
-func (c *Catalog) NamedBy(command *Command) (tables []base.TableID) {
-	if command.FinishLoad == "" && command.FinishRestore == nil {
-		return nil
-	}
-	names := map[Subject]bool{}
-	for _, s := range command.Revokes() {
-		names[s] = true
-	}
-	for _, t := range c.Tables {
-		if t.Loaded != 0 && t.Revision() == 0 && names[subject("table", t.Definition.Name)] {
-			tables = append(tables, t.ID)
-		}
-	}
-	return tables
-}
-
-// takeNamings returns the tables that have no name in the catalog, and that some replica was told have taken theirs.
-// It brings their times up to then, and adds the listed loads among them that have no replica left.
-func (c *Catalog) takeNamings(seen map[base.TableID]ranges.Summary, lastSure base.TableID) map[base.TableID]bool {
-	namings, candidates := map[base.Time][]*ranges.Naming{}, maps.Clone(seen)
-	for _, s := range seen {
-		if n := s.Naming; n != nil && !slices.ContainsFunc(namings[n.At], func(o *ranges.Naming) bool { return slices.Equal(o.Runs, n.Runs) }) {
-			namings[n.At] = append(namings[n.At], n)
-		}
-	}
-	for _, l := range c.Loads {
-		if s, has := seen[l.Table.ID]; !has && l.Table.ID <= lastSure {
-			candidates[l.Table.ID] = ranges.Summary{Table: l.Table.First(), Highest: l.Table.Loaded}
-		} else if has && l.ID != "" && !sameEncoding(new(l.Table.First()), &s.Table) {
-			delete(candidates, l.Table.ID)
-		}
-	}
-	told := map[base.TableID]bool{}
-	for id, s := range candidates {
-		if c.Deleted(id) || slices.ContainsFunc(c.Tables, hasID(id)) {
-			continue
-		}
-		for at, same := range namings {
-			if slices.ContainsFunc(same, func(n *ranges.Naming) bool { return n.Has(id) }) {
-				s.Now = max(s.Now, at)
-				seen[id], told[id] = s, true
-			}
-		}
-	}
-	return told
-}
-
-// showsNamed reports whether the replicas of a table that has no name in the catalog show that it has had one since.
-// Only such a table is told the time. But release 0.4 told a load's parts too, so a load that is listed must have been written, pinned or altered.
-func (c *Catalog) showsNamed(id base.TableID, seen map[base.TableID]ranges.Summary) bool {
-	own := find(c.Loads, func(l HiddenTable) bool { return l.Table.ID == id })
-	if own == nil || own.ID == "" { // the latter stands for a table whose creation the catalog lacks
-		return !c.Deleted(id) && seen[id].Now != 0
-	}
-	s := seen[id]
-	return sameEncoding(new(own.Table.First()), &s.Table) && (s.Highest > own.Table.Loaded || len(s.Changes) > 0)
-}
-
-// adopt enters a table that has replicas and no name. It gets its own if it has had one, unless another of that name has had a later command.
-func (m *Machine) adopt(id base.TableID, seen map[base.TableID]ranges.Summary, named bool) (fates []TableFate) {
-	t := Table{ID: id, Definition: seen[id].Table, Created: m.Now, Loaded: seen[id].Highest}
+// adopt enters a table that has no name in the catalog. It gets its own only if the operator has said so.
+func (m *Machine) adopt(id base.TableID, s ranges.Summary, named bool) (fates []TableFate) {
+	t := Table{ID: id, Definition: s.Table, Created: m.Now, Loaded: s.Highest}
 	m.Catalog.Closing = slices.DeleteFunc(m.Catalog.Closing, hasID(id))
-	rival := m.table(t.Definition.Name)
-	if !named || rival != nil && seen[id].Now != 0 && seen[rival.ID].Now >= seen[id].Now {
+	if !named {
 		return []TableFate{m.setAside(t)}
 	}
+	rival := m.table(t.Definition.Name)
 	if rival != nil {
 		old := *rival
 		m.unname(old)
-		m.noteUnseenLoss(old.Definition.Name, "")
 		fates = append(fates, m.setAside(old))
 	}
 	m.nameTable(t)
@@ -232,9 +171,6 @@ func (m *Machine) takeColumns(t Table, s ranges.Summary) (changed bool) {
 	for _, change := range s.Changes[min(int(t.Revision()), len(s.Changes)):] {
 		m.endSlicedGrants(name)
 		m.alterTable(&AlterTable{name, change}, &Origin{IfMatch: []ETag{}})
-		for _, column := range change.Drop {
-			m.noteUnseenLoss(name, column)
-		}
 		changed = true
 	}
 	return changed

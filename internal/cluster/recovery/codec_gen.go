@@ -236,35 +236,57 @@ func (z Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Err"
-	o = append(o, 0x83, 0xa3, 0x45, 0x72, 0x72)
-	if z.Err == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Err.MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Release.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Err"
+		o = append(o, 0xa3, 0x45, 0x72, 0x72)
+		if z.Err == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Err.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Err")
+				return
+			}
+		}
+		// string "Testimony"
+		o = append(o, 0xa9, 0x54, 0x65, 0x73, 0x74, 0x69, 0x6d, 0x6f, 0x6e, 0x79)
+		if z.Testimony == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Testimony.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Testimony")
+				return
+			}
+		}
+		// string "Report"
+		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
+		o, err = z.Report.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Err")
+			err = msgp.WrapError(err, "Report")
 			return
 		}
-	}
-	// string "Testimony"
-	o = append(o, 0xa9, 0x54, 0x65, 0x73, 0x74, 0x69, 0x6d, 0x6f, 0x6e, 0x79)
-	if z.Testimony == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Testimony.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Testimony")
-			return
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Release"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+			o, err = z.Release.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
 		}
-	}
-	// string "Report"
-	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
-	o, err = z.Report.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Report")
-		return
 	}
 	return
 }
@@ -327,6 +349,12 @@ func (z *GroupAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Report")
 				return
 			}
+		case "Release":
+			bts, err = z.Release.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -353,23 +381,61 @@ func (z *GroupAnswer) Msgsize() (s int) {
 	} else {
 		s += z.Testimony.Msgsize()
 	}
-	s += 7 + z.Report.Msgsize()
+	s += 7 + z.Report.Msgsize() + 8 + z.Release.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z GroupQuestion) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GroupQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Token"
-	o = append(o, 0x83, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendString(o, z.Token)
-	// string "Refound"
-	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.Refound)
-	// string "Plan"
-	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-	o = msgp.AppendString(o, z.Plan)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Release.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Ends == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendString(o, z.Token)
+		// string "Refound"
+		o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendBool(o, z.Refound)
+		// string "Plan"
+		o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendString(o, z.Plan)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Release"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+			o, err = z.Release.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Ends"
+			o = append(o, 0xa4, 0x45, 0x6e, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+			for za0001 := range z.Ends {
+				o, err = z.Ends[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0001)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -409,6 +475,31 @@ func (z *GroupQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Plan")
 				return
 			}
+		case "Release":
+			bts, err = z.Release.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
+		case "Ends":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends")
+				return
+			}
+			if cap(z.Ends) >= int(zb0002) {
+				z.Ends = (z.Ends)[:zb0002]
+			} else {
+				z.Ends = make([]meta.StatedEnd, zb0002)
+			}
+			for za0001 := range z.Ends {
+				bts, err = z.Ends[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -422,89 +513,117 @@ func (z *GroupQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GroupQuestion) Msgsize() (s int) {
-	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Plan)
+func (z *GroupQuestion) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Token) + 8 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Plan) + 8 + z.Release.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Ends {
+		s += z.Ends[za0001].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "Plan"
-	o = append(o, 0x8a, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-	o = msgp.AppendString(o, z.Plan)
-	// string "Done"
-	o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendBool(o, z.Done)
-	// string "Source"
-	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-	o, err = z.Source.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Source")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.Loads == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
-	// string "Gone"
-	o = append(o, 0xa4, 0x47, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
-	for za0001 := range z.Gone {
-		o, err = z.Gone[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Plan"
+		o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendString(o, z.Plan)
+		// string "Done"
+		o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendBool(o, z.Done)
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o, err = z.Source.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Gone", za0001)
+			err = msgp.WrapError(err, "Source")
 			return
 		}
-	}
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0002 := range z.Keys {
-		o, err = z.Keys[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0002)
-			return
+		// string "Gone"
+		o = append(o, 0xa4, 0x47, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
+		for za0001 := range z.Gone {
+			o, err = z.Gone[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Gone", za0001)
+				return
+			}
 		}
-	}
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0003 := range z.Tables {
-		o = msgp.AppendString(o, z.Tables[za0003])
-	}
-	// string "Fates"
-	o = append(o, 0xa5, 0x46, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Fates)))
-	for za0004 := range z.Fates {
-		o, err = z.Fates[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fates", za0004)
-			return
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+		for za0002 := range z.Keys {
+			o, err = z.Keys[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
 		}
-	}
-	// string "InDoubt"
-	o = append(o, 0xa7, 0x49, 0x6e, 0x44, 0x6f, 0x75, 0x62, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.InDoubt)))
-	for za0005 := range z.InDoubt {
-		o, err = z.InDoubt[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "InDoubt", za0005)
-			return
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0003 := range z.Tables {
+			o = msgp.AppendString(o, z.Tables[za0003])
 		}
-	}
-	// string "Exports"
-	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
-	for za0006 := range z.Exports {
-		o, err = z.Exports[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Exports", za0006)
-			return
+		// string "Fates"
+		o = append(o, 0xa5, 0x46, 0x61, 0x74, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Fates)))
+		for za0004 := range z.Fates {
+			o, err = z.Fates[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Fates", za0004)
+				return
+			}
 		}
-	}
-	// string "Snapshots"
-	o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
-	for za0007 := range z.Snapshots {
-		o = msgp.AppendString(o, z.Snapshots[za0007])
+		// string "InDoubt"
+		o = append(o, 0xa7, 0x49, 0x6e, 0x44, 0x6f, 0x75, 0x62, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.InDoubt)))
+		for za0005 := range z.InDoubt {
+			o, err = z.InDoubt[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "InDoubt", za0005)
+				return
+			}
+		}
+		// string "Exports"
+		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Exports)))
+		for za0006 := range z.Exports {
+			o, err = z.Exports[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Exports", za0006)
+				return
+			}
+		}
+		// string "Snapshots"
+		o = append(o, 0xa9, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
+		for za0007 := range z.Snapshots {
+			o = msgp.AppendString(o, z.Snapshots[za0007])
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Loads"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+			for za0008 := range z.Loads {
+				o, err = z.Loads[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Loads", za0008)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -678,6 +797,25 @@ func (z *GroupReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Loads":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads")
+				return
+			}
+			if cap(z.Loads) >= int(zb0009) {
+				z.Loads = (z.Loads)[:zb0009]
+			} else {
+				z.Loads = make([]meta.OpenLoad, zb0009)
+			}
+			for za0008 := range z.Loads {
+				bts, err = z.Loads[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Loads", za0008)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -719,6 +857,10 @@ func (z *GroupReport) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0007 := range z.Snapshots {
 		s += msgp.StringPrefixSize + len(z.Snapshots[za0007])
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0008 := range z.Loads {
+		s += z.Loads[za0008].Msgsize()
 	}
 	return
 }

@@ -35,8 +35,8 @@ func GroupFounder(all []Testimony) base.NodeID {
 }
 
 // Refound makes the founder's machine, which has applied all of its log, that of the new group. It returns what the operator must agree to.
-func Refound(m *meta.Machine, founder base.NodeID, all []Testimony) GroupReport {
-	var e meta.Evidence
+func Refound(m *meta.Machine, founder base.NodeID, all []Testimony, ends []meta.StatedEnd) (GroupReport, error) {
+	e := meta.Evidence{Ends: ends}
 	var era base.Era
 	own := all[slices.IndexFunc(all, func(t Testimony) bool { return t.Self.ID == founder })]
 	e.LastSure = slices.MinFunc(own.Catalogs, byVersion).LastTable
@@ -58,7 +58,11 @@ func Refound(m *meta.Machine, founder base.NodeID, all []Testimony) GroupReport 
 		report.Snapshots = append(report.Snapshots, s.Name)
 	}
 	generation := era.Next().FirstGeneration()
-	report.Fates = m.Refound(base.Descriptor{ID: base.MetaRange, Generation: generation, Replicas: []base.Replica{{ID: base.NewReplicaID(generation, founder)}}}, e)
+	fates, loads, err := m.Refound(base.Descriptor{ID: base.MetaRange, Generation: generation, Replicas: []base.Replica{{ID: base.NewReplicaID(generation, founder)}}}, e)
+	if err != nil {
+		return GroupReport{}, err
+	}
+	report.Fates, report.Loads = fates, loads
 	report.InDoubt = inDoubt(meta.NewView(m.Catalog), e.Replicas)
 
 	name := sha256.New()
@@ -77,8 +81,11 @@ func Refound(m *meta.Machine, founder base.NodeID, all []Testimony) GroupReport 
 		}
 	}
 	_, _ = fmt.Fprintf(name, "%d %d %d %q %q", generation, founder, report.Gone, report.Tables, report.Fates)
+	for _, l := range report.Loads {
+		_, _ = fmt.Fprintln(name, l.ID, l.End)
+	}
 	report.Plan = fmt.Sprintf("%.12x", name.Sum(nil))
-	return report
+	return report, nil
 }
 
 func byVersion(a, b meta.Catalog) int { return cmp.Compare(a.Version, b.Version) }

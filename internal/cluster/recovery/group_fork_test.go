@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -40,7 +40,7 @@ func recovered(log, applied, tables moment, cached ...moment) moment {
 	for _, c := range cached {
 		all = append(all, Testimony{Self: meta.Node{ID: 2, Token: "z"}, Term: 2, Catalogs: []meta.Catalog{c.clone().Catalog}})
 	}
-	Refound(m.Machine, 1, all)
+	refoundKnowing(m, tables, all)
 	return m
 }
 
@@ -131,9 +131,10 @@ func TestNoRetryIsToldOfASuccessThatMayNeverHaveCommitted(t *testing.T) {
 // retried recovers the group after a key's deletion and some later changes, and then sends the deletion again. It reports whether that takes a later key of the name.
 func retried(t *testing.T, laterChanges int, recoverFrom func(before, after moment) moment) bool {
 	before, _ := firstMoment().after(groupChanges["key"])
-	after := before.clone()
+	after, origins := before.clone(), map[string]*meta.Origin{}
 	change := func(m moment, id string, c meta.Command) bool {
-		c.Origin = &meta.Origin{ID: []byte(id), Key: 1, Sent: m.Now, Doubted: true}
+		origins[id] = cmp.Or(origins[id], m.firstTry(id))
+		c.Origin = m.retry(origins[id])
 		return m.apply(c)
 	}
 	create := func(m moment, name string) {
@@ -160,24 +161,23 @@ func TestNoRetryRepeatsAChangeThatARecoveryHasKept(t *testing.T) {
 }
 
 func TestNoRetryRepeatsAChangeThatTheFounderLaggedFarBehind(t *testing.T) {
-	known.Bug(t, "meta-recovery-repeats-deletion", func() error {
-		if retried(t, 256, fromACache) {
-			return known.Broken("the retry of a deletion took a later key")
-		}
-		return nil
-	})
+	for _, lag := range []int{0, 256, 1000} {
+		must.Equal(t, "a change that only a cache had is repeated", retried(t, lag, fromACache), false)
+	}
 }
 
 // Release 0.4 sent each part of a load a command that had a time.
-func TestOnlyAWriteShowsThatALoadWhichTheCatalogListsHasFinished(t *testing.T) {
+func TestOnlyAWriteIsGivenAsASignThatALoadHasFinished(t *testing.T) {
 	named, _ := firstMoment().after(groupChanges["create"])
 	loading, _ := named.after(groupChanges["load"])
 	hidden := loading.Catalog.Loads[0].Table
-	for highest, want := range map[base.Timestamp]base.TableID{0: named.Catalog.LastTable, hidden.Loaded: named.Catalog.LastTable, hidden.Loaded + 1: hidden.ID} {
-		tables := loading.clone()
-		part := tables.replicas[hidden.ID]
+	for highest, want := range map[base.Timestamp]bool{0: false, hidden.Loaded: false, hidden.Loaded + 1: true} {
+		m := loading.clone()
+		part := m.replicas[hidden.ID]
 		part.Now, part.Highest = loading.Now+1, highest
-		tables.replicas[hidden.ID] = part
-		must.Equal(t, "the table that has the name", meta.NewView(recovered(loading, loading, tables).Catalog).Table("t").ID, want)
+		m.replicas[hidden.ID] = part
+		report := must.Get(Refound(m.Machine, 1, m.testimony(), nil))
+		must.Equal(t, "the load is called used", report.Loads[0].Used, want)
+		must.Equal(t, "the table that has the name", meta.NewView(m.Catalog).Table("t").ID, named.Catalog.LastTable)
 	}
 }

@@ -115,25 +115,36 @@ func (m moment) after(change func(moment) bool) (moment, bool) {
 	return next, true
 }
 
+// refoundKnowing recovers the group with an operator who knows which tables had their names at some moment.
+func refoundKnowing(m, truth moment, all []Testimony) GroupReport {
+	copies := slices.Clone(all) // a recovery changes the catalogs that it takes
+	for i := range copies {
+		copies[i].Catalogs = make([]meta.Catalog, len(all[i].Catalogs))
+		for j := range all[i].Catalogs {
+			must.Get(copies[i].Catalogs[j].UnmarshalMsg(statemachine.Encode(nil, &all[i].Catalogs[j])))
+		}
+	}
+	var ends []meta.StatedEnd
+	for _, l := range must.Get(Refound(m.clone().Machine, 1, copies, nil)).Loads {
+		end := meta.LoadUnfinished
+		if slices.ContainsFunc(truth.Catalog.Tables, func(t meta.Table) bool { return fmt.Sprintf("%s@%d", t.Definition.Name, t.ID) == l.ID }) {
+			end = meta.LoadFinished
+		}
+		ends = append(ends, meta.StatedEnd{Load: l.ID, End: end})
+	}
+	return must.Get(Refound(m.Machine, 1, all, ends))
+}
+
 // groupBreach recovers the group from the replica of one moment, the tables' replicas of another, and the catalog of a third.
 func groupBreach(replica, tables, cached, last moment) string {
 	m := replica.clone()
-	report := Refound(m.Machine, 1, []Testimony{{
+	known := slices.MaxFunc([]moment{replica, cached}, func(a, b moment) int { return int(a.Now - b.Now) })
+	truth := slices.MaxFunc([]moment{known, tables}, func(a, b moment) int { return int(a.Now - b.Now) })
+	report := refoundKnowing(m, truth, []Testimony{{
 		Self: m.Catalog.Nodes[0], Catalogs: []meta.Catalog{replica.clone().Catalog, cached.clone().Catalog}, Replicas: slices.Collect(maps.Values(tables.replicas)),
 	}})
-	known := slices.MaxFunc([]moment{replica, cached}, func(a, b moment) int { return int(a.Now - b.Now) })
-	view, latest := meta.NewView(m.Catalog), meta.NewView(slices.MaxFunc([]moment{known, tables}, func(a, b moment) int { return int(a.Now - b.Now) }).Catalog)
+	view, latest := meta.NewView(m.Catalog), meta.NewView(truth.Catalog)
 	got, want := view.Table("t"), latest.Table("t")
-	// An idle table looks like a part of a load of release 0.4. If the catalog lists its load, it may be set aside, but only by the plan.
-	if m.idle && want != nil && want.Schema.Revision() == 0 && (got == nil || got.ID != want.ID) &&
-		slices.ContainsFunc(known.Catalog.Loads, func(l meta.HiddenTable) bool { return l.Table.ID == want.ID }) {
-		if !view.Serves(want.ID) || !slices.Contains(report.Fates, meta.TableFate{Name: view.TableByID(want.ID).Schema.Definition().Name, Fate: meta.TableSetAside}) {
-			return "a finished load has neither its name nor a place in the plan"
-		}
-		if want = meta.NewView(known.Catalog).Table("t"); want != nil && tables.replicas[want.ID].Closed {
-			want = nil
-		}
-	}
 	switch {
 	case m.Catalog.Ceiling < last.Catalog.Ceiling || m.Catalog.LastTable < last.Catalog.LastTable || m.LastKey < last.LastKey || m.LastNode < last.LastNode ||
 		m.Catalog.Version <= last.Catalog.Version || m.MapVersion <= last.MapVersion:
@@ -174,7 +185,7 @@ func TestARecoveredMetaGroupDropsAColumnOnlyIfThatIsKnownToHaveCommitted(t *test
 		revision       base.Revision
 	}{"only the log has it": {before, before, 0}, "a replica has it": {after, before, 1}, "a cache has it": {before, after, 1}} {
 		m := after.clone()
-		report := Refound(m.Machine, 1, []Testimony{{
+		report := refoundKnowing(m, after, []Testimony{{
 			Self: m.Catalog.Nodes[0], Catalogs: []meta.Catalog{before.clone().Catalog, c.cached.clone().Catalog}, Replicas: slices.Collect(maps.Values(c.tables.replicas)),
 		}})
 		must.Equal(t, "the revision if "+name, m.Catalog.Tables[0].Revision(), c.revision)

@@ -126,6 +126,9 @@ type GroupQuestion struct {
 	Token   string // of the store that it is meant for
 	Refound bool
 	Plan    string // to which the operator has agreed. Without it, nothing is changed.
+	// Release is as in [Question]. Only a node of the same release reads Ends, or gives Loads.
+	Release base.Version     `msg:",omitzero" since:"6"`
+	Ends    []meta.StatedEnd `msg:",omitempty" since:"6"`
 }
 
 // GroupAnswer answers a [GroupQuestion].
@@ -133,6 +136,7 @@ type GroupAnswer struct {
 	Err       *base.Error
 	Testimony *Testimony
 	Report    GroupReport
+	Release   base.Version `msg:",omitzero" since:"6"`
 }
 
 // Testimony is one member's part of the [meta.Evidence].
@@ -164,6 +168,8 @@ type GroupReport struct {
 	// These end.
 	Exports   []meta.ExportID
 	Snapshots []string
+	// Loads each need an end before the plan is carried out. Until then the rest counts them as unfinished.
+	Loads []meta.OpenLoad `msg:",omitempty" since:"6"`
 }
 
 // InDoubt is the part of a transaction that one range has prepared, with its first and last key as JSON.

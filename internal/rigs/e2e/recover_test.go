@@ -102,6 +102,28 @@ func TestAClusterThatHasLostTwoOfThreeDisksIsRecoveredFromTheThird(t *testing.T)
 	r.holdsBalances(3)
 }
 
+func TestNoRecoveryOfTheMetaGroupGoesOnWithoutAWordOnEachLoad(t *testing.T) {
+	needLongTests(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	r.insist(r.running()[0], http.MethodPost, "/v1/loads", `{"table":"t","replace":true}`).is(201)
+	r.awaitWhole()
+	time.Sleep(time.Second) // for the first node to have every write
+	lost := r.Nodes()[1:]
+	ids := []int{r.storeID(lost[0]), r.storeID(lost[1])}
+	killNodes(lost...)
+	var giving sync.WaitGroup
+	for _, id := range ids {
+		giving.Go(func() { r.bySecret("nodes", "give-up", fmt.Sprint(id)) })
+	}
+	giving.Wait()
+	out, err := command(t, r.Cluster, "ranges", "recover", "--yes", "--secret-file", r.SecretFile()).CombinedOutput()
+	t.Log(string(out))
+	must.Equal(t, "it fails with only --yes", err != nil, true)
+	wantSaid(t, string(out), "nothing was recovered", "--unfinished t@2")
+	wantSaid(t, r.bySecret("ranges", "recover", "--yes", "--unfinished", "t"), "The tables will be: t\n", "recovered the meta group")
+}
+
 func TestARowInABadBlockOnEveryNodeIsAllThatARecoveryLoses(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()

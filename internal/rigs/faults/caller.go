@@ -80,6 +80,10 @@ func (c *caller) open(ctx context.Context, node string, r request) (call history
 		req.Header = r.header.Clone()
 	}
 	req.Header.Set("Authorization", "Bearer "+c.key)
+	if err := c.dates.refresh(c.transport, node, req); err != nil {
+		call.Message = err.Error()
+		return call, nil
+	}
 	c.dates.Stamp(req)
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {

@@ -57,13 +57,14 @@ func (m *Machine) call(method, path, body string, answer any, headers ...string)
 	return resp.Header, err
 }
 
-// Change is [Machine.Call] with a new Idempotency-Key, and the cluster's time as Tidemark-Sent.
+// Change is [Machine.Call] with a new Idempotency-Key, and the cluster's time as both of its dates.
 func (m *Machine) Change(method, path, body string, answer any) error {
 	header, err := m.call(http.MethodGet, "/v1/tables", "", nil)
 	if err != nil {
 		return err
 	}
-	return m.Call(method, path, body, answer, "Idempotency-Key", rand.Text(), "Tidemark-Sent", header.Get("Tidemark-Time"))
+	now := header.Get("Tidemark-Time")
+	return m.Call(method, path, body, answer, "Idempotency-Key", rand.Text(), "Tidemark-Sent", now, "Tidemark-First-Sent", now)
 }
 
 // Any calls f with each running machine in turn, until it succeeds.

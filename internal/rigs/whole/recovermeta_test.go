@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,20 +13,40 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// recoverMeta gives some members up, and recovers the meta group as the command does.
-func (c *Cluster) recoverMeta(gone ...uint32) (plan client.MetaRecovery) {
+// recoverMeta gives some members up, and recovers the meta group as the command does. Its operator knows that no load has finished unseen.
+func (c *Cluster) recoverMeta(gone ...uint32) client.MetaRecovery {
+	return c.recoverMetaSaying("unfinished", gone...)
+}
+
+// recoverMetaSaying gives every load that the plan lists one end.
+func (c *Cluster) recoverMetaSaying(end string, gone ...uint32) (plan client.MetaRecovery) {
 	for _, id := range gone {
 		c.GiveUp(id)
 	}
 	c.Must(func(m *Machine) error {
+		plan = client.MetaRecovery{}
 		if err := m.callWithSecret(http.MethodGet, "/v1/recovery", "", &plan); err != nil {
 			return err
 		}
-		return m.callWithSecret(http.MethodPost, "/v1/recovery", fmt.Sprintf(`{"plan":%q}`, plan.Plan), &plan)
+		var loads []string
+		for _, l := range plan.Loads {
+			loads = append(loads, l.ID)
+		}
+		if loads != nil {
+			refusal := m.callWithSecret(http.MethodPost, "/v1/recovery", fmt.Sprintf(`{"plan":%q}`, plan.Plan), nil)
+			if !strings.Contains(fmt.Sprint(refusal), "428") {
+				c.Fatalf("a recovery without a word on the loads %v got %v", loads, refusal)
+			}
+			if err := m.callWithSecret(http.MethodGet, "/v1/recovery?"+end+"="+strings.Join(loads, ","), "", &plan); err != nil {
+				return err
+			}
+		}
+		return m.callWithSecret(http.MethodPost, "/v1/recovery", string(must.Get(json.Marshal(map[string]any{"plan": plan.Plan, end: loads}))), &plan)
 	})
 	return plan
 }
@@ -171,6 +192,45 @@ func TestARecoveredMetaGroupTakesInWhatOnlyOtherNodesHaveHeard(t *testing.T) {
 	})
 }
 
+// The survivor was down while a key was deleted, and no other node is left to show that.
+func TestNoRetryTakesALaterKeyAfterTheMetaGroupsRecovery(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		const path, key = "/v1/keys/k", `{"name":"k","role":"reader"}`
+		c.change(http.MethodPost, "/v1/keys", key, nil)
+		c.AwaitWhole()
+		c.Clients.Rest(true)
+		time.Sleep(20 * time.Second)
+		defer c.Clients.Recovering()()
+		last, lost := c.Storage[0], slices.Clone(c.Storage[1:])
+		ids := c.idsOf(lost)
+		last.PowerOff()
+		time.Sleep(20 * time.Second)
+		now := func(m *Machine) string {
+			return must.Get(m.call(http.MethodGet, "/v1/tables", "", nil)).Get(base.TimeHeader)
+		}
+		first := now(lost[0])
+		job := func(m *Machine, headers ...string) error {
+			return m.Call(http.MethodDelete, path, "", nil, append(headers, "Idempotency-Key", "job", base.SentHeader, now(m))...)
+		}
+		c.check(job(lost[0], base.FirstSentHeader, first))
+		for _, m := range lost {
+			m.PowerOff()
+		}
+		last.Start()
+		time.Sleep(10 * time.Second)
+		c.recoverMeta(ids...)
+		c.replaceAndHeal(lost)
+		c.change(http.MethodDelete, path, "", nil)
+		c.change(http.MethodPost, "/v1/keys", key, nil)
+		time.Sleep(5 * time.Second)
+		if dated, undated := job(last, base.FirstSentHeader, first), job(last); !strings.Contains(fmt.Sprint(dated), "first sent before") || !strings.Contains(fmt.Sprint(undated), base.FirstSentHeader) {
+			c.Fatalf("the retry got %v, and without its first date %v", dated, undated)
+		}
+		c.change(http.MethodDelete, path, "", nil)
+		c.Clients.Rest(false)
+	})
+}
+
 func TestRowsAreRescuedFromAStoreThatHasLostAMarker(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		c.addCounter("counter")
@@ -217,6 +277,40 @@ func TestARecoveredMetaGroupGivesNoUnfinishedLoadItsName(t *testing.T) {
 		c.replaceAndHeal(lost)
 		c.change(http.MethodGet, "/v1/tables/bulk", "", nil)
 		live.check()
+		c.Clients.Rest(false)
+	})
+}
+
+// The survivor has every row of the load, but was down when that finished.
+func TestALoadThatFinishedUnseenGetsItsNameOnTheOperatorsWord(t *testing.T) {
+	eachSeed(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		old := c.beginBulkLoad(1, 2, 0)
+		defer old.Close()
+		old.must("the first load", old.run())
+		b := c.beginBulkLoad(2, 2, 0)
+		defer b.Close()
+		for _, part := range b.parts {
+			b.must("a part", b.send(part))
+		}
+		c.AwaitWhole()
+		time.Sleep(5 * time.Second)
+		defer c.Clients.Recovering()()
+		last, lost := c.Storage[0], slices.Clone(c.Storage[1:])
+		ids := c.idsOf(lost)
+		last.PowerOff()
+		time.Sleep(10 * time.Second)
+		b.must("its end", b.finish())
+		for _, m := range lost {
+			m.PowerOff()
+		}
+		last.Start()
+		time.Sleep(10 * time.Second)
+		if plan := c.recoverMetaSaying("finished", ids...); len(plan.Loads) != 1 {
+			c.Fatalf("the plan was %+v", plan)
+		}
+		c.replaceAndHeal(lost)
+		b.check()
 		c.Clients.Rest(false)
 	})
 }

@@ -26,6 +26,7 @@ type change struct {
 	idempotencyKey string
 	dated          bool      // its client gave the time
 	sent           base.Time // a request with no date counts as sent when it came
+	firstSent      base.Time // a date as clients see it, or zero if that of the first try is not known
 }
 
 // identify reads the headers of a request that changes something. Call it before waiting for anything, such as the body.
@@ -34,44 +35,57 @@ func (s *server) identify(c *call) (change, error) {
 	if _, given := c.r.Header[idempotencyHeader]; given && ch.idempotencyKey == "" {
 		return ch, base.Errorf(base.BadRequest, "the Idempotency-Key is blank: give one, or leave the header out")
 	}
-	for _, name := range [...]string{idempotencyHeader, base.SentHeader} {
+	for _, name := range [...]string{idempotencyHeader, base.SentHeader, base.FirstSentHeader} {
 		if len(c.r.Header[name]) > 1 { // a proxy might pass on the first, the last or all of them joined
 			return ch, base.Errorf(base.BadRequest, "the request has several %s headers: give only one", name)
 		}
 	}
-	dates := c.r.Header[base.SentHeader]
-	if dates == nil {
-		return ch, nil
+	if c.r.Header[base.SentHeader] != nil {
+		date, err := s.pastDate(c, base.SentHeader)
+		if err != nil {
+			return ch, err
+		}
+		ch.sent, ch.dated = c.view.Era.TimeOf(date), true
 	}
-	date, ok := base.ParseTime(dates[0])
+	var err error
+	if c.r.Header[base.FirstSentHeader] != nil { // one from the future could pass for later than a recovery that has yet to come
+		ch.firstSent, err = s.pastDate(c, base.FirstSentHeader)
+	} else if ch.idempotencyKey == "" && c.view != nil { // only this node can repeat it
+		ch.firstSent = c.view.Era.Date(ch.sent)
+	}
+	return ch, err
+}
+
+// pastDate returns the date in one of a request's headers, once that has come.
+func (s *server) pastDate(c *call, header string) (base.Time, error) {
+	date, ok := base.ParseTime(c.r.Header.Get(header))
 	if !ok {
-		return ch, base.Errorf(base.BadRequest, "%s must be a number from the header %s, not %.100q", base.SentHeader, base.TimeHeader, dates[0])
+		return 0, base.Errorf(base.BadRequest, "%s must be a number from the header %s, not %.100q", header, base.TimeHeader, c.r.Header.Get(header))
 	}
 	if c.view == nil { // a signed URL needs no key
 		if err := c.adopt(s.Cluster.View()); err != nil {
-			return ch, err
+			return 0, err
 		}
 	}
-	ch.sent, ch.dated = c.view.Era.TimeOf(date), true
-	return ch, s.awaitDate(c, ch.sent)
+	return date, s.awaitDate(c, header, date)
 }
 
 // awaitDate returns once a request's date has come. So no duplicate takes effect before its date,
 // and whatever follows its effect is later than the date of any duplicate that was held up.
-func (s *server) awaitDate(c *call, sent base.Time) error {
-	ahead := sent.Sub(s.Cluster.Now())
+func (s *server) awaitDate(c *call, header string, date base.Time) error {
+	ahead := c.view.Era.TimeOf(date).Sub(s.Cluster.Now())
 	if ahead > base.DateTolerance {
 		if err := s.refresh(c); err != nil { // it may be this node's clock that is wrong
 			return err
 		}
-		ahead = sent.Sub(s.Cluster.Now())
+		ahead = c.view.Era.TimeOf(date).Sub(s.Cluster.Now())
 	}
 	switch {
 	case ahead <= 0:
 		return nil
 	case ahead > base.DateTolerance:
 		return base.Errorf(base.Conflict, "%s is in the future. It must be the cluster's time, which is not a time of day: take it from the header %s, which is now %s",
-			base.SentHeader, base.TimeHeader, s.date(c.view))
+			header, base.TimeHeader, s.date(c.view))
 	}
 	defer s.tellTime(c) // or a client whose clock runs fast would wait for every commit
 	return wait.For(c.ctx(), ahead)
@@ -148,7 +162,11 @@ func (c *call) origin(settings ...any) *meta.Origin {
 	if id == "" {
 		id = rand.Text() // for this node's own retries
 	}
-	return &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent, Doubted: c.mayBeRetried()}
+	o := &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent, Doubted: c.mayBeRetried()}
+	if c.view.ClusterVersion >= meta.FirstSentSince {
+		o.FirstSent = c.change.firstSent
+	}
+	return o
 }
 
 // mayBeRetried is [meta.Origin.Doubted] as the request arrives. Before version 5 that also made a refusal of the date stand, which a retry must be able to mend.

@@ -134,6 +134,15 @@ func TestSeveralIdempotencyKeysAreRefused(t *testing.T) {
 	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
 }
 
+func TestTheDateOfAFirstTryMustHaveCome(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	const table = `{"name":"x","primary_key":["id"],"columns":[{"name":"id","type":"int64"}]}`
+	n.do("POST", "/v1/tables", table, idempotencyHeader, "k", base.FirstSentHeader, fakeNow.Add(time.Hour).Header()).wantError(409, base.Conflict, base.FirstSentHeader+" is in the future")
+	n.do("POST", "/v1/tables", table, idempotencyHeader, "k", base.FirstSentHeader, "today").wantError(400, base.BadRequest, base.FirstSentHeader)
+	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
+}
+
 func TestOnlyDuplicatesOfOneAdminRequestShareAnID(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)

@@ -129,5 +129,5 @@ type Rescue interface {
 	// GiveUpNode acts on the word that a node will never run again, and reports whether the meta group has recorded that yet.
 	GiveUpNode(ctx context.Context, id base.NodeID) (recorded bool, err error)
 	// RecoverMeta says what a recovery of the meta group would do. Given that plan, it carries it out.
-	RecoverMeta(ctx context.Context, plan string) (recovery.GroupReport, error)
+	RecoverMeta(ctx context.Context, plan string, ends []meta.StatedEnd) (recovery.GroupReport, error)
 }

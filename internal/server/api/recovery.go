@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -12,6 +13,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
+
+var errNoPlan = base.Errorf(base.BadRequest, `a recovery may lose writes, so it needs the "plan" that a GET of this path gives`)
 
 // Recoveries rebuilds lost ranges.
 type Recoveries interface {
@@ -38,7 +41,7 @@ func (s *server) agreedPlan(c *call) (string, error) {
 	}
 	err := s.decode(c, &req)
 	if err == nil && req.Plan == "" {
-		err = base.Errorf(base.BadRequest, `a recovery may lose writes, so it needs the "plan" that a GET of this path gives`)
+		err = errNoPlan
 	}
 	return req.Plan, err
 }
@@ -110,20 +113,44 @@ func describeRecovery(t *meta.OpenTable, report recovery.Report) client.Recovery
 }
 
 func (s *server) planMetaRecovery(c *call) error {
-	report, err := s.Cluster.RecoverMeta(c.ctx(), "")
+	query, err := c.query("finished", "unfinished")
+	if err != nil {
+		return err
+	}
+	list := func(name string) []string {
+		return strings.FieldsFunc(query.Get(name), func(r rune) bool { return r == ',' })
+	}
+	report, err := s.Cluster.RecoverMeta(c.ctx(), "", statedEnds(list("finished"), list("unfinished")))
 	if err != nil {
 		return err
 	}
 	return c.reply(http.StatusOK, describeMetaRecovery(report))
 }
 
+func statedEnds(finished, unfinished []string) (ends []meta.StatedEnd) {
+	for _, load := range finished {
+		ends = append(ends, meta.StatedEnd{Load: load, End: meta.LoadFinished})
+	}
+	for _, load := range unfinished {
+		ends = append(ends, meta.StatedEnd{Load: load, End: meta.LoadUnfinished})
+	}
+	return ends
+}
+
 func (s *server) recoverMeta(c *call) error {
-	plan, err := s.agreedPlan(c)
-	if err != nil {
+	var req struct {
+		Plan       string   `json:"plan"`
+		Finished   []string `json:"finished"`
+		Unfinished []string `json:"unfinished"`
+	}
+	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	end := s.beginChange(c, "meta group recovered", "plan", plan)
-	report, err := s.Cluster.RecoverMeta(c.ctx(), plan)
+	if req.Plan == "" {
+		return errNoPlan
+	}
+	end := s.beginChange(c, "meta group recovered", "plan", req.Plan)
+	report, err := s.Cluster.RecoverMeta(c.ctx(), req.Plan, statedEnds(req.Finished, req.Unfinished))
 	if end(report.Done, err) != nil {
 		return err
 	}
@@ -137,6 +164,9 @@ func describeMetaRecovery(r recovery.GroupReport) client.MetaRecovery {
 		Tables: append([]string{}, r.Tables...),
 		TableChanges: mapped(r.Fates, func(f meta.TableFate) client.TableFate {
 			return client.TableFate{Table: f.Name, Change: string(f.Fate)}
+		}),
+		Loads: mapped(r.Loads, func(l meta.OpenLoad) client.OpenLoad {
+			return client.OpenLoad{ID: l.ID, Table: l.Table, Restore: string(l.Restore), Used: l.Used, End: string(l.End)}
 		}),
 		InDoubt: mapped(r.InDoubt, func(d recovery.InDoubt) client.PreparedWrites {
 			return client.PreparedWrites{Transaction: d.Name(), Table: d.Table, FirstKey: d.First, LastKey: d.Last}

@@ -33,11 +33,21 @@ func TestARecoveryNeedsItsPlan(t *testing.T) {
 	n.do("GET", "/v1/tables/absent/recovery", "").wantError(404, base.TableNotFound, "absent")
 }
 
-func (f *fakeCluster) RecoverMeta(_ context.Context, plan string) (recovery.GroupReport, error) {
+func (f *fakeCluster) RecoverMeta(_ context.Context, plan string, ends []meta.StatedEnd) (recovery.GroupReport, error) {
 	return recovery.GroupReport{
-		Plan: "p", Done: plan != "", Source: 3, Gone: []base.NodeID{1, 2}, Keys: []meta.Key{{Name: "app", Role: meta.Writer}}, Tables: []string{"t"},
+		Loads: mapped(ends, func(e meta.StatedEnd) meta.OpenLoad { return meta.OpenLoad{ID: e.Load, Table: "t", End: e.End} }),
+		Plan:  "p", Done: plan != "", Source: 3, Gone: []base.NodeID{1, 2}, Keys: []meta.Key{{Name: "app", Role: meta.Writer}}, Tables: []string{"t"},
 		Fates: []meta.TableFate{{Name: "t", Fate: meta.TableFound}}, InDoubt: []recovery.InDoubt{{Table: "t", First: []byte(`{"id":1}`), Last: []byte(`{"id":2}`)}},
 	}, nil
+}
+
+func TestTheOperatorsWordOnLoadsReachesTheRecovery(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	const want = `"loads":[{"id":"t@1","table":"t","used":false,"end":"finished"},{"id":"t@2","table":"t","used":false,"end":"unfinished"},{"id":"t@3","table":"t","used":false,"end":"unfinished"}]`
+	for _, request := range [][3]string{{"GET", "?finished=t@1&unfinished=t@2,t@3"}, {"POST", "", `{"plan":"p","finished":["t@1"],"unfinished":["t@2","t@3"]}`}} {
+		must.Equal(t, "the loads are in the answer to "+request[0], strings.Contains(string(n.do(request[0], "/v1/recovery"+request[1], request[2]).want(200).body), want), true)
+	}
 }
 
 func TestARecoveryOfTheMetaGroupNeedsItsPlan(t *testing.T) {

@@ -60,7 +60,7 @@ type Summary struct {
 	Now     base.Time
 	Highest base.Timestamp // of its writes and pins
 	Pending []Pending
-	Naming  *Naming `msg:",omitempty" since:"5"`
+	Naming  *Naming `msg:",omitempty" since:"5"` // only from release 0.5
 }
 
 // Pending is an attempt that is prepared, and not known to be decided.
@@ -77,7 +77,7 @@ func Summarize(states [][]byte) (all Summary, _ error) {
 		if err != nil {
 			return all, err
 		}
-		all = Summary{Table: s.Table, Changes: s.Changes, Closed: s.Closed, Now: s.Now, Highest: max(s.HighestWrite, s.LastArmed), Naming: s.Naming}.With(all)
+		all = Summary{Table: s.Table, Changes: s.Changes, Closed: s.Closed, Now: s.Now, Highest: max(s.HighestWrite, s.LastArmed)}.With(all)
 		for _, txn := range s.Prepared {
 			if txn.TS == 0 && len(txn.Writes) > 0 {
 				pending = append(pending, Pending{txn.Txn, Bounds{txn.Writes[0].Key, txn.Writes[len(txn.Writes)-1].Key}})
@@ -92,9 +92,6 @@ func Summarize(states [][]byte) (all Summary, _ error) {
 func (s Summary) With(o Summary) Summary {
 	if len(o.Changes) > len(s.Changes) {
 		s.Changes = o.Changes
-	}
-	if s.Naming == nil {
-		s.Naming = o.Naming
 	}
 	s.Closed, s.Now, s.Highest = s.Closed || o.Closed, max(s.Now, o.Now), max(s.Highest, o.Highest)
 	return s

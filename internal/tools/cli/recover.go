@@ -34,6 +34,7 @@ func newRangesCommand() *cobra.Command {
 
 func newRecoverCommand(flags *clientFlags) *cobra.Command {
 	var yes bool
+	var ends client.LoadEnds
 	cmd := &cobra.Command{
 		Use:   "recover [TABLE]",
 		Short: "Rebuild a table's lost ranges, or the meta group, from the best replicas that are left",
@@ -42,12 +43,16 @@ It lists the keys whose last writes may be lost, and asks before it changes anyt
 A node that is down counts as gone once it has been given up or removed, or has been silent for --dead-after.
 A recovery that has begun goes on if the command is interrupted.
 
-Without a table, it recovers a meta group that has lost its majority. That needs --secret-file, and every node must be running or given up.`,
+Without a table, it recovers a meta group that has lost its majority. That needs --secret-file, and every node must be running or given up.
+If no node knows whether a load or a restore had finished, it lists that, and refuses until --finished or --unfinished names it.`,
 		Example: `  tidemark nodes give-up 4 && tidemark nodes give-up 5
   tidemark ranges recover ledger
   tidemark ranges recover --secret-file /etc/tidemark/secret   # the meta group`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("secret-file") {
+				if ends.Finished != nil || ends.Unfinished != nil {
+					return usageErrorf("--finished and --unfinished are for the recovery of the meta group, which needs --secret-file")
+				}
 				return exactArgs("TABLE")(cmd, args)
 			}
 			if len(args) > 0 {
@@ -57,13 +62,15 @@ Without a table, it recovers a meta group that has lost its majority. That needs
 		},
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "accept the loss without being asked")
+	cmd.Flags().StringSliceVar(&ends.Finished, "finished", nil, "the plan's `loads` that had finished, each by its id, table or restore; they take their names")
+	cmd.Flags().StringSliceVar(&ends.Unfinished, "unfinished", nil, "the plan's `loads` that had not; their rows are kept under other names")
 	cmd.RunE = flags.connectedBySecret(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		listing := cmd.OutOrStdout()
 		if flags.json {
 			listing = cmd.ErrOrStderr()
 		}
 		if len(args) == 0 {
-			return recoverMeta(cmd, flags, c, listing, yes)
+			return recoverMeta(cmd, flags, c, listing, yes, ends)
 		}
 		table := args[0]
 		planned, err := c.PlanRecovery(cmd.Context(), table)

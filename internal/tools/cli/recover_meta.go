@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,14 +15,14 @@ import (
 
 var tableFates = map[string]string{
 	"deleted":   "had been deleted or replaced, and is dropped with its grants and schedules",
-	"found":     "is entered, since its replicas show that it had been created or loaded",
+	"found":     "is entered, since you say that its load or creation had finished",
 	"altered":   "takes the columns that its replicas have, and loses its grants on slices",
 	"unaltered": "keeps its columns, since their last change may never have committed, and loses its grants on slices",
-	"set_aside": "has the rows of a load that may not have finished, or of a table that may have been deleted or replaced. It has no grants or schedules",
+	"set_aside": "has the rows of a load that had not finished, or of a table that may have been deleted or replaced. It has no grants or schedules",
 }
 
-func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listing io.Writer, yes bool) error {
-	planned, err := c.PlanMetaRecovery(cmd.Context())
+func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listing io.Writer, yes bool, ends client.LoadEnds) error {
+	planned, err := c.PlanMetaRecovery(cmd.Context(), ends)
 	if err != nil {
 		return err
 	}
@@ -28,10 +30,13 @@ func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listi
 		defer reportRemainingOutages(cmd, c)
 		return printDone(cmd, flags, planned, "the meta group has not lost its majority. To recover a table's ranges, name the table")
 	}
+	if open := slices.DeleteFunc(slices.Clone(planned.Loads), func(l client.OpenLoad) bool { return l.End != "" }); len(open) > 0 {
+		return askAboutLoads(listing, open)
+	}
 	if err := errors.Join(printMetaPlan(listing, planned), confirmLoss(cmd, yes)); err != nil {
 		return err
 	}
-	done, err := c.RecoverMeta(cmd.Context(), planned.Plan)
+	done, err := c.RecoverMeta(cmd.Context(), planned.Plan, ends)
 	if err != nil {
 		return err
 	}
@@ -39,6 +44,25 @@ func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listi
 		return printDone(cmd, flags, done, "the meta group has a majority again. 'tidemark status' shows the tables that need 'tidemark ranges recover TABLE'")
 	}
 	return printDone(cmd, flags, done, "recovered the meta group. 'tidemark status' shows the tables that need 'tidemark ranges recover TABLE'")
+}
+
+// askAboutLoads always fails, since the answer takes some looking into, and --yes cannot give it.
+func askAboutLoads(w io.Writer, open []client.OpenLoad) error {
+	fmt.Fprintln(w, "The meta group has lost its majority, and no running node knows whether these loads, restores or creations of tables had finished:")
+	rows := [][]string{{"LOAD", "RESTORE", "SIGN"}}
+	for _, l := range open {
+		sign := "none"
+		if l.Used {
+			sign = "it has been used, so it had finished"
+		}
+		rows = append(rows, []string{l.ID, cmp.Or(l.Restore, "-"), sign})
+	}
+	if err := printColumns(w, rows); err != nil {
+		return err
+	}
+	fmt.Fprintln(w, "The command that made each knows, and so do the audit log and whoever has used the table. The tables of one run of a restore finish together.")
+	fmt.Fprintln(w, "One that had finished takes its name. The rows of the others, and of any table that is replaced, are kept under new names.")
+	return fmt.Errorf("nothing was recovered: name each of them in --finished or --unfinished, as in --unfinished %s", open[0].ID)
 }
 
 func printMetaPlan(w io.Writer, plan client.MetaRecovery) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ const recoverTime = 5 * time.Minute
 var errReplicaChanged = base.Errorf(base.Unavailable, "the replicas of the meta group are changing")
 
 // RecoverMeta implements [api.Cluster]. The node with the best replica of the meta group does the work.
-func (s *Service) RecoverMeta(ctx context.Context, plan string) (recovery.GroupReport, error) {
+func (s *Service) RecoverMeta(ctx context.Context, plan string, ends []meta.StatedEnd) (recovery.GroupReport, error) {
 	if _, err := s.askMetaBriefly(ctx, &control.Request{Usage: true}); err == nil {
 		return recovery.GroupReport{}, nil
 	}
@@ -36,12 +37,12 @@ func (s *Service) RecoverMeta(ctx context.Context, plan string) (recovery.GroupR
 	if founder == nil {
 		return recovery.GroupReport{}, err
 	}
-	answer, err := s.ask(ctx, *founder, recovery.GroupQuestion{Refound: true, Plan: plan})
+	answer, err := s.ask(ctx, *founder, recovery.GroupQuestion{Refound: true, Plan: plan, Ends: ends})
 	return answer.Report, err
 }
 
 func (s *Service) ask(ctx context.Context, n meta.Node, q recovery.GroupQuestion) (answer recovery.GroupAnswer, _ error) {
-	q.Token = n.Token
+	q.Token, q.Release = n.Token, base.LatestVersion
 	body, err := s.cfg.Transport.Call(ctx, n.Addr, route.MethodRefound, statemachine.Encode(nil, &q))
 	if err == nil {
 		_, err = answer.UnmarshalMsg(body)
@@ -49,6 +50,8 @@ func (s *Service) ask(ctx context.Context, n meta.Node, q recovery.GroupQuestion
 	switch {
 	case err != nil:
 		return answer, base.Errorf(base.Unavailable, "node %d has not answered, and may run a release that cannot recover the meta group: %v", n.ID, err)
+	case answer.Release != base.LatestVersion:
+		return recovery.GroupAnswer{}, recovery.RefuseOtherRelease(base.LatestVersion, answer.Release, fmt.Sprint("node ", n.ID))
 	case answer.Err != nil:
 		return answer, answer.Err
 	}
@@ -66,10 +69,13 @@ func (s *Service) ServeRecovery(body []byte, reply func([]byte, error)) {
 }
 
 func (s *Service) answer(q *recovery.GroupQuestion) *recovery.GroupAnswer {
-	var answer recovery.GroupAnswer
+	answer := recovery.GroupAnswer{Release: base.LatestVersion, Err: recovery.RefuseOtherRelease(base.LatestVersion, q.Release, "the node that was asked")}
+	if answer.Err != nil {
+		return &answer
+	}
 	var err error
 	if q.Refound {
-		answer.Report, err = s.refound(q.Plan)
+		answer.Report, err = s.refound(q.Plan, q.Ends)
 	} else if answer.Testimony, err = s.testify(); err == nil {
 		_, answer.Testimony.GivenUp = s.orders.given()
 	} else {
@@ -132,7 +138,7 @@ func (s *Service) hearMembers(ctx context.Context) (members map[base.NodeID]meta
 }
 
 // refound plans a new meta group from this node's replica, and founds that if the operator has agreed to the plan.
-func (s *Service) refound(agreed string) (report recovery.GroupReport, _ error) {
+func (s *Service) refound(agreed string, ends []meta.StatedEnd) (report recovery.GroupReport, _ error) {
 	s.orders.refounding.Lock()
 	defer s.orders.refounding.Unlock()
 	ctx, cancel := context.WithTimeout(s.life, recoverTime)
@@ -159,11 +165,14 @@ func (s *Service) refound(agreed string) (report recovery.GroupReport, _ error) 
 		applied, _ := old.Get(key) // what cannot be read is in doubt too
 		return applied != nil
 	})
-	switch report = recovery.Refound(m, host.Node, all); agreed {
-	case "":
-		return report, nil
-	case report.Plan:
-	default:
+	report, err = recovery.Refound(m, host.Node, all, ends)
+	if err != nil || agreed == "" {
+		return report, err
+	}
+	if err := meta.RefuseOpen(report.Loads); err != nil {
+		return report, err
+	}
+	if agreed != report.Plan {
 		return report, base.Errorf(base.Conflict, "plan %.100q does not say what is lost by now, so nothing was done: ask for a new plan", agreed)
 	}
 	for _, d := range report.InDoubt {
@@ -172,7 +181,7 @@ func (s *Service) refound(agreed string) (report recovery.GroupReport, _ error) 
 	if err := install(host, old, m, stored); err != nil {
 		return report, base.Errorf(base.Unavailable, "node %d could not write the new meta group: %v", host.Node, err)
 	}
-	logging.Audit(s.cfg.Logger, "an operator has recovered the meta group from this node", "plan", agreed, "given_up", report.Gone)
+	logging.Audit(s.cfg.Logger, "an operator has recovered the meta group from this node", "plan", agreed, "given_up", report.Gone, "loads", ends)
 	report.Done = true
 	return report, nil
 }
