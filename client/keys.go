@@ -15,6 +15,8 @@ type KeyChange struct {
 	MaxExports      *int     `json:"max_exports,omitempty"` // zero for the default
 	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`
 	ExpiresAt       Expiry   `json:"expires_at,omitzero"`
+	// Widen lets the change show more rows or columns of a table than the key's grant on it does. Without it, such a change fails with [BadRequest].
+	Widen bool `json:"widen,omitzero"`
 }
 
 // Expiry is a key's new expiry: either At a time, or Never. The zero value changes nothing.
@@ -50,6 +52,16 @@ func keyPath(name string) string { return "/v1/keys/" + url.PathEscape(name) }
 // ChangeKey changes an API key, and ends those of its exports that it no longer allows. Like [Client.DeleteKey], it returns once no node can serve what has been taken away.
 func (c *Client) ChangeKey(ctx context.Context, name string, change KeyChange) (Key, error) {
 	return exchange[Key](ctx, c, call{method: http.MethodPatch, path: keyPath(name), effect: idempotent, admin: true}, change)
+}
+
+// ChangeKeyIfMatch is [Client.ChangeKey] for the key that has an etag. It fails with [PreconditionFailed] if that has changed since it was listed.
+// Use it for a change that is made from a listing, which could otherwise give back a table that has just been taken away.
+func (c *Client) ChangeKeyIfMatch(ctx context.Context, name, etag string, change KeyChange) (Key, error) {
+	tag, err := quoteTag(etag)
+	if err != nil {
+		return Key{}, err
+	}
+	return exchange[Key](ctx, c, call{method: http.MethodPatch, path: keyPath(name), effect: idempotent, admin: true, ifMatch: tag}, change)
 }
 
 // RotateKey gives an API key a new secret, and returns the key with it. Its earlier secrets work for at most overlap, and its exports run on.

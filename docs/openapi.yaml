@@ -1043,6 +1043,7 @@ paths:
                 max_exports: {type: integer, minimum: 0}
                 max_lease_s: {type: number, minimum: 1}
                 expires_at: {type: string, format: date-time, nullable: true, description: Null means never.}
+                widen: {type: boolean, default: false, description: "Without it, a change gets 400 if it would show more rows or columns of a table on which the key has a grant."}
       responses:
         "200": {$ref: "#/components/responses/ChangedKey"}
         "202": {$ref: "#/components/responses/ChangedKey"}

@@ -3,6 +3,7 @@
 ## The problem
 
 A key could only be created and deleted. So another table, a narrower grant or a new secret each meant a new key, and the end of the old one's exports.
+A change at first replaced a key's grants whatever they had been. It now [widens them only if it says so](bugs/grant-widens-unasked.md).
 
 ## Which exports a change ends
 

@@ -10027,8 +10027,8 @@ func (z *Key) Msgsize() (s int) {
 func (z *KeyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Tables == nil {
 		zb0001Len--
@@ -10049,6 +10049,10 @@ func (z *KeyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ExpiresAt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Widen == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -10112,6 +10116,11 @@ func (z *KeyChange) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				o = msgp.AppendTime(o, *z.ExpiresAt)
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Widen"
+			o = append(o, 0xa5, 0x57, 0x69, 0x64, 0x65, 0x6e)
+			o = msgp.AppendBool(o, z.Widen)
 		}
 	}
 	return
@@ -10252,6 +10261,12 @@ func (z *KeyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Widen":
+			z.Widen, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Widen")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10302,6 +10317,7 @@ func (z *KeyChange) Msgsize() (s int) {
 	} else {
 		s += msgp.TimeSize
 	}
+	s += 6 + msgp.BoolSize
 	return
 }
 

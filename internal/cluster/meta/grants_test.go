@@ -105,7 +105,7 @@ func TestAHeldUpRequestGrantsNoLaterTableOrColumn(t *testing.T) {
 			r, old, later := newRig(t), c.key, c.key
 			old.Name, later.Name = "old", "later"
 			r.alter(addingX, Command{Format: CurrentFormat, CreateKey: &old})
-			change, create := Command{ChangeKey: &KeyChange{Name: "old", Tables: &old.Tables, Grants: &old.Grants}}, Command{CreateKey: &later}
+			change, create := Command{ChangeKey: &KeyChange{Name: "old", Tables: &old.Tables, Grants: &old.Grants, Widen: true}}, Command{CreateKey: &later}
 			dated, tagged, creation := r.from("1", change), r.from("2", change), r.from("3", create)
 			tagged.Origin.IfMatch, tagged.Origin.Sent = []ETag{r.keyNamed("old").ETag()}, r.now.Add(time.Second)
 			r.pass(time.Second)

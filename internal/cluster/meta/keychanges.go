@@ -19,6 +19,8 @@ type KeyChange struct {
 	MaxExports *int           `msg:",omitempty"`
 	MaxLease   *time.Duration `msg:",omitempty"`
 	ExpiresAt  *time.Time     `msg:",omitempty"` // zero for never
+	// Widen lets the change show more of a table than the key's grant does.
+	Widen bool `msg:",omitempty" since:"6"`
 }
 
 func set[T any](field, to *T) {
@@ -90,6 +92,9 @@ func (m *Machine) changeKey(c *KeyChange, o *Origin) Result {
 		return failure(base.BadRequest, `"tables" is empty, which would open every table to a %s: create a new key if you mean that`, next.Role)
 	}
 	if refusal := m.vetKey(&next); refusal != nil {
+		return *refusal
+	}
+	if refusal := m.vetWidening(c, &was, &next); refusal != nil {
 		return *refusal
 	}
 	next.Revision++

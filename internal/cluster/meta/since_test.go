@@ -53,7 +53,7 @@ func TestNoChangesLeadFromACopyThatManyExportsHaveFollowed(t *testing.T) {
 			ask("", ExportID(fmt.Sprint("later", i)), "", "tue")
 		}
 		ask("", "same", "mon", "tue")
-		r.expect("", r.from("wider", Command{ChangeKey: &KeyChange{Name: "acme", Grants: &[]Grant{{Table: "t", Slice: whereID("<", "200")}}}}))
+		r.expect("", r.from("wider", Command{ChangeKey: &KeyChange{Name: "acme", Grants: &[]Grant{{Table: "t", Slice: whereID("<", "200")}}, Widen: true}}))
 		r.restart()
 		if said := ask(base.BadRequest, "wider", "mon", "tue").Err.Message; !strings.Contains(said, `has changed since it exported snapshot "mon"`) {
 			t.Errorf("from version %d, the refusal is %q", format, said)

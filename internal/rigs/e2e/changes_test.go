@@ -230,6 +230,7 @@ func TestNoChangesLeadFromACopyUnderAnotherGrant(t *testing.T) {
 	for _, change := range []client.KeyChange{
 		{Grants: bank("<=")}, {Grants: bank("<")}, {Tables: []string{"entries"}}, {Grants: []client.Grant{{Table: "entries", Columns: []string{"id", "memo"}}}},
 	} {
+		change.Widen = true
 		must.Get(f.client.ChangeKey(t.Context(), "acme", change))
 		needsAWholeCopy(change)
 	}

@@ -14,7 +14,7 @@ func TestChangesToAKeyAreSafeToRepeat(t *testing.T) {
 	t.Parallel()
 	f := newEntriesFixture(t, 30)
 	c := newCaller(t, f.cluster)
-	const path, toBank = "/v1/keys/acme", `{"grants":[{"table":"entries","where":[{"column":"bank","op":"=","value":%d}]}]}`
+	const path, toBank = "/v1/keys/acme", `{"grants":[{"table":"entries","where":[{"column":"bank","op":"=","value":%d}]}],"widen":true}`
 	acme := func(field string) string { return c.get("/v1/keys").is(200).text("keys.1." + field) }
 	created := c.post("/v1/keys", `{"name":"acme","role":"partner","tables":["entries"],"expires_at":"2999-01-01T01:00:00+01:00"}`).is(201).has("expires_at", "2999-01-01T00:00:00Z")
 	early, tag := created.header.Get("Tidemark-Time"), acme("etag")
@@ -40,7 +40,7 @@ func TestChangesToAKeyAreSafeToRepeat(t *testing.T) {
 	c.post(path+"/rotate", "").is(200)
 	c.withKey(secret).get("/v1/tables").fails(401, "unauthorized")
 
-	f.run(t, 0, withBank7("keys", "update", "acme", "--tables", "entries")...)
+	f.run(t, 0, withBank7("keys", "update", "acme", "--tables", "entries", "--widen")...)
 	secret, _ = f.run(t, 0, "keys", "rotate", "acme", "--overlap", "1h")
 	file := filepath.Join(t.TempDir(), "mine.csv")
 	f.pull(t, "-o", file, "--key", strings.TrimSpace(secret))

@@ -63,12 +63,12 @@ func TestNarrowingAKeyEndsJustTheExportsThatItNoLongerAllows(t *testing.T) {
 			{client.Grant{Table: "a", Where: bankIs("in", "[6,7]")}, "rraaa"},
 			{client.Grant{Table: "a", Columns: []string{"id", "memo"}}, "rrrra"},
 		} {
-			key := change(client.KeyChange{Grants: []client.Grant{step.grant}})
+			key := change(client.KeyChange{Grants: []client.Grant{step.grant}, Widen: true})
 			must.Equal(t, fmt.Sprint("after ", step.grant), []any{b.states(exports...), key.Tables}, []any{step.want, []string{"b"}})
 		}
 		narrow := must.Get(b.partner.CreateExport(ctx, client.ExportRequest{Table: "a"}))
 		must.Equal(t, "columns", len(narrow.Schema.Columns), 2)
-		must.Equal(t, "grants after widening", change(client.KeyChange{Tables: []string{"a", "c"}}).Grants, nil)
+		must.Equal(t, "grants after widening", change(client.KeyChange{Tables: []string{"a", "c"}, Widen: true}).Grants, nil)
 		must.Equal(t, "exports after widening", b.states(narrow, exports[4], must.Get(b.partner.CreateExport(ctx, client.ExportRequest{Table: "c"}))), "ara")
 
 		_, err := b.admin.ChangeKey(ctx, "acme", client.KeyChange{Grants: []client.Grant{{Table: "a", Columns: []string{"memo"}}}})
@@ -103,7 +103,7 @@ func TestAPartnersDeliveriesNameNoColumnThatIsNowHiddenFromIt(t *testing.T) {
 			want   string
 		}{
 			{client.KeyChange{Grants: []client.Grant{{Table: "a", Columns: []string{"id", "memo"}}}}, "[id memo] [id]"},
-			{client.KeyChange{Tables: []string{"a"}}, all},
+			{client.KeyChange{Tables: []string{"a"}, Widen: true}, all},
 			{client.KeyChange{Tables: []string{"b"}}, "[] []"},
 		} {
 			must.Get(b.admin.ChangeKey(ctx, "acme", step.change))

@@ -140,13 +140,19 @@ func (m *mixture) alter() {
 }
 
 func (m *mixture) grant() {
+	had, earlier := m.hasGrant, m.granted
 	m.hasGrant, m.granted = true, slices.DeleteFunc(slices.Clone(m.table.columns), func(modelColumn) bool { return m.Rand.IntN(4) == 0 })
 	grant := client.Grant{Table: mixedTable, Columns: []string{"id", "n"}}
 	for _, c := range m.granted {
 		grant.Columns = append(grant.Columns, c.name)
 	}
-	_, err := m.admin.ChangeKey(m.ctx, "mixer", client.KeyChange{Grants: []client.Grant{grant}})
-	m.check(err)
+	change := client.KeyChange{Grants: []client.Grant{grant}}
+	send := func() error { _, err := m.admin.ChangeKey(m.ctx, "mixer", change); return err }
+	if had && slices.ContainsFunc(m.granted, func(c modelColumn) bool { return !slices.Contains(earlier, c) }) {
+		m.wantCode("a wider grant that does not say so", m.untilSure(send), client.BadRequest)
+		change.Widen = true
+	}
+	m.check(send())
 }
 
 func (m *mixture) snapshot() {

@@ -44,6 +44,7 @@ func (s *server) changeKey(c *call) error {
 	if change.Name = name; c.view.ClusterVersion >= 5 {
 		nameDropped(change, req.Grants)
 	}
+	change.Widen = req.Widen && c.view.ClusterVersion >= meta.WideningSince
 	end := s.beginChange(c, "key changed", "name", name, "to", jsonText(req))
 	key, err := s.Cluster.ChangeKey(c.ctx(), c.alteration(name, req), change)
 	return c.replyKey(describeKey(c.view.InForce(key), ""), end(true, err))

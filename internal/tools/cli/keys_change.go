@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // expiryFlag is a flag's time of day, or never.
@@ -31,52 +33,82 @@ func (*expiryFlag) String() string { return "" }
 func (*expiryFlag) Type() string { return "time" }
 
 func newKeysUpdateCommand(flags *clientFlags) *cobra.Command {
-	rights := client.Key{Role: "partner", Grants: []client.Grant{}}
+	var grants grantFlags
+	var maxExports int
 	var maxLease time.Duration
-	var slice sliceFlags
 	var expiry expiryFlag
 	cmd := &cobra.Command{
 		Use:   "update NAME",
 		Short: "Change a key's tables, limits or expiry",
-		Long: `Update changes the settings that it is given, and keeps the key's secret.
+		Long: `Update changes what it is given, keeps everything else, and prints the key's grants.
 
---tables replaces all of the key's tables and grants. Its exports that the new ones do not allow end.`,
-		Example: `  tidemark keys update acme --tables entries,accounts --where 'bank=7'
+--columns and --where apply to the tables in --grant or --tables, or else to the key's only table.
+--columns replaces the list of columns, and --where replaces the conditions on the columns that it tests.
+
+A change that would show more rows or columns of a table is refused without --widen.
+The key's exports that it no longer allows end.`,
+		Example: `  tidemark keys update acme --columns id
+  tidemark keys update acme --grant accounts --where 'bank=7'
+  tidemark keys update acme --grant entries --where 'bank in 7,8' --widen
+  tidemark keys update acme --revoke accounts
   tidemark keys update acme --expires-at 2030-01-31T00:00:00Z`,
 		Args: exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 			change, given := client.KeyChange{ExpiresAt: client.Expiry(expiry)}, cmd.Flags().Changed
-			if given("tables") && len(rights.Tables) == 0 {
-				return usageErrorf("--tables is empty")
-			}
-			if err := confine(cmd, c, &rights, &slice); err != nil {
+			if err := grants.check(cmd); err != nil {
 				return err
 			}
-			if !slices.ContainsFunc([]string{"tables", "max-exports", "max-lease", "expires-at"}, given) {
-				return usageErrorf("say what to change: --tables, --max-exports, --max-lease or --expires-at")
-			}
-			if given("tables") {
-				change.Tables, change.Grants = append([]string{}, rights.Tables...), rights.Grants
+			if !grants.changesAny() && !slices.ContainsFunc([]string{"max-exports", "max-lease", "expires-at"}, given) {
+				return usageErrorf("say what to change: --grant, --revoke, --tables, --columns, --where, --max-exports, --max-lease or --expires-at")
 			}
 			if given("max-exports") {
-				change.MaxExports = &rights.MaxExports
+				change.MaxExports = &maxExports
 			}
-			if change.MaxLeaseSeconds, err = optionalSeconds(cmd, "max-lease", maxLease); err != nil {
-				return err
-			}
-			key, err := c.ChangeKey(cmd.Context(), args[0], change)
+			change.MaxLeaseSeconds, err = optionalSeconds(cmd, "max-lease", maxLease)
 			if err != nil {
 				return err
 			}
-			return printDone(cmd, flags, key, "updated %s", key.Name)
+			key, err := updateKey(cmd.Context(), c, args[0], change, &grants)
+			if err == nil {
+				err = printDone(cmd, flags, key, "updated %s", key.Name)
+			}
+			if key.Name != "" && !flags.json { // a change that is pending has its key too
+				printGrants(cmd.ErrOrStderr(), key)
+			}
+			return err
 		}),
 	}
-	cmd.Flags().StringSliceVar(&rights.Tables, "tables", nil, "all the `tables` that the key may use from now on")
-	cmd.Flags().IntVar(&rights.MaxExports, "max-exports", 0, "the most exports that the key may have at once")
+	grants.addTo(cmd)
+	cmd.Flags().IntVar(&maxExports, "max-exports", 0, "the most exports that the key may have at once, or 0 for the default")
 	cmd.Flags().DurationVar(&maxLease, "max-lease", 0, "the longest lease or idle limit that a partner may ask for")
-	slice.addSliceFlags(cmd)
 	expiry.addTo(cmd)
 	return cmd
+}
+
+// updateKey makes a change, with the grants that the flags leave. Those follow from a listing, so the key must still be as that had it.
+func updateKey(ctx context.Context, c *client.Client, name string, change client.KeyChange, flags *grantFlags) (client.Key, error) {
+	if !flags.changesAny() {
+		return c.ChangeKey(ctx, name, change)
+	}
+	keys, err := c.Keys(ctx)
+	if err != nil {
+		return client.Key{}, err
+	}
+	i := slices.IndexFunc(keys, func(k client.Key) bool { return k.Name == name })
+	if i < 0 {
+		return client.Key{}, base.Errorf(base.NotFound, "there is no key named %q", name)
+	}
+	grants, err := flags.applied(keys[i], func(table string) ([]client.Condition, error) { return flags.slice.conditions(ctx, c, table) })
+	if err != nil {
+		return client.Key{}, err
+	}
+	change.Tables, change.Grants = splitGrants(grants)
+	change.Widen = flags.widen
+	key, err := c.ChangeKeyIfMatch(ctx, name, keys[i].ETag, change)
+	if client.CodeOf(err) == client.PreconditionFailed {
+		return key, base.Errorf(base.PreconditionFailed, "key %q was changed meanwhile, so this changed nothing: look at it with 'tidemark keys', and run this again", name)
+	}
+	return key, err
 }
 
 func newKeysRotateCommand(flags *clientFlags) *cobra.Command {

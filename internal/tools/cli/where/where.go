@@ -4,7 +4,6 @@ package where
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/quarrytide/tidemark/client"
@@ -17,8 +16,6 @@ var (
 	conditionPattern = regexp.MustCompile(`(?is)^\s*(` + quoted + `|[^\s'"].*?)(?:\s*(!=|<=|>=|=|<|>)(.*)|\s+(in)\b(.*)|\s+(is\s+null|is\s+not\s+null)\s*)$`)
 	quotedPattern    = regexp.MustCompile(`^(?:` + quoted + `)$`)
 	itemPattern      = regexp.MustCompile(`^\s*(` + quoted + `|[^,]*)\s*(,|$)`)
-	// doubtfulPattern finds a value without quotes that may be meant as something else.
-	doubtfulPattern = regexp.MustCompile(`(?i)^$|^null$|^['"=<>]|\s(and|or)\s`)
 )
 
 // splitCondition returns a condition's column and operator, and its values as they were typed.
@@ -64,17 +61,25 @@ func Parse(table *schema.Table, text string) (client.Condition, error) {
 	if err != nil {
 		return client.Condition{}, err
 	}
-	isJSON := slices.ContainsFunc(table.Definition().Columns, func(c client.Column) bool { return c.Name == column && c.Type == schema.JSON })
+	var columnType schema.Type
+	for _, c := range table.Definition().Columns {
+		if c.Name == column {
+			columnType = c.Type
+		}
+	}
 	var values []string
 	for _, value := range typed {
-		if !quotedPattern.MatchString(value) && doubtfulPattern.MatchString(value) {
-			return client.Condition{}, fmt.Errorf("%q is not clearly one value: put it in quotes if it is, use %q for nulls, and give each condition its own --where", value, schema.IsNull)
+		bare := !quotedPattern.MatchString(value)
+		if bare && !isClear(value, columnType) {
+			return client.Condition{}, unclear(column, op, value)
 		}
-		if !isJSON || !strings.HasPrefix(value, `"`) { // double quotes are part of a json value
+		if columnType != schema.JSON || !strings.HasPrefix(value, `"`) { // double quotes are part of a json value
 			value = unquote(value)
 		}
 		encoded, err := table.ValueJSON(column, []byte(value))
-		if err != nil {
+		if err != nil && bare && joinerPattern.MatchString(value) {
+			return client.Condition{}, fmt.Errorf("%w. Give each condition its own --where, and write a list as %s", err, flag(spell(column)+" in a,b"))
+		} else if err != nil {
 			return client.Condition{}, err
 		}
 		values = append(values, string(encoded))
@@ -85,7 +90,8 @@ func Parse(table *schema.Table, text string) (client.Condition, error) {
 	} else if len(values) > 0 {
 		condition.Value = []byte(values[0])
 	}
-	return condition, nil
+	_, err = table.Select(schema.Slice{Where: []client.Condition{condition}}) // nothing else has checked the column of "is null"
+	return condition, err
 }
 
 // Describe writes a condition for people to read.
