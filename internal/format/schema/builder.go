@@ -70,6 +70,16 @@ func (b *Builder) keep(column int, data []byte) error {
 // cell returns a column's encoded cell, which is empty if the column was not given.
 func (b *Builder) cell(column int) []byte { return b.data[b.cells[column].start:b.cells[column].end] }
 
+// Unset returns the name of the first column that was given neither a value nor null.
+func (b *Builder) Unset() (column string, found bool) {
+	for i, c := range b.cells {
+		if c.end == 0 {
+			return b.table.columns[i].name, true
+		}
+	}
+	return "", false
+}
+
 // AppendRow appends the row to dst and returns the longer slice. Nullable columns that were
 // not set are null. It enforces the limits on rows and keys.
 func (b *Builder) AppendRow(dst []byte) (Row, error) {

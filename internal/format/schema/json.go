@@ -51,15 +51,23 @@ func (p *jsonParser) release() { jsonParsers.Put(p) }
 // ParseRow appends the row that a JSON object describes to dst, and returns the longer slice.
 // It enforces the limits on rows and keys.
 func (t *Table) ParseRow(dst, jsonObject []byte) (Row, error) {
+	row, _, err := t.ParseSparseRow(dst, jsonObject)
+	return row, err
+}
+
+// ParseSparseRow is [Table.ParseRow], and also reports whether the object leaves out a column.
+func (t *Table) ParseSparseRow(dst, jsonObject []byte) (_ Row, sparse bool, _ error) {
 	p := jsonParsers.Get().(*jsonParser)
 	defer p.release()
 	if p.bind(t); !p.readQuickly(jsonObject) {
 		p.start(t, jsonObject)
 		if err := p.readObject(wholeRow); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return p.AppendRow(dst)
+	_, sparse = p.Unset()
+	row, err := p.AppendRow(dst)
+	return row, sparse, err
 }
 
 // ParseKey returns the encoded primary key in a JSON object that holds just the key's columns.

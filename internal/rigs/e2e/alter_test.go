@@ -14,7 +14,7 @@ func TestCommandsWorkAcrossAChangeOfColumns(t *testing.T) {
 		tidemark pull t -o old.csv
 		tidemark pull t -o old.ndjson
 		tidemark tables alter t --drop memo --add 'rate:decimal(4)' --add memo:uuid
-		printf 'id,n,rate\n3,30,1.5\n' | tidemark load t - --format csv
+		printf 'id,n,rate\n3,30,1.5\n' | tidemark load t - --format csv --null-missing
 		tidemark pull t -o new.csv --base old.csv
 		tidemark pull t -o new.ndjson --base old.ndjson
 		tidemark pull t -o before.csv --snapshot before

@@ -59,6 +59,19 @@ func (c *fakeCluster) Table(context.Context, string) (client.Table, error) {
 	return c.table.Definition(), nil
 }
 
+func (c *fakeCluster) Scan(_ context.Context, req client.ScanRequest) (client.Page, error) {
+	if req.After == "" {
+		return client.Page{Next: "a later range"}, nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rows := c.rows
+	if c.load != nil {
+		rows = c.load.rows
+	}
+	return client.Page{Rows: make([]client.Row, min(len(rows), req.Limit))}, nil
+}
+
 func (c *fakeCluster) Status(context.Context) (client.Status, error) {
 	return client.Status{Nodes: make([]client.Node, 3)}, nil
 }

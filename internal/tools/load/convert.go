@@ -53,6 +53,8 @@ var (
 	errNotWhole = errors.New("is not an integer")
 	errCode     = errors.New("could be a code, which --create would keep as text, but the table exists and has numbers there: " +
 		"load it into a table with a string column, or without --create if it is a number")
+	errBlank = errors.New("is empty and not null, which --create would keep as text, but the table exists and has another type there: " +
+		"load it into a table with a string column, or without --create if it means null")
 
 	booleans = map[string]string{
 		"true": "true", "t": "true", "yes": "true", "y": "true", "1": "true",
@@ -166,7 +168,9 @@ func (r *reading) newConverter() *converter {
 // parse sets c.row, and reports whether the server would take the record as it is.
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.exactJSON && !c.hasDoubtfulTime(record) {
-		if c.row, err = c.table.ParseRow(c.row[:0], record); err == nil {
+		var sparse bool
+		c.row, sparse, err = c.table.ParseSparseRow(c.row[:0], record)
+		if err == nil && (!sparse || !c.opts.everyColumn) {
 			return true, c.checkTimes(record)
 		}
 		c.exactJSON = c.layout.filler(record)
@@ -174,6 +178,9 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	fields, err := c.splitter.split(record)
 	if err != nil {
 		return false, err
+	}
+	if c.layout.csv == nil && slices.ContainsFunc(fields, func(f field) bool { return c.names.marksChanges(f.name) }) {
+		return false, errChanges
 	}
 	c.builder.Reset()
 	clear(c.amounts)
@@ -189,6 +196,9 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	}
 	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
 		return false, err
+	}
+	if column, lacks := c.builder.Unset(); lacks && c.opts.everyColumn {
+		return false, wouldErase("row", column)
 	}
 	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(fields), c.refuseStray(record, fields), c.refuseSwallowedRows(record, fields))
 }
@@ -229,6 +239,9 @@ func (c *converter) set(i int, f field) error {
 	case f.form != jsonString && blank(f.text):
 		if !column.Nullable {
 			return fmt.Errorf("column %q is empty, and cannot be null", column.Name)
+		}
+		if c.doubtCodes && c.opts.nullIsWord() {
+			return fmt.Errorf("column %q %w", column.Name, errBlank)
 		}
 		return c.builder.SetNull(i)
 	case column.Type == schema.Bytes && f.form == csvText && spellsNull(f.text) && !c.opts.Verbatim: // NULL is base64 too
@@ -272,7 +285,7 @@ func (c *converter) setString(i int, f field) error {
 	case len(f.text) > 0:
 	case f.form == csvText && column.Nullable && c.quotesAll:
 		return fmt.Errorf(`column %q: in a file that quotes every field, "" could be null or the empty string: pass --null '""' for null, or --keep-empty`, column.Name)
-	case column.Nullable && f.form == csvNothing && (c.opts.Null == "" || c.opts.Null == quotedNothing):
+	case column.Nullable && f.form == csvNothing && !c.opts.nullIsWord():
 		return c.builder.SetNull(i)
 	case f.form == csvNothing && c.textKey[i]:
 		return fmt.Errorf(`key column %q is empty (write "" for the empty string)`, column.Name)

@@ -31,6 +31,8 @@ type input struct {
 	pipe      io.Reader // the source, and once head has been read the text after that
 	// footer is an excerpt of the footer's first line, once the text has been read to its end.
 	footer atomic.Pointer[string]
+	// footerUnended says that the footer's last line has no end, so it may be a row that was cut.
+	footerUnended atomic.Bool
 }
 
 // position is a place in the text at the start of a line.
@@ -102,6 +104,7 @@ func (in *input) withoutFooter(text io.Reader) io.Reader {
 	}
 	ends := in.ends
 	return &footerCutter{text: text, ends: ends, lines: in.opts.SkipFooter, found: func(footer []byte) {
+		in.footerUnended.Store(endsWithinLine(footer, ends))
 		footer = bytes.TrimLeft(footer, "\r\n")
 		in.footer.Store(new(schema.Excerpt(trimLineEnd(footer[:cmp.Or(ends.FirstLen(footer), len(footer))]))))
 	}}

@@ -11,6 +11,7 @@
 //   - Files are checked whole before any of their rows can be seen. From a lone pipe that adds to a table, exactly the rows before
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
 //   - A table that is created or replaced gets all of the rows at once, or none. It is replaced only by input that is known to be whole.
+//   - No value is erased because a row leaves out its column, unless the user allows that.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -33,6 +34,7 @@ const progressGap = 100 * time.Millisecond
 // Cluster is the part of [client.Client] that loading needs.
 type Cluster interface {
 	Table(ctx context.Context, name string) (client.Table, error)
+	Scan(ctx context.Context, req client.ScanRequest) (client.Page, error)
 	Status(ctx context.Context) (client.Status, error)
 	Ranges(ctx context.Context, table string) ([]client.Range, error)
 	SplitTable(ctx context.Context, table string, keys []json.RawMessage) error
@@ -62,6 +64,8 @@ type Options struct {
 	ExpectRows *int64
 	// AssumeWhole lets input replace a table although nothing shows that it is whole.
 	AssumeWhole bool
+	// NullMissing lets a row leave out a nullable column although the table has rows, whose values in it are then lost.
+	NullMissing bool
 	// DryRun checks the input and changes nothing.
 	DryRun bool
 
@@ -82,6 +86,9 @@ type Options struct {
 
 	// OnProgress, if set, is called often and from one goroutine at a time.
 	OnProgress func(Progress)
+
+	// everyColumn says that a row must give every column: see [job.mayErase].
+	everyColumn bool
 }
 
 // creating reports whether the table is to be made from the input. It holds even if the table exists,
@@ -177,6 +184,7 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	if err != nil {
 		return err
 	}
+	j.opts.everyColumn = !j.missing && j.mayErase(ctx, def)
 	for _, file := range files {
 		p := &part{fromPipe: regularFile(file.Content) == nil}
 		if len(files) > 1 {

@@ -24,6 +24,9 @@ func nullOrText(name, word []byte) error {
 	return fmt.Errorf("column %s: %s %w: pass --null '%[2]s' for null, or --verbatim for text", schema.Excerpt(name), word, errNullOrText)
 }
 
+// nullIsWord reports whether null has a spelling of its own, so that an empty field is the empty string.
+func (o *Options) nullIsWord() bool { return o.Null != "" && o.Null != quotedNothing }
+
 func spellsNull(text []byte) bool {
 	return slices.ContainsFunc(nullSpellings, func(word string) bool { return word == string(text) })
 }

@@ -36,7 +36,7 @@ type part struct {
 	fromPipe  bool  // though input may be a copy of that
 	unchecked bool  // its rows are written as they are read
 	rows      int64 // that have been checked or skimmed
-	unended   bool  // the last of those has no line end
+	unended   bool  // the text of those ends within a line
 }
 
 // blocks is a sequence that ends at its first error. A block with an error has the good rows that came before that.

@@ -22,6 +22,9 @@ func propose(ctx context.Context, parts []*part, table string, opts Options) (de
 			return def, nil, p.blame(err)
 		}
 	}
+	if slices.ContainsFunc(all.columns, func(p *profile) bool { return isOpColumn([]byte(p.name)) }) {
+		return def, nil, errChanges
+	}
 	if all.records == 0 {
 		return def, nil, errors.New("the input has no rows to tell the columns' types from")
 	}
@@ -44,7 +47,7 @@ func propose(ctx context.Context, parts []*part, table string, opts Options) (de
 		c.Nullable = !inKey && filled < all.records
 		def.Columns = append(def.Columns, c)
 		if c.Type == schema.String && p.mostlyFigures() {
-			notes = append(notes, p.whyText())
+			notes = append(notes, p.whyText(opts))
 		}
 	}
 	return def, notes, nil
@@ -144,7 +147,7 @@ func (p *profile) column(inKey bool, written style, opts Options) (schema.Column
 	case literals && p.forms.hasAll(jsonString):
 		return c, errMixedJSON
 	// Any other type would turn blank text into null. Only a file that quotes everything has no other way to write a missing number.
-	case p.values == 0, p.spaces > 0, p.blanks > 0 && (!written.quotesAll || p.forms.hasAll(csvNothing)):
+	case p.values == 0, p.spaces > 0, p.hasEmptyString(opts), p.blanks > 0 && (!written.quotesAll || p.forms.hasAll(csvNothing)):
 		return c, nil
 	case !p.times.ruledOut && p.hasClock:
 		c.Type = schema.Timestamp
@@ -172,6 +175,11 @@ func (p *profile) column(inKey bool, written style, opts Options) (schema.Column
 		return c, errJSONKey
 	}
 	return c, errNoJSONType
+}
+
+// hasEmptyString reports whether some field is empty although null has a spelling of its own.
+func (p *profile) hasEmptyString(opts Options) bool {
+	return opts.nullIsWord() && (p.blanks > 0 || p.forms.hasAll(csvNothing))
 }
 
 func (ns *numbers) hasFractions() bool { return !ns.ruledOut && ns.scale > 0 }
@@ -231,13 +239,16 @@ func (ns *numbers) narrowest(written forms, inKey bool) schema.Type {
 }
 
 // whyText explains a string column that looks like numbers or dates.
-func (p *profile) whyText() string {
+func (p *profile) whyText(opts Options) string {
 	if p.words.count > 0 {
 		return fmt.Sprintf("column %q is text, since line %d has %s (--null names a word that means null)", p.name, p.words.line, p.words.text)
 	}
 	advice := "to choose another type, create the table first"
 	if p.blanks > p.spaces {
 		advice = `if "" means null, pass --null '""'`
+	}
+	if p.hasEmptyString(opts) {
+		advice = "beside --null, an empty field is not null; if both are, create the table first"
 	}
 	if p.comma.hasFractions() {
 		advice = "if its commas are decimal marks, pass --decimal-mark ','"

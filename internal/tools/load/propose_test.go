@@ -69,7 +69,7 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 		{"id\nverb\nid\n", verbatim, "id string", "id\nverb\n"},
 		{
 			`{"id":"1","fee":"1.50","v":"1.10","f":0.5,"at":"2027-01-05T09:30:00.000000Z"}` + "\n" +
-				`{"id":"2","fee":"2.00","v":"1.1","f":2,"at":null,"late":true}`, byID,
+				`{"id":"2","fee":"2.00","v":"1.1","f":2,"at":null,"late":true}`, Options{CreateKey: byID.CreateKey, NullMissing: true},
 			"id string, fee decimal(2), v string, f float64, at timestamp?, late bool?", "1,1.50,1.10,0.5,2027-01-05T09:30:00.000000Z,\n2,2.00,1.1,2,,true\n",
 		},
 		{`{"id":1.0,"n":9007199254740993}` + "\n" + `{"id":2.0,"n":0.5}`, byID, "id int64, n decimal(1)", "1,9007199254740993.0\n2,0.5\n"},

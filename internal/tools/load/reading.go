@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -78,6 +79,9 @@ func (r *reading) preferExactNames(in *input) {
 }
 
 func (r *reading) checkHeader() (notes []string, err error) {
+	if slices.ContainsFunc(r.layout.header, r.names.marksChanges) {
+		return nil, errChanges
+	}
 	given := make([]bool, len(r.def.Columns))
 	for _, name := range r.layout.header {
 		switch i := r.names.find(name); {
@@ -92,9 +96,13 @@ func (r *reading) checkHeader() (notes []string, err error) {
 		}
 	}
 	for i, c := range r.def.Columns {
-		if !given[i] && !c.Nullable {
+		switch {
+		case given[i]:
+		case !c.Nullable:
 			return nil, fmt.Errorf("the header lacks column %q, which cannot be null", c.Name)
-		} else if !given[i] {
+		case r.opts.everyColumn:
+			return nil, wouldErase("header", c.Name)
+		default:
 			notes = append(notes, fmt.Sprintf("the header lacks column %q, so it is null in every row", c.Name))
 		}
 	}

@@ -55,8 +55,9 @@ func (p *part) skim(c chunk) (skimmed, error) {
 }
 
 // mayBeExport reports whether a file is worth skimming, and any of its lines that a node takes would be read here in the same way.
+// A node takes a row that leaves out a column.
 func (p *part) mayBeExport() bool {
-	return p.input.plain && !p.input.whole && p.input.opts.SkipFooter == 0 && p.input.ends == schema.LF && p.reading.newConverter().exactJSON
+	return !p.reading.opts.everyColumn && p.input.plain && !p.input.whole && p.input.opts.SkipFooter == 0 && p.input.ends == schema.LF && p.reading.newConverter().exactJSON
 }
 
 // objectsIn counts some lines, and returns the first and the last. It returns none unless each begins as an object does, and has a line feed.

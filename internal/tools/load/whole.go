@@ -14,7 +14,7 @@ import (
 var (
 	errUnvouchedPipe = errors.New("nothing shows that the pipe is whole, since it also ends when the command that feeds it fails: " +
 		"pass --expect-rows N, or load a file once that command has succeeded, or pass --assume-whole to take whatever comes")
-	errUnendedRow = errors.New("the pipe's last row has no line end, so its last value may be cut short: end the line, or pass --assume-whole")
+	errUnendedRow = errors.New("the last line has no line end, so the input may be cut short: if it is whole, end the line or pass --assume-whole")
 	errNoRows     = errors.New("the input has no rows, as when the command that writes it fails: if that is right, pass --expect-rows with the total, or --assume-whole")
 )
 
@@ -46,18 +46,23 @@ func (j *job) requireWhole(ctx context.Context) error {
 	return nil
 }
 
-// doubtOf returns why a file may lack some of what was meant to be in it, or nil. To name a file that has rows is to vouch for it.
+// doubtOf returns why a file may lack some of what was meant to be in it, or nil. To name a file that has rows and ends its last line is to vouch for it.
+// A count shows that no row is missing, but only a JSON object shows its own end.
 func (j *job) doubtOf(ctx context.Context, p *part) error {
 	counted, doubt := j.opts.ExpectRows != nil, errNoRows
 	switch {
-	case j.opts.AssumeWhole, !p.fromPipe && p.rows > 0:
+	case j.opts.AssumeWhole:
 		return nil
-	case counted && p.fromPipe && p.unended:
+	case counted && p.unended && p.reading.layout.csv != nil:
 		return errUnendedRow
 	case counted:
 		return nil
 	case p.fromPipe:
 		doubt = errUnvouchedPipe
+	case p.unended, p.input.footerUnended.Load():
+		return errUnendedRow
+	case p.rows > 0:
+		return nil
 	}
 	if is, err := p.input.isFromPull(ctx); !is {
 		return cmp.Or(err, doubt)
@@ -65,10 +70,11 @@ func (j *job) doubtOf(ctx context.Context, p *part) error {
 	return nil
 }
 
-// count takes note of the file's next block. A JSON object shows its own end.
+// count takes note of the file's next block.
 func (p *part) count(b block) {
-	if p.rows += int64(len(b.rows)); len(b.rows) > 0 && p.reading.layout.csv != nil {
-		last := b.text.text[len(b.text.text)-1]
-		p.unended = last != '\n' && (last != '\r' || p.input.ends == schema.LF)
-	}
+	p.rows += int64(len(b.rows))
+	p.unended = endsWithinLine(b.text.text, p.input.ends)
 }
+
+// endsWithinLine reports whether text has something after its last line end.
+func endsWithinLine(text []byte, ends schema.LineEnds) bool { return ends.WholeLen(text) < len(text) }

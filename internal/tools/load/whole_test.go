@@ -49,7 +49,16 @@ func TestOnlyInputThatIsKnownToBeWholeReplacesATable(t *testing.T) {
 		"a piped copy":                        {pipes: []string{backupOf("t", backup)}, table: backup},
 		"a stream from pull":                  {pipes: []string{streamOf("t", backup)}, table: backup},
 		"the copy of an empty table":          {files: []string{backupOf("t", header)}, table: header},
-		"a file without a last line end":      {files: []string{"id,n\n1,100"}, table: first},
+		"a file without a last line end":      {files: []string{"id,n\n1,10"}, refusal: "may be cut short"},
+		"a cut value in a counted file":       {files: []string{"id,n\n1,10"}, opts: expecting(1), refusal: "may be cut short"},
+		"a cut value in a gzip file":          {files: []string{gzipped("id\tn\n1\t10")}, refusal: "may be cut short"},
+		"a cut in the first of two files":     {files: []string{"id,n\n1,10", second}, refusal: "may be cut short"},
+		"a cut between CR and LF":             {files: []string{"id,n\r\n1,100\r"}, refusal: "may be cut short"},
+		"a cut after an object":               {files: []string{`{"id":1,"n":100}`}, refusal: "may be cut short"},
+		"a cut row in place of the footer":    {files: []string{first + "2,"}, opts: Options{SkipFooter: 1}, refusal: "may be cut short"},
+		"a whole footer":                      {files: []string{first + "(1 row)\n"}, opts: Options{SkipFooter: 1}, table: first},
+		"a count above an unended footer":     {files: []string{first + "(1 row)"}, opts: Options{SkipFooter: 1, ExpectRows: new(int64(1))}, table: first},
+		"the user's word for a file":          {files: []string{"id,n\n1,100"}, opts: Options{AssumeWhole: true}, table: first},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var files []File
