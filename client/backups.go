@@ -104,6 +104,8 @@ type RestoreRequest struct {
 	ReviveColumns bool      `json:"revive_columns,omitempty"`
 	// Shard is set if several clients share the restore. It and Drops need cluster version 5.
 	Shard *RestoreShard `json:"shard,omitempty"`
+	// DiscardWrites is as in [LoadRequest]. Without it, writes count from when the loads that are under way began.
+	DiscardWrites bool `json:"-"`
 }
 
 // RestoreShard names one of the clients that share a restore. Each sends its parts, and then calls [Client.FinishRestore].
@@ -119,6 +121,9 @@ type Restore struct {
 	Loads []RestoreLoad `json:"loads,omitempty"` // in the order of the request's tables
 	// NewCluster says that the cluster has never had a table. Only while that holds does it take [Settings].
 	NewCluster bool `json:"new_cluster"`
+
+	// DiscardWrites is as in [Load].
+	DiscardWrites bool `json:"-"`
 
 	shard *RestoreShard // as in the request
 }
@@ -138,8 +143,11 @@ type RestoreEnd struct {
 
 // BeginRestore creates hidden tables for [Client.SendParts] to fill: all of them, or none.
 func (c *Client) BeginRestore(ctx context.Context, req RestoreRequest) (Restore, error) {
-	restore, err := exchange[Restore](ctx, c, call{method: http.MethodPost, path: "/v1/restores", effect: idempotent, admin: true}, req)
-	restore.shard = req.Shard
+	restore, err := exchange[Restore](ctx, c, call{method: http.MethodPost, path: "/v1/restores", query: discardQuery(req.DiscardWrites), effect: idempotent, admin: true}, req)
+	if req.Replace && !req.DiscardWrites && slices.ContainsFunc(restore.Loads, func(l RestoreLoad) bool { return !l.Load.Protected }) {
+		return Restore{}, errUnprotected // its loads may have an earlier run's parts, so they stay
+	}
+	restore.shard, restore.DiscardWrites = req.Shard, req.DiscardWrites
 	return restore, err
 }
 
@@ -150,7 +158,7 @@ func (c *Client) FinishRestore(ctx context.Context, restore Restore, settings Se
 	for _, l := range restore.Loads {
 		end.Loads = append(end.Loads, l.Load.ID)
 	}
-	err := c.send(ctx, call{method: http.MethodPost, path: "/v1/restores/finish", effect: idempotent, admin: true}, end)
+	err := c.send(ctx, call{method: http.MethodPost, path: "/v1/restores/finish", query: discardQuery(restore.DiscardWrites), effect: idempotent, admin: true}, end)
 	for _, l := range restore.Loads {
 		c.routes.Delete(l.Load.Table)
 	}

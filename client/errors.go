@@ -35,6 +35,7 @@ const (
 	AlreadyExists      = base.AlreadyExists
 	InUse              = base.InUse
 	SnapshotExpired    = base.SnapshotExpired
+	TableWritten       = base.TableWritten
 	SnapshotLate       = base.SnapshotLate
 	PreconditionFailed = base.PreconditionFailed
 	TooLarge           = base.TooLarge

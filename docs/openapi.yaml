@@ -340,7 +340,7 @@ paths:
       operationId: beginLoad
       summary: Create a hidden table, to be filled and then swapped in (admin)
       description: It is filled with parts, and cannot be read, written or exported.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
+      parameters: [{$ref: "#/components/parameters/DiscardWrites"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -452,7 +452,8 @@ paths:
     post:
       operationId: finishLoad
       summary: Give a hidden table its table's name, in one step (admin)
-      description: The answer is 409 condition_failed while some keys are in no stored part. A repeat changes nothing.
+      description: The answer is 409 condition_failed while some keys are in no stored part, and 409 table_written if the table has been written to since the load began. A repeat changes nothing.
+      parameters: [{$ref: "#/components/parameters/DiscardWrites"}]
       responses:
         "202": {$ref: "#/components/responses/Pending"}
         "204": {description: Done.}
@@ -508,7 +509,7 @@ paths:
       operationId: beginRestore
       summary: Begin or resume a load of each of some tables (admin)
       description: Send each load its parts. Renewing or abandoning one of them does the same to all. The body may have 48 MiB.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
+      parameters: [{$ref: "#/components/parameters/DiscardWrites"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -556,7 +557,7 @@ paths:
       description: >-
         The answers are as for one load. A new cluster takes the settings in the same step, but keeps its own keys and schedules where the names are the same.
         Any other cluster takes only the drops. If the restore was told `new_cluster`, and a table has been created or restored since, the answer is 409 `in_use` unless the cluster has the settings. The body may have 48 MiB.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
+      parameters: [{$ref: "#/components/parameters/DiscardWrites"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         required: true
         content:
@@ -1235,6 +1236,7 @@ components:
     key: {type: http, scheme: bearer}
 
   parameters:
+    DiscardWrites: {name: discard_writes, in: query, description: "Lets a replacement finish although its table has been written to since it began. Those writes go with the old rows. Before cluster version 6, a replacement needs this.", schema: {type: boolean}}
     Verified: {name: verified, in: query, description: "Reports a whole, checked copy.", schema: {type: boolean}}
     SHA256: {name: sha256, in: query, description: "Does the same, and leaves the hash of the export's bytes for the cluster to keep, unchecked.", schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
     Table: {name: table, in: path, required: true, schema: {type: string}}
@@ -1495,7 +1497,7 @@ components:
       type: string
       enum: [bad_request, bad_token, unauthorized, forbidden, not_found, table_not_found, row_not_found,
         export_not_found, snapshot_not_found, method_not_allowed, condition_failed, overflow, conflict,
-        already_exists, in_use, past_end, snapshot_expired, snapshot_late, precondition_failed, precondition_required,
+        already_exists, in_use, past_end, snapshot_expired, snapshot_late, table_written, precondition_failed, precondition_required,
         too_large, range_not_satisfiable, busy, unavailable, outcome_unknown]
     Table:
       type: object
@@ -1728,6 +1730,8 @@ components:
         id: {type: string}
         nodes: {type: integer, description: How many nodes can build its parts. Send about four parts at once for each.}
         restore: {type: string, description: The id of the restore that it is part of.}
+        protected: {type: boolean, description: It will not finish if that could discard a write.}
+        written: {type: boolean, description: "Its table has been written to, so it finishes only with `discard_writes`."}
         table: {type: string}
         replace: {type: boolean}
         lease_s: {type: number}

@@ -27,6 +27,7 @@ const (
 	InUse                Code = "in_use"
 	PastEnd              Code = "past_end"
 	SnapshotExpired      Code = "snapshot_expired"
+	TableWritten         Code = "table_written"
 	SnapshotLate         Code = "snapshot_late"
 	PreconditionFailed   Code = "precondition_failed"
 	PreconditionRequired Code = "precondition_required"

@@ -78,6 +78,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result.Err = l.objectToSweep(ctx, *req.Spare)
 	case req.Command != nil && req.Command.Revokes() != nil:
 		resp, err = l.revoke(ctx, req.Command)
+	case req.Command != nil && (req.Command.BeginLoad != nil || req.Command.BeginRestore != nil):
+		resp.Result, err = l.beginLoads(ctx, req.Command)
 	case req.Command != nil:
 		resp.Result, err = l.command(ctx, req.Command)
 	case req.Claim != nil && req.Claim.Snapshot != nil:

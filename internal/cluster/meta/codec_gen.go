@@ -618,12 +618,16 @@ func (z Backlog) Msgsize() (s int) {
 func (z *BeginLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.InsteadOf == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.DiscardWrites == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -660,6 +664,11 @@ func (z *BeginLoad) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "InsteadOf"
 			o = append(o, 0xa9, 0x49, 0x6e, 0x73, 0x74, 0x65, 0x61, 0x64, 0x4f, 0x66)
 			o = msgp.AppendString(o, string(z.InsteadOf))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "DiscardWrites"
+			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.DiscardWrites)
 		}
 	}
 	return
@@ -733,6 +742,12 @@ func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.InsteadOf = LoadID(zb0003)
 			}
+		case "DiscardWrites":
+			z.DiscardWrites, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardWrites")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -747,7 +762,7 @@ func (z *BeginLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BeginLoad) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 11 + z.Definition.Msgsize() + 3 + z.TS.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 10 + msgp.StringPrefixSize + len(string(z.InsteadOf))
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 11 + z.Definition.Msgsize() + 3 + z.TS.Msgsize() + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.DurationSize + 10 + msgp.StringPrefixSize + len(string(z.InsteadOf)) + 14 + msgp.BoolSize
 	return
 }
 
@@ -755,8 +770,8 @@ func (z *BeginLoad) Msgsize() (s int) {
 func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Drops == nil {
 		zb0001Len--
@@ -765,6 +780,10 @@ func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Shard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.DiscardWrites == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -854,6 +873,11 @@ func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa7, 0x57, 0x6f, 0x72, 0x6b, 0x69, 0x6e, 0x67)
 				o = msgp.AppendInt(o, z.Shard.Working)
 			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "DiscardWrites"
+			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.DiscardWrites)
 		}
 	}
 	return
@@ -1092,6 +1116,12 @@ func (z *BeginRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "DiscardWrites":
+			z.DiscardWrites, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardWrites")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1125,6 +1155,7 @@ func (z *BeginRestore) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize
 	}
+	s += 14 + msgp.BoolSize
 	return
 }
 
@@ -2364,8 +2395,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(69)
-	var zb0001Mask [2]uint64 /* 69 bits */
+	zb0001Len := uint32(70)
+	var zb0001Mask [2]uint64 /* 70 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2590,6 +2621,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Walls == nil {
 		zb0001Len--
 		zb0001Mask[1] |= 0x10
+	}
+	if z.DiscardWrites == false {
+		zb0001Len--
+		zb0001Mask[1] |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3355,6 +3390,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask[1] & 0x20) == 0 { // if not omitted
+			// string "DiscardWrites"
+			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.DiscardWrites)
 		}
 	}
 	return
@@ -4619,6 +4659,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "DiscardWrites":
+			z.DiscardWrites, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardWrites")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4861,6 +4907,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Walls.Msgsize()
 	}
+	s += 14 + msgp.BoolSize
 	return
 }
 
@@ -8501,8 +8548,8 @@ func (z *FinishRecovery) Msgsize() (s int) {
 func (z *FinishRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Drops == nil {
 		zb0001Len--
@@ -8511,6 +8558,10 @@ func (z *FinishRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Shard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.DiscardWrites == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8590,6 +8641,11 @@ func (z *FinishRestore) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa7, 0x57, 0x6f, 0x72, 0x6b, 0x69, 0x6e, 0x67)
 				o = msgp.AppendInt(o, z.Shard.Working)
 			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "DiscardWrites"
+			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.DiscardWrites)
 		}
 	}
 	return
@@ -8830,6 +8886,12 @@ func (z *FinishRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "DiscardWrites":
+			z.DiscardWrites, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardWrites")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8871,6 +8933,7 @@ func (z *FinishRestore) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize
 	}
+	s += 14 + msgp.BoolSize
 	return
 }
 
@@ -9328,8 +9391,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -9350,6 +9413,10 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unlisted == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.DiscardWrites == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -9413,6 +9480,18 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Unlisted"
 			o = append(o, 0xa8, 0x55, 0x6e, 0x6c, 0x69, 0x73, 0x74, 0x65, 0x64)
 			o = msgp.AppendUint64(o, uint64(z.Unlisted))
+		}
+		// string "Watched"
+		o = append(o, 0xa7, 0x57, 0x61, 0x74, 0x63, 0x68, 0x65, 0x64)
+		o, err = z.Watched.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watched")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "DiscardWrites"
+			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.DiscardWrites)
 		}
 	}
 	return
@@ -9534,6 +9613,18 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Unlisted = DropID(zb0006)
 			}
+		case "Watched":
+			bts, err = z.Watched.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watched")
+				return
+			}
+		case "DiscardWrites":
+			z.DiscardWrites, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardWrites")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9556,7 +9647,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0002 := range z.Revived {
 		s += msgp.StringPrefixSize + len(z.Revived[za0002])
 	}
-	s += 9 + msgp.Uint64Size
+	s += 9 + msgp.Uint64Size + 8 + z.Watched.Msgsize() + 14 + msgp.BoolSize
 	return
 }
 
@@ -18465,8 +18556,8 @@ func (z *Verdict) Msgsize() (s int) {
 func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Verdicts == nil {
 		zb0001Len--
@@ -18479,6 +18570,10 @@ func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Ranges == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Watched == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -18518,6 +18613,21 @@ func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 			for za0003 := range z.Ranges {
 				o = msgp.AppendBytes(o, z.Ranges[za0003])
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Watched"
+			o = append(o, 0xa7, 0x57, 0x61, 0x74, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Watched)))
+			for za0004 := range z.Watched {
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Watched[za0004])))
+				for za0005 := range z.Watched[za0004] {
+					o, err = z.Watched[za0004][za0005].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Watched", za0004, za0005)
+						return
+					}
+				}
 			}
 		}
 	}
@@ -18605,6 +18715,38 @@ func (z *VerdictBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Watched":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watched")
+				return
+			}
+			if cap(z.Watched) >= int(zb0005) {
+				z.Watched = (z.Watched)[:zb0005]
+			} else {
+				z.Watched = make([][]base.TableID, zb0005)
+			}
+			for za0004 := range z.Watched {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Watched", za0004)
+					return
+				}
+				if cap(z.Watched[za0004]) >= int(zb0006) {
+					z.Watched[za0004] = (z.Watched[za0004])[:zb0006]
+				} else {
+					z.Watched[za0004] = make([]base.TableID, zb0006)
+				}
+				for za0005 := range z.Watched[za0004] {
+					bts, err = z.Watched[za0004][za0005].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Watched", za0004, za0005)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18630,6 +18772,13 @@ func (z *VerdictBatch) Msgsize() (s int) {
 	s += 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Ranges {
 		s += msgp.BytesPrefixSize + len(z.Ranges[za0003])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Watched {
+		s += msgp.ArrayHeaderSize
+		for za0005 := range z.Watched[za0004] {
+			s += z.Watched[za0004][za0005].Msgsize()
+		}
 	}
 	return
 }
@@ -18694,8 +18843,8 @@ func (z *VerdictReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Txn.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn")
@@ -18714,6 +18863,14 @@ func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Catalog))
 	o = msgp.AppendBytes(o, z.Ranges)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Watched)))
+	for za0001 := range z.Watched {
+		o, err = z.Watched[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watched", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -18778,6 +18935,27 @@ func (z *VerdictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watched")
+			return
+		}
+		if cap(z.Watched) >= int(zb0003) {
+			z.Watched = (z.Watched)[:zb0003]
+		} else {
+			z.Watched = make([]base.TableID, zb0003)
+		}
+		for za0001 := range z.Watched {
+			bts, err = z.Watched[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watched", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18792,7 +18970,10 @@ func (z *VerdictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VerdictRequest) Msgsize() (s int) {
-	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Ranges)
+	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Ranges) + msgp.ArrayHeaderSize
+	for za0001 := range z.Watched {
+		s += z.Watched[za0001].Msgsize()
+	}
 	return
 }
 

@@ -110,6 +110,8 @@ type Command struct {
 	SiftTrail   *SiftTrail   `msg:",omitempty" since:"5"`
 	// Walls are the clocks from which Passed was taken.
 	Walls *WallClocks `msg:",omitempty" since:"5"`
+
+	DiscardWrites bool `msg:",omitempty" since:"6"` // goes with FinishLoad: see [HiddenTable]
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

@@ -39,6 +39,10 @@ type HiddenTable struct {
 	Revived []string `msg:",omitempty" since:"5"`
 	// Unlisted is what its backup gives for [unlisted].
 	Unlisted DropID `msg:",omitempty" since:"5"`
+	// Watched is the table that it is to replace, for as long as that is known to have had no write since the load began.
+	Watched base.TableID `msg:",omitempty" since:"6"`
+	// DiscardWrites lets it take the name whatever the table has had.
+	DiscardWrites bool `msg:",omitempty" since:"6"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.
@@ -49,7 +53,9 @@ type BeginLoad struct {
 	Create     bool           // the table need not exist
 	Replace    bool           // the table may exist
 	Lease      time.Duration
-	InsteadOf  LoadID `msg:",omitempty"` // ends, and passes on its definition and the changes that it has missed
+	InsteadOf  LoadID `msg:",omitempty"` // ends, and passes on its definition, its watch and the changes that it has missed
+	// DiscardWrites is as in [HiddenTable].
+	DiscardWrites bool `msg:",omitempty" since:"6"`
 }
 
 // hasFinished reports whether a load has ever been swapped in, which makes the commands on loads safe to repeat.
@@ -89,8 +95,8 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 	if !c.Create { // the columns may have changed since the node saw them
 		l.Table.Definition = m.table(c.Definition.Name).Definition
 	}
+	earlier := m.Catalog.Load(c.InsteadOf)
 	if c.InsteadOf != "" {
-		earlier := m.Catalog.Load(c.InsteadOf)
 		if earlier == nil || earlier.Restore != "" || c.InsteadOf.Table() != c.Definition.Name {
 			return noLoad(c.InsteadOf)
 		}
@@ -99,8 +105,12 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 	if refusal := m.obstacleTo(&l); refusal != nil {
 		return *refusal
 	}
+	watches := m.watch(&l, earlier, c.DiscardWrites)
 	m.endLoads(func(l HiddenTable) bool { return l.ID == c.InsteadOf })
 	m.addLoad(l, c.TS)
+	if watches {
+		m.announceWatch()
+	}
 	return Result{Created: true, Load: l.ID}
 }
 

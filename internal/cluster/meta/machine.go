@@ -243,7 +243,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.RenewLoad != "":
 		return m.renewLoad(c.RenewLoad)
 	case c.FinishLoad != "":
-		return m.finishLoad(c.FinishLoad)
+		return m.swapIn(c.FinishLoad, c.DiscardWrites)
 	case c.AbandonLoad != "":
 		return m.abandonLoad(c.AbandonLoad)
 	case c.BeginRestore != nil:

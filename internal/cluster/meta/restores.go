@@ -30,6 +30,8 @@ type BeginRestore struct {
 	// Drops is nil if the backup does not list them.
 	Drops *Drops `msg:",omitempty" since:"5"`
 	Shard *Shard `msg:",omitempty" since:"5"`
+	// DiscardWrites is as in [HiddenTable].
+	DiscardWrites bool `msg:",omitempty" since:"6"`
 }
 
 // FinishRestore finishes some different loads, or none. If the cluster is still new, it takes the rest too.
@@ -42,10 +44,13 @@ type FinishRestore struct {
 	// These are as in [BeginRestore]. Every cluster takes the drops.
 	Drops *Drops `msg:",omitempty" since:"5"`
 	Shard *Shard `msg:",omitempty" since:"5"`
+	// DiscardWrites is as in [HiddenTable].
+	DiscardWrites bool `msg:",omitempty" since:"6"`
 }
 
 func (m *Machine) beginRestore(c *BeginRestore) Result {
 	result, drops := Result{Created: true}, c.Drops.byName()
+	var watches bool
 	for _, def := range c.Tables {
 		l, refusal := m.loadToRestore(c, drops, def)
 		if refusal != nil {
@@ -56,6 +61,10 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		}
 		if m.Format >= 5 {
 			l.Unlisted = m.unlistedIn(c, drops, def.Name)
+		}
+		earlier := find(m.Catalog.Loads, func(e HiddenTable) bool { return e.Restore == c.ID && e.ID.Table() == def.Name })
+		if m.watch(&l, earlier, c.DiscardWrites) {
+			watches = true
 		}
 		result.Loads = append(result.Loads, l)
 	}
@@ -72,6 +81,9 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		} else {
 			m.addLoad(l, c.TS)
 		}
+	}
+	if watches {
+		m.announceWatch()
 	}
 	if c.Shard != nil && len(result.Loads) > 0 {
 		m.setDepartures(result.Loads, m.othersDeparted(result.Loads, *c.Shard))
@@ -184,5 +196,5 @@ func (m *Machine) loadsToFinish(c *FinishRestore) (loads []HiddenTable, refusal 
 	if refusal != nil {
 		return nil, new(m.depart(loads, *c.Shard, *refusal))
 	}
-	return loads, nil
+	return loads, m.refuseToDiscard(loads, c.DiscardWrites)
 }

@@ -87,7 +87,10 @@ func TestARestoreThatMustBeginAgainInAClusterInUseBringsNoKeys(t *testing.T) {
 	r := newCluster(t)
 	r.expect("", restoring("r", "1", true, "t"))
 	r.expect("", Command{CreateTable: &CreateTable{Definition: r.restoringX(nil, false).BeginRestore.Tables[0], Range: 2, Nodes: []base.NodeID{1}}})
-	r.expect("", r.filled(restoring("r", "2", true, "t")))
+	finish := r.filled(restoring("r", "2", true, "t"))
+	r.expect(base.TableWritten, finish) // the table was created after the restore's first run began
+	finish.FinishRestore.DiscardWrites = true
+	r.expect("", finish)
 	r.wantSettings("at the end", false)
 }
 

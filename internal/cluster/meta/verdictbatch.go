@@ -27,6 +27,8 @@ type VerdictRequest struct {
 	Catalog CatalogVersion
 	// Ranges has a mark of each range in which it is prepared; see [AppendMark].
 	Ranges []byte `msg:",omitempty" since:"5"`
+	// Watched has those of its tables that a load watches, by a catalog no older than Catalog.
+	Watched []base.TableID `msg:",omitempty" since:"6"`
 }
 
 // VerdictReply answers a request with the verdict that stands.
@@ -44,6 +46,8 @@ type VerdictBatch struct {
 	Finished []ranges.TxnID `msg:",omitempty"`
 	// Ranges has the [VerdictRequest.Ranges] of each verdict, up to the last that has any.
 	Ranges [][]byte `msg:",omitempty" since:"5"`
+	// Watched likewise has the [VerdictRequest.Watched] of each.
+	Watched [][]base.TableID `msg:",omitempty" since:"6"`
 }
 
 // Commits are kept in memory, since nearly all are finished within a second. One that has outlasted inMemory moves to the store.
@@ -59,6 +63,10 @@ func (m *Machine) NewVerdictBatch(term uint64, first base.Timestamp, requests []
 			if h.Verdicts[i].TS = ts; len(p.Ranges) > 0 {
 				h.Ranges = slices.Grow(h.Ranges, len(requests)-len(h.Ranges))[:i+1]
 				h.Ranges[i] = p.Ranges
+			}
+			if len(p.Watched) > 0 {
+				h.Watched = slices.Grow(h.Watched, len(requests)-len(h.Watched))[:i+1]
+				h.Watched[i] = p.Watched
 			}
 		}
 	}
@@ -77,13 +85,20 @@ func (m *Machine) hear(term uint64, h *VerdictBatch) Result {
 		if i < len(h.Ranges) {
 			marks = h.Ranges[i]
 		}
+		var watched []base.TableID
+		if i < len(h.Watched) {
+			watched = h.Watched[i]
+		}
 		switch ts, stands := m.verdictOn(v.Txn); {
 		case stands:
 			replies[i].TS = ts
 		case v.Txn.Began < m.Verdicts.Horizon:
 			replies[i].TooOld = true
-		case term == h.Term && v.TS > m.Verdicts.Highest:
+		case term == h.Term && v.TS > m.Verdicts.Highest && !slices.ContainsFunc(watched, m.Catalog.Deleted): // a swap may have come since the batch was made
 			m.trace(v, marks)
+			if len(watched) > 0 {
+				m.endWatches(func(id base.TableID) bool { return slices.Contains(watched, id) })
+			}
 			m.commits[v.Txn], m.Verdicts.Highest, replies[i].TS = v.TS, v.TS, v.TS
 		default:
 			m.record(ranges.Verdict{Txn: v.Txn})

@@ -28,12 +28,13 @@ type transaction struct {
 	wanted  func() bool
 	began   base.Time // on this node
 	// These are as in [Request].
-	lockWait time.Duration
-	expires  base.Time
-	check    func(base.TableID) error
-	makeRoom func(int64) error
-	overtime func() (context.Context, context.CancelFunc)
-	refused  *Refusal
+	lockWait  time.Duration
+	expires   base.Time
+	check     func(base.TableID) error
+	isWatched func(base.TableID) bool
+	makeRoom  func(int64) error
+	overtime  func() (context.Context, context.CancelFunc)
+	refused   *Refusal
 	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
 	receipts []base.Key
 
@@ -56,6 +57,7 @@ var (
 	errContended = errors.New("other transactions kept its rows locked")
 	errCrowded   = errors.New("more transactions are waiting for its rows than can have them soon")
 	errExpired   = errors.New("it took too long to arrive, and may be a late duplicate")
+	errWatched   = errors.New("a load is replacing its table")
 	errGivenUp   = errors.New("a range gave up waiting for it")
 )
 
@@ -76,7 +78,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, check: req.Check, makeRoom: req.MakeRoom, overtime: req.Overtime, allowance: firstAllowance(req.Ops), refused: req.Refusal,
+		expires: req.Expires, check: req.Check, isWatched: req.IsWatched, makeRoom: req.MakeRoom, overtime: req.Overtime, allowance: firstAllowance(req.Ops), refused: req.Refusal,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts, t.altered = receiptKeys(req.Ops), alteredIn(req.Ops)
@@ -189,6 +191,10 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	if t.expired() {
 		return t.retry(errExpired)
 	}
+	// The watch ends at a swap, so this comes before the check that would see that.
+	if t.watchedTables() != nil {
+		return t.retry(errWatched)
+	}
 	if err := t.recheck(); err != nil {
 		return 0, err
 	}
@@ -251,6 +257,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 	}
 	t.leaveLine()
 	checked := t.cluster.Catalog()
+	watched := t.watchedTables()
 	if err := t.recheck(); err != nil {
 		a.abort()
 		return 0, err
@@ -260,7 +267,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		ctx, cancel = t.overtime()
 		defer cancel()
 	}
-	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked, Ranges: a.marks})
+	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked, Ranges: a.marks, Watched: watched})
 }
 
 // mayRecord returns why a failure must not be recorded now, if it would be. Its outcome is kept by the time that it is filed under, so the clock must be right.

@@ -71,6 +71,8 @@ type Request struct {
 	Wanted func() bool
 	// Check, if not nil, is asked about each of its tables once an attempt has its timestamp. An error refuses the transaction.
 	Check func(base.TableID) error
+	// IsWatched, if not nil, says whether a load watches a table, by the node's present catalog. A commit to such a table needs a verdict.
+	IsWatched func(base.TableID) bool
 	// FormerKeys, if not nil, gives a row's keys in the tables that its own has lately replaced.
 	FormerKeys func(base.Key) []base.Key
 	// MakeRoom, if not nil, is called with no locks held, before an attempt that may hold more bytes of stored rows

@@ -172,7 +172,7 @@ func TestNobodyFailsOrSeesOldRowsAcrossSwaps(t *testing.T) {
 		if n > swaps/2 {
 			noError(t, sleeper.Pause())
 		}
-		tidemark(t, cluster, "load", "t", fileOf(t, countersAt(rows, n)), "--replace")
+		tidemark(t, cluster, "load", "t", fileOf(t, countersAt(rows, n)), "--replace", "--discard-writes")
 		noError(t, sleeper.Resume())
 		row := must.Get(newClient(t, cluster, client.Config{URLs: []string{sleeper.URL}}).Get(t.Context(), "t", key))
 		must.Equal(t, "the row", string(row.Row), fmt.Sprintf(`{"id":0,"n":%d}`, n))

@@ -100,7 +100,7 @@ func TestAReplacedTableIsWithheldUntilItsOldRowsCannotBeRead(t *testing.T) {
 		frozen[0].Suspend()
 		frozen[1].Suspend()
 		time.Sleep(5 * time.Second)
-		load := must.Get(admin.BeginLoad(ctx, client.LoadRequest{Table: "counter", Replace: true}))
+		load := must.Get(admin.BeginLoad(ctx, client.LoadRequest{Table: "counter", Replace: true, DiscardWrites: true}))
 		must.Do(fillLoad(others, load, countRow(1, 7)))
 
 		c.mustBePending(admin.FinishLoad(ctx, load), ids)

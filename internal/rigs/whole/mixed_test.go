@@ -23,6 +23,7 @@ type mixture struct {
 
 	table              modelTable
 	hasGrant           bool
+	halfRestored       bool
 	granted            []modelColumn
 	snapshots, backups []modelInstant
 	commits            []modelCommit
@@ -186,11 +187,19 @@ func (m *mixture) keepSnapshots(count int) {
 func (m *mixture) replace() {
 	load, err := m.admin.BeginLoad(m.ctx, client.LoadRequest{Table: mixedTable, Replace: true, LeaseSeconds: new(3600.0)})
 	m.check(err)
+	written := m.Rand.IntN(2) == 0
+	if written {
+		m.write()
+	}
 	m.table = newModelTable(m.step, m.table.columns)
 	m.table.put(0, m.step)
 	m.table.put(m.Rand.IntN(modelRows), m.step)
 	if m.check(m.admin.SendParts(m.ctx, load, []client.LoadPart{partOf("", "", m.table.text())}, nil)); m.Rand.IntN(2) == 0 {
 		m.alter()
+	}
+	if written {
+		m.wantCode("a swap after a write", m.untilSure(func() error { return m.admin.FinishLoad(m.ctx, load) }), client.TableWritten)
+		load.DiscardWrites = true
 	}
 	m.check(m.admin.FinishLoad(m.ctx, load))
 }
@@ -221,7 +230,8 @@ func (m *mixture) restoreAs(shard client.Shard) {
 		err := m.untilSure(func() error { _, err := backup.Restore(m.ctx, m.job(from.name, shard), choice); return err })
 		m.wantCode("a restore of another column's values", err, client.ConditionFailed)
 	}
-	choice.ReviveColumns = revives
+	choice.ReviveColumns, choice.DiscardWrites = revives, m.halfRestored // other steps have come since the half
+	m.halfRestored = shard.N > 0
 	_, err := backup.Restore(m.ctx, m.job(from.name, shard), choice)
 	if m.check(err); shard.N == 0 {
 		m.table = next

@@ -78,11 +78,11 @@ func fillLoad(machines []*Machine, load client.Load, rows string) error {
 	})
 }
 
-// swapCounter replaces the counter's table with one whose row 0 has a number.
+// swapCounter replaces the counter's table with one whose row 0 has a number, whatever is written meanwhile.
 func swapCounter(machines []*Machine, number int) error {
 	var load client.Load
 	err := persist(machines, func(m *Machine) error {
-		return m.Call(http.MethodPost, "/v1/loads", `{"table":"counter","replace":true,"lease_s":600}`, &load)
+		return m.Call(http.MethodPost, "/v1/loads?discard_writes=true", `{"table":"counter","replace":true,"lease_s":600}`, &load)
 	})
 	if err == nil {
 		err = fillLoad(machines, load, countRow(0, number)+countRow(1, 0))

@@ -22,7 +22,7 @@ type Loads interface {
 	// BeginLoad returns the load's id, which for a repeat is the first request's.
 	BeginLoad(ctx context.Context, o *meta.Origin, load meta.BeginLoad) (meta.LoadID, error)
 	RenewLoad(ctx context.Context, id meta.LoadID) error
-	FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (swapped bool, err error)
+	FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID, discardWrites bool) (swapped bool, err error)
 	AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) error
 }
 
@@ -35,6 +35,11 @@ func (s *server) beginLoad(c *call) error {
 	if err != nil {
 		return err
 	}
+	discards, err := c.discardsWrites(req.Replace)
+	if err != nil {
+		return err
+	}
+	protected := req.Replace && !discards && c.watchesTables()
 	definition := schema.Definition{Name: req.Table}
 	switch table, err := s.tableToLoad(c, req); {
 	case err == nil:
@@ -44,14 +49,14 @@ func (s *server) beginLoad(c *call) error {
 	}
 	load := meta.BeginLoad{
 		ID: meta.NewLoadID(req.Table, strings.ToLower(rand.Text())), Definition: definition,
-		Create: req.Definition != nil, Replace: req.Replace, Lease: lease, InsteadOf: meta.LoadID(req.InsteadOf),
+		Create: req.Definition != nil, Replace: req.Replace, Lease: lease, InsteadOf: meta.LoadID(req.InsteadOf), DiscardWrites: discards,
 	}
-	end := s.beginChange(c, "load begun", "table", req.Table, "replace", req.Replace)
-	id, err := s.Cluster.BeginLoad(c.ctx(), c.origin(req), load)
+	end := s.beginChange(c, "load begun", "table", req.Table, "replace", req.Replace, discardParameter, discards)
+	id, err := s.Cluster.BeginLoad(c.ctx(), c.origin(settingsOf(req, discards)...), load)
 	if end(true, err, "load", id) != nil {
 		return err
 	}
-	return c.reply(http.StatusCreated, client.Load{ID: string(id), Table: req.Table, Replace: req.Replace, LeaseSeconds: lease.Seconds(), Nodes: len(c.view.Nodes)})
+	return c.reply(http.StatusCreated, client.Load{ID: string(id), Table: req.Table, Replace: req.Replace, LeaseSeconds: lease.Seconds(), Nodes: len(c.view.Nodes), Protected: protected})
 }
 
 // tableToLoad returns the schema that a load's hidden table is to have.
@@ -85,7 +90,11 @@ func (s *server) listLoads(c *call) error {
 }
 
 func describeLoad(v *meta.View, l meta.HiddenTable) client.Load {
-	return client.Load{ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(v.Nodes), Restore: string(l.Restore)}
+	protected := l.Protects() && v.ClusterVersion >= meta.WatchesSince
+	return client.Load{
+		ID: string(l.ID), Table: l.Table.Definition.Name, Replace: l.Replace, LeaseSeconds: l.Lease.Seconds(), Nodes: len(v.Nodes), Restore: string(l.Restore),
+		Protected: protected, Written: protected && v.WouldDiscard(&l),
+	}
 }
 
 func (c *call) loadID() meta.LoadID { return meta.LoadID(c.r.PathValue("id")) }
@@ -95,8 +104,12 @@ func (s *server) renewLoad(c *call) error {
 }
 
 func (s *server) finishLoad(c *call) error {
-	end := s.beginChange(c, "load finished", "load", c.loadID())
-	return c.replyDone(end(s.Cluster.FinishLoad(c.ctx(), c.origin(c.loadID()), c.loadID())))
+	discards, err := s.finishDiscardsWrites(c, c.loadID())
+	if err != nil {
+		return err
+	}
+	end := s.beginChange(c, "load finished", "load", c.loadID(), discardParameter, discards)
+	return c.replyDone(end(s.Cluster.FinishLoad(c.ctx(), c.origin(settingsOf(c.loadID(), discards)...), c.loadID(), discards)))
 }
 
 func (s *server) abandonLoad(c *call) error {

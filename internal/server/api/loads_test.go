@@ -21,7 +21,7 @@ func (f *fakeCluster) BeginLoad(_ context.Context, _ *meta.Origin, load meta.Beg
 
 func (f *fakeCluster) RenewLoad(context.Context, meta.LoadID) error { return nil }
 
-func (f *fakeCluster) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (bool, error) {
+func (f *fakeCluster) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID, _ bool) (bool, error) {
 	return true, f.AbandonLoad(ctx, o, id)
 }
 
@@ -47,6 +47,7 @@ func (f *fakeCluster) EndPart(context.Context, meta.LoadID, ingest.UploadID) (bo
 func TestOnlyAnAdminsPartsReachAHiddenTable(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = meta.WatchesSince })
 	writer := n.withNewKey(`{"name":"app","role":"writer"}`)
 	n.do("POST", "/v1/loads", `{"table":"ledger","replace":true}`).want(201)
 	n.do("GET", "/v1/loads", "").want(200)
@@ -70,6 +71,7 @@ func TestOnlyAnAdminsPartsReachAHiddenTable(t *testing.T) {
 func TestALoadMustSayWhatItIsFor(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = meta.WatchesSince })
 	for body, why := range map[string]string{
 		`{"replace":true}`:                              `needs a "table"`,
 		`{"table":"ledger"}`:                            `or "replace"`,
@@ -79,4 +81,18 @@ func TestALoadMustSayWhatItIsFor(t *testing.T) {
 		n.do("POST", "/v1/loads", body).wantError(400, base.BadRequest, why)
 	}
 	n.do("POST", "/v1/loads", `{"table":"absent","replace":true}`).wantError(404, base.TableNotFound, "absent")
+}
+
+func TestBeforeTheUpgradeAReplacementMustDiscardWrites(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = meta.WatchesSince - 1 })
+	const load, finish = `{"table":"ledger","replace":true}`, "/v1/loads/" + fakeLoad + "/finish"
+	n.do("POST", "/v1/loads", load).wantError(409, base.TableWritten, "upgrade finish")
+	n.do("POST", "/v1/restores", `{"id":"r","replace":true}`).wantError(409, base.TableWritten, "upgrade finish")
+	n.do("POST", "/v1/loads?discard_writes=yes", load).wantError(400, base.BadRequest, "true or false")
+	n.do("POST", "/v1/loads?discard_writes=true", load).want(201)
+	n.do("POST", finish, "").wantError(409, base.TableWritten, "upgrade finish")
+	n.do("POST", "/v1/restores/finish", `{"loads":["`+fakeLoad+`"]}`).wantError(409, base.TableWritten, "upgrade finish")
+	n.do("POST", finish+"?discard_writes=true", "").want(204)
 }

@@ -33,6 +33,7 @@ var statuses = map[base.Code]int{
 	base.AlreadyExists:        http.StatusConflict,
 	base.InUse:                http.StatusConflict,
 	base.PastEnd:              http.StatusConflict,
+	base.TableWritten:         http.StatusConflict,
 	base.SnapshotLate:         http.StatusConflict,
 	base.SnapshotExpired:      http.StatusGone,
 	base.PreconditionFailed:   http.StatusPreconditionFailed,

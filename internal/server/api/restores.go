@@ -53,6 +53,9 @@ func (s *server) beginRestore(c *call) error {
 	if restore.Drops, restore.Shard, err = c.dropsAndShard(req.Drops, req.Shard); err != nil {
 		return err
 	}
+	if restore.DiscardWrites, err = c.discardsWrites(req.Replace); err != nil {
+		return err
+	}
 	var names []string
 	for i, def := range req.Tables {
 		table, err := schema.Compile(def)
@@ -64,8 +67,8 @@ func (s *server) beginRestore(c *call) error {
 	if len(distinct(names)) < len(names) {
 		return base.Errorf(base.BadRequest, `"tables" has a name twice`)
 	}
-	end := s.beginChange(c, "restore begun", "restore", req.ID, "tables", names, "replace", req.Replace)
-	loads, newCluster, err := s.Cluster.BeginRestore(c.ctx(), c.origin(req), restore)
+	end := s.beginChange(c, "restore begun", "restore", req.ID, "tables", names, "replace", req.Replace, discardParameter, restore.DiscardWrites)
+	loads, newCluster, err := s.Cluster.BeginRestore(c.ctx(), c.origin(settingsOf(req, restore.DiscardWrites)...), restore)
 	if end(true, err) != nil {
 		return err
 	}
@@ -96,6 +99,9 @@ func (s *server) finishRestore(c *call) (err error) {
 	if len(distinct(tables)) < len(tables) {
 		return base.Errorf(base.BadRequest, `"loads" has two of one table`)
 	}
+	if restore.DiscardWrites, err = s.finishDiscardsWrites(c, restore.Loads...); err != nil {
+		return err
+	}
 	for i, given := range req.Settings.Keys {
 		key, err := hashedKeyOf(given)
 		if err != nil {
@@ -110,8 +116,8 @@ func (s *server) finishRestore(c *call) (err error) {
 		}
 		restore.Schedules = append(restore.Schedules, schedule)
 	}
-	end := s.beginChange(c, "restore finished", "tables", tables, "keys_offered", keys)
-	return c.replyDone(end(s.Cluster.FinishRestore(c.ctx(), c.origin(req), restore)))
+	end := s.beginChange(c, "restore finished", "tables", tables, "keys_offered", keys, discardParameter, restore.DiscardWrites)
+	return c.replyDone(end(s.Cluster.FinishRestore(c.ctx(), c.origin(settingsOf(req, restore.DiscardWrites)...), restore)))
 }
 
 // dropsAndShard takes what both of a restore's requests may have. A cluster of version 4 has no use for either.

@@ -360,8 +360,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -543,6 +543,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+	}
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
 	}
 	return
 }
@@ -1045,6 +1050,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1123,6 +1136,7 @@ func (z *Command) Msgsize() (s int) {
 			s += 1 + 6 + z.Naming.Runs[za0004].First.Msgsize() + 5 + z.Naming.Runs[za0004].Last.Msgsize()
 		}
 	}
+	s += z.Floor.Msgsize()
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result LockConflict
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings and Alter is set.
+// and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings, Alter and Floor is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -52,6 +52,9 @@ type Command struct {
 	CountsDropped bool `msg:",omitempty" since:"5"`
 
 	Naming *Naming `msg:",omitempty" since:"5"`
+
+	// Floor bars new writes at or below a timestamp that has been issued. It is answered once every attempt that was prepared before it is over.
+	Floor base.Timestamp `msg:",omitempty" since:"6"`
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`

@@ -20,6 +20,8 @@ type Choice struct {
 	NoKeys  bool // leaves out the API keys and the signing key, and does not read their file
 	// ReviveColumns lets a dropped column's values into a later column of its name.
 	ReviveColumns bool
+	// DiscardWrites lets it replace tables that have been written to since its first run began.
+	DiscardWrites bool
 }
 
 // Restored says what a restore has done.
@@ -97,6 +99,9 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 		return false, fmt.Errorf("%w: %v", errUnsettled, err) //nolint:errorlint // it must not pass for a mere interrupt
 	case client.CodeOf(err) == client.ConditionFailed && r.Shard.N > 1:
 		return false, unsent
+	case client.CodeOf(err) == client.TableWritten:
+		return false, fmt.Errorf("%w. The cluster keeps what it has been sent for at least an hour: run the restore again with --discard-writes to finish it, "+
+			"or end it with 'tidemark loads delete %s', stop the writers and begin anew", err, r.restore.Loads[0].Load.ID)
 	}
 	return err == nil, err
 }
@@ -174,7 +179,7 @@ func (r *restoring) share() *client.RestoreShard {
 func (r *restoring) begin(ctx context.Context) (err error) {
 	req := client.RestoreRequest{
 		ID: r.backup.sha256, Replace: r.Replace, LeaseSeconds: r.LeaseSeconds,
-		Snapshot: r.backup.Snapshot, SnapshotTS: r.backup.SnapshotTS, ReviveColumns: r.ReviveColumns,
+		Snapshot: r.backup.Snapshot, SnapshotTS: r.backup.SnapshotTS, ReviveColumns: r.ReviveColumns, DiscardWrites: r.DiscardWrites,
 	}
 	status, err := r.Client.Status(ctx)
 	if err != nil {

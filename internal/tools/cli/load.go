@@ -63,6 +63,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	flags.BoolVar(&opts.KeepLast, "keep-last", false, "with --create, let a key repeat, and keep its last row")
 	flags.BoolVar(&opts.Verbatim, "verbatim", false, "load lines that look like no data as rows, and keep doubtful values as text")
 	flags.BoolVar(&opts.Replace, "replace", false, "have the rows take the place of all of the table's, in one step")
+	flags.BoolVar(&opts.DiscardWrites, "discard-writes", false, "with --replace, go on even if the table is written to meanwhile, and lose those writes")
 	flags.Bool("merge", false, "keep the table's other rows, which is the default")
 	flags.Lookup("merge").Hidden = true
 	cmd.MarkFlagsMutuallyExclusive("merge", "replace")

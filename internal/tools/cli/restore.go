@@ -31,6 +31,7 @@ Each needs backup.json, keys.json and its own parts.`,
 	var choice backup.Choice
 	cmd.Flags().StringSliceVar(&choice.Tables, "tables", nil, "restore only these `tables`")
 	cmd.Flags().BoolVar(&choice.Replace, "replace", false, "replace the rows of tables that exist")
+	cmd.Flags().BoolVar(&choice.DiscardWrites, "discard-writes", false, "with --replace, go on even if the tables are written to meanwhile, and lose those writes")
 	cmd.Flags().BoolVar(&choice.ReviveColumns, "revive-columns", false, "with --replace, give a column that was dropped and added again the backup's values of that name")
 	cmd.Flags().BoolVar(&choice.NoKeys, "no-keys", false, "leave out the API keys and the signing key, as for a test cluster; keys.json is then not needed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -51,7 +51,9 @@ func (j *job) settleColumns(ctx context.Context, table string) (client.Table, er
 
 // begin creates a hidden table, in place of any that the job has.
 func (j *job) begin(ctx context.Context, table string) error {
-	req := client.LoadRequest{Table: table, Replace: j.opts.Replace && !j.doubted}
+	// Nothing has watched a table that was created while the input was read.
+	replace := j.opts.Replace && !j.doubted && (!j.missing || j.opts.DiscardWrites)
+	req := client.LoadRequest{Table: table, Replace: replace, DiscardWrites: j.opts.DiscardWrites}
 	if j.missing {
 		req.Definition = &j.report.Table
 	}
@@ -86,6 +88,9 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 	written := j.report.Rows
 	if j.report.Tally = (Tally{}); errors.Is(err, errUnsettled) {
 		j.report.Uncertain = written
+	}
+	if client.CodeOf(err) == client.AlreadyExists && j.opts.Replace && j.missing {
+		return fmt.Errorf("table %q has been created meanwhile, so load again to replace it: %w", table, err)
 	}
 	if client.CodeOf(err) != client.AlreadyExists || j.opts.Replace || j.piped() {
 		return err
@@ -133,6 +138,11 @@ func (j *job) finish(ctx context.Context) error {
 	if hasSwapped(err) {
 		j.hidden = nil
 		return err
+	}
+	if client.CodeOf(err) == client.TableWritten {
+		j.hidden = nil
+		return fmt.Errorf("%w. The new rows are kept aside for an hour: 'tidemark loads finish %s --discard-writes' swaps them in, and 'tidemark loads delete %[2]s' frees their room. "+
+			"Next time, stop the writers or pass --discard-writes", err, load.ID)
 	}
 	// The answer may have been lost. An abandoned load can never finish, so this settles it either way.
 	switch settled := j.abandon(ctx); {

@@ -60,6 +60,8 @@ type Options struct {
 	Verbatim bool
 	// Replace has the rows take the place of all that the table has, in one step.
 	Replace bool
+	// DiscardWrites lets a replacement finish although the table has been written to since the load began.
+	DiscardWrites bool
 	// ExpectRows, if set, is how many rows the files must have together.
 	ExpectRows *int64
 	// AssumeWhole lets input replace a table although nothing shows that it is whole.

@@ -92,9 +92,12 @@ func TestAPipeThatCannotReplaceATableIsNotRead(t *testing.T) {
 func TestAPipeMayCreateATableButNotReplaceOneThatAppearsMeanwhile(t *testing.T) {
 	opts := Options{Definition: new(newBalances().table.Definition()), Replace: true}
 	for name, source := range sources {
-		c := new(fakeCluster)
-		must.Get(loadOne(t.Context(), c, source(t, backup), opts))
-		must.Equal(t, "the table, and leave to replace one, from a "+name, []any{c.export(base.CSV), c.mayReplace}, []any{backup, name == "file"})
+		for _, discards := range []bool{false, true} {
+			c, opts := new(fakeCluster), opts
+			opts.DiscardWrites = discards
+			must.Get(loadOne(t.Context(), c, source(t, backup), opts))
+			must.Equal(t, "the table, and leave to replace one, from a "+name, []any{c.export(base.CSV), c.mayReplace}, []any{backup, discards && name == "file"})
+		}
 	}
 	for _, text := range []string{"", gzipped("")} {
 		c := new(fakeCluster)

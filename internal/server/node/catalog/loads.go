@@ -20,8 +20,8 @@ func (c *Client) RenewLoad(ctx context.Context, id meta.LoadID) error {
 }
 
 // FinishLoad implements [api.Cluster].
-func (c *Client) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) (bool, error) {
-	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, FinishLoad: id}})
+func (c *Client) FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID, discardWrites bool) (bool, error) {
+	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, FinishLoad: id, DiscardWrites: discardWrites}})
 	return result.Created, err
 }
 

@@ -62,7 +62,7 @@ func (s *Service) Commit(client context.Context, req txn.Request) (base.Timestam
 		turn.Leave(false)
 		return 0, err
 	}
-	req.Overtime = withCommitTime
+	req.Overtime, req.IsWatched = withCommitTime, s.isWatched
 	ctx, cancel := withCommitTime()
 	defer cancel()
 	s.cfg.Governor.NoteTraffic()

@@ -23,6 +23,8 @@ func (s *Service) outageInReplaced(req *txn.Request) error {
 	return nil
 }
 
+func (s *Service) isWatched(table base.TableID) bool { return s.cfg.Directory.Last().IsWatched(table) }
+
 // A request waits up to withheldTime for a table that is withheld, and looks every withheldPause. It is longer than a swap takes while all ranges work.
 const withheldTime, withheldPause = 2 * time.Second, 2 * time.Millisecond
 

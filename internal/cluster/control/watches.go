@@ -1,0 +1,42 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/cluster/txn"
+)
+
+// floorTime leaves time to answer within a node's call.
+const floorTime = 8 * time.Second
+
+// beginLoads begins a load or a restore. It answers once every write to the tables that they watch either can be read, or will end the watch.
+// A repeat does all of that again, since the leader that logged the first may not have come so far.
+func (l *Leader) beginLoads(ctx context.Context, c *meta.Command) (meta.Result, error) {
+	result, err := l.command(ctx, c)
+	if err != nil || result.Err != nil {
+		return result, err
+	}
+	loads := []meta.LoadID{result.Load}
+	for _, load := range result.Loads {
+		loads = append(loads, load.ID)
+	}
+	var tables []base.TableID
+	l.inspect(func(m *meta.Machine) { tables = m.Catalog.WatchedBy(loads) })
+	if len(tables) == 0 {
+		return result, nil
+	}
+	ts, err := l.issue(ctx, 1) // whoever gets a later one hears of the watch with it
+	if err != nil {
+		return result, err
+	}
+	limited, cancel := context.WithTimeout(ctx, floorTime)
+	defer cancel()
+	if l.outageIn(tables) != nil || txn.RaiseFloor(limited, l.inWaves(l.Cluster), ts, tables) != nil {
+		result = meta.Result{Err: base.Errorf(base.Unavailable, "a range of a table that is to be replaced does not answer, so its writes cannot be watched: "+
+			"try again when it is back, or pass --discard-writes (discard_writes=true)")}
+	}
+	return result, nil
+}
