@@ -56,11 +56,13 @@ func sumOfVersions(versions iter.Seq[[]byte]) VersionSum {
 	return sum
 }
 
-// isExact reports whether a bucket's bytes are the sum of its versions. They are unless the range has split, or its columns have changed, since the bucket began.
+// isExact reports whether a bucket's bytes are the sum of its versions. They are unless the range has split since the bucket began,
+// or its columns have changed since its oldest pin: see [Range.heldBytes].
 func (r *Range) isExact(b Bucket) bool {
-	return slices.ContainsFunc(r.state.Pins, func(p Pin) bool {
-		return p.TS <= b.Newest && p.Revision == r.columns.Revision() && (!p.Ready || p.Section.Span == r.span())
-	})
+	revision := r.columns.Revision()
+	unsplit := func(p Pin) bool { return p.TS <= b.Newest && (!p.Ready || p.Section.Span == r.span()) }
+	unaltered := func(p Pin) bool { return p.TS <= b.Oldest && p.Revision == revision }
+	return slices.ContainsFunc(r.state.Pins, unsplit) && (revision == 0 || slices.ContainsFunc(r.state.Pins, unaltered))
 }
 
 // mostRecords bounds the number of an instant's runs of pieces.

@@ -36,8 +36,15 @@ func (s holedStore) DeleteRange(start, end string) {
 }
 
 func (s holedStore) Scan(start, end string, yield func(key, value []byte) bool) {
-	for _, key := range slices.Sorted(maps.Keys(s.records)) {
-		if s.hidden == nil && start <= key && key < end && !yield([]byte(key), s.records[key]) {
+	var keys []string
+	for key := range s.records {
+		if s.hidden == nil && start <= key && key < end {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !yield([]byte(key), s.records[key]) {
 			return
 		}
 	}
