@@ -60,7 +60,7 @@ copy up as they read it, which counts in theirs. With --compare they confirm no 
 		Example: `  tidemark bench --dev 5 --export-nodes 2
   tidemark bench --dev 5 --control 1m
   tidemark bench --dev 5 --start mixed --compare --kill-node 2
-  tidemark bench --dev 9 --export-nodes 3 --zones 3 --settlement --kill-zone 1 --kill-after 15s --kill-for 1m
+  tidemark bench --dev 9 --export-nodes 3 --zones 3 --settlement --node-procs 2 --kill-zone 1 --kill-after 15s --kill-for 1m
   tidemark bench --rows 50000000 --worker 1/8 --coordinator load0:7300`,
 		Args: cobra.NoArgs,
 		RunE: b.run,

@@ -27,7 +27,6 @@ type benchCluster struct {
 	flags    *pflag.FlagSet // all need --dev
 	settings *nodeSettings
 	model    bench.Model
-	procs    int
 
 	killNode, rebootNode int
 	killZone, cutZone    int
@@ -35,7 +34,8 @@ type benchCluster struct {
 	killAfter, killFor   time.Duration
 	hogs                 int
 
-	storageCPUs, exportCPUs host.Cores
+	storageCPUs, exportCPUs   host.Cores
+	storageProcs, exportProcs int
 }
 
 func newBenchCluster() *benchCluster {
@@ -48,7 +48,8 @@ func newBenchCluster() *benchCluster {
 	f.IntVar(&d.Port, "port", 0, "with --dev: the first node's port (default: a free one)")
 	f.BoolVar(&d.TLS, "tls", false, "with --dev: the nodes serve HTTPS")
 	f.StringVar(&d.Binary, "node-binary", "", "with --dev: the nodes run this `file`, such as another release (default: this program)")
-	f.IntVar(&d.procs, "node-procs", 0, "with --dev: each node behaves as on a machine of `N` cores (default: all that it may use)")
+	f.IntVar(&d.storageProcs, "node-procs", 0, "with --dev: each storage node behaves as on a machine of `N` cores (default: all that it may use)")
+	f.IntVar(&d.exportProcs, "export-procs", 0, "with --dev: each export node behaves as on a machine of `N` cores (default: all that it may use)")
 	f.DurationVar(&d.model.RoundTrip, "round-trip", 0, "with --dev: add this to each round trip between nodes, and between the live load and a node")
 	f.Var(&d.model.Steal, "steal", "with --dev: stop a node for a part of every period, as in all=2ms/20ms; NODE is a number, all, meta or hot")
 	f.Var(&d.model.NightSteal, "night-steal", "with --dev: the same, only in the night")
@@ -76,8 +77,8 @@ func (d *benchCluster) validate() error {
 	case d.Nodes == 0 && len(given) > 0:
 		name, _, _ := strings.Cut(given[0], "=")
 		return fmt.Errorf("%s needs --dev", name)
-	case min(d.Nodes, d.Zones, d.ExportNodes, d.procs) < 0:
-		return errors.New("--dev, --zones, --export-nodes and --node-procs must not be negative")
+	case min(d.Nodes, d.Zones, d.ExportNodes, d.storageProcs, d.exportProcs) < 0:
+		return errors.New("--dev, --zones, --export-nodes, --node-procs and --export-procs must not be negative")
 	case d.model.RoundTrip < 0 || d.model.RoundTrip > time.Second:
 		return errors.New("--round-trip must be from 0 to 1s")
 	case d.outages() > 1:
@@ -164,13 +165,13 @@ func (d *benchCluster) partnersRoute() string {
 }
 
 func (d *benchCluster) prepare(n *localcluster.Node) error {
-	cores := d.storageCPUs
+	cores, procs := d.storageCPUs, d.storageProcs
 	if n.Export {
-		cores = cmp.Or(d.exportCPUs, cores)
+		cores, procs = cmp.Or(d.exportCPUs, cores), d.exportProcs
 	}
 	n.Command = cores.Command(n.Command...)
-	if d.procs > 0 {
-		n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", d.procs))
+	if procs > 0 {
+		n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", procs))
 	}
 	if d.model.Network == nil {
 		return nil
