@@ -102,6 +102,7 @@ func TestALoadFromBeforeTheUpgradeIsNotTakenToHaveWatched(t *testing.T) {
 func TestAMetaRecoveryEndsEveryWatch(t *testing.T) {
 	r := newRig(t)
 	r.beginAndFill("t~1", false)
-	r.Refound(r.Descriptor(), Evidence{Running: r.Catalog.Nodes, LastSure: r.Catalog.LastTable})
+	_, _, err := r.Refound(r.Descriptor(), Evidence{Running: r.Catalog.Nodes, LastSure: r.Catalog.LastTable})
+	must.Do(err)
 	must.Equal(t, "the watches", r.Catalog.IsWatched(r.table("t").ID), false)
 }
