@@ -7,7 +7,7 @@
 **Cause.** The only guard asked whether a pipe had no rows, which is a judgement by looks. It also asked too late what a pipe is: compressed pipes, and pipes among several inputs, had become temporary files by then.
 
 **Fix.** Each input remembers whether it came from a pipe, and `doubtOf` in `tools/load/whole.go` is the one rule. A pipe, or a file without rows, replaces a table only if its count was given, it is zstd from `pull`, or the user passes `--assume-whole`.
-A count does not cover a cut within the last value, so a counted CSV pipe must also end its last line. A pipe that is sure to be refused is refused at its first bytes.
+A count does not cover a cut within the last value, so a counted CSV pipe must also end its last line, as [a file now must too](load-destroys-unnamed.md#cut-files). A pipe that is sure to be refused is refused at its first bytes.
 A missing table has nothing to lose, so a pipe may still create one. Such a load then does not ask for leave to replace, in case the table appears meanwhile.
 
 **Options that lost.**
