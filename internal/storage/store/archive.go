@@ -184,7 +184,7 @@ func (s *Store) ArchivePage(in statemachine.Interval, bytes int) (Page, error) {
 			})
 			maps.Copy(records, later)
 			maps.DeleteFunc(shadowed, func(key string, _ bool) bool { _, replaced := later[key]; return replaced })
-			for _, key := range old.shadowed(slices.Sorted(maps.Keys(later)), page.Doubtful) {
+			for _, key := range old.shadowed(slices.Sorted(maps.Keys(later)), page) {
 				shadowed[key] = true
 			}
 		}))

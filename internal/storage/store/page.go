@@ -30,6 +30,13 @@ type Page struct {
 	Deleted []string
 	// Shadowed is not set by [Buffer.Page]; see [Buffer.Shadowed].
 	Shadowed []string
+
+	seqs map[string]pebble.SeqNum // of the records and deletions that were read from the files
+}
+
+// Deletions returns a page whose keys are this one's Deleted, for [Buffer.Shadowed].
+func (page Page) Deletions() Page {
+	return Page{Keys: page.Deleted, Doubtful: page.Doubtful, seqs: page.seqs}
 }
 
 // Page returns about so many bytes of what can be read of an interval, as the buffered writes leave it.
@@ -254,10 +261,10 @@ func nextBlock(reader *sstable.Reader, in statemachine.Interval) string {
 }
 
 func (m *merger) result() (map[string][]byte, Page) {
-	records, page := map[string][]byte{}, Page{Next: m.in.End}
+	records, page := map[string][]byte{}, Page{Next: m.in.End, seqs: map[string]pebble.SeqNum{}}
 	for key, v := range m.newest {
 		if key < m.in.End && !slices.ContainsFunc(m.deleted, func(d dated) bool { return d.seq > v.seq && d.Start <= key && key < d.End }) {
-			records[key] = v.value
+			records[key], page.seqs[key] = v.value, v.seq
 		}
 	}
 	for _, bad := range m.doubtful {

@@ -42,7 +42,8 @@ func (s *Store) Rewrite(table TableFile) (doubts []statemachine.Interval, _ erro
 		return nil, err
 	}
 	options := s.options.MakeWriterOptions(6, s.db.TableFormat())
-	options.FilterPolicy = nil // so that it is shorter, whichever block was bad
+	options.FilterPolicy = nil           // so that it is shorter, whichever block was bad
+	options.WritingToLowestLevel = false // or Pebble would hide its deletions from readers
 	w := sstable.NewRawWriter(objstorageprovider.NewFileWritable(file), options)
 	skipped, err := s.copyReadable(w, disk.PathBase(path))
 	if err := errors.Join(err, w.Close()); err != nil {

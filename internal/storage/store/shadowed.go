@@ -20,26 +20,30 @@ func (b *Buffer) Shadowed(page Page) []string {
 	for _, w := range b.sorted(func(key string) bool { return covers(page.Doubtful, key) }) {
 		written[w.key] = true
 	}
-	return b.store.shadowed(slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return written[key] }), page.Doubtful)
+	return b.store.shadowed(slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return written[key] }), page)
 }
 
-// shadowed reuses keys, which are in order.
-func (s *Store) shadowed(keys []string, doubtful []statemachine.Interval) []string {
-	keys = slices.DeleteFunc(keys, func(key string) bool { return key[:1] != statemachine.RowSpace || !covers(doubtful, key) })
+// shadowed returns the keys for which some file has, or may have, a later version than a page. That may be in a sound block,
+// since a page passes over the rest of a file whose index it cannot read. It reuses keys, which are in order.
+func (s *Store) shadowed(keys []string, page Page) []string {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key[:1] != statemachine.RowSpace || !covers(page.Doubtful, key) })
 	levels, err := s.db.SSTables()
 	s.check(err)
-	readable, hidden := map[string]pebble.SeqNum{}, map[string]pebble.SeqNum{}
+	latest := map[string]pebble.SeqNum{}
 	for _, t := range slices.Concat(levels...) {
 		bounds := boundsOf(t)
 		first, _ := slices.BinarySearch(keys, bounds.Start)
 		end, _ := slices.BinarySearch(keys, bounds.End)
-		s.probe(t, keys[first:end], readable, hidden)
+		s.probe(t, keys[first:end], latest)
 	}
-	return slices.DeleteFunc(keys, func(key string) bool { return hidden[key] <= readable[key] })
+	return slices.DeleteFunc(keys, func(key string) bool {
+		seq, read := page.seqs[key]
+		return read && latest[key] <= seq
+	})
 }
 
 // probe raises the sequence numbers of some keys: to that of the version which a file has, or to the highest that it may have in a bad block.
-func (s *Store) probe(t pebble.SSTableInfo, keys []string, readable, hidden map[string]pebble.SeqNum) {
+func (s *Store) probe(t pebble.SSTableInfo, keys []string, latest map[string]pebble.SeqNum) {
 	if len(keys) == 0 {
 		return
 	}
@@ -56,11 +60,11 @@ func (s *Store) probe(t pebble.SSTableInfo, keys []string, readable, hidden map[
 	for _, key := range keys {
 		if iter != nil {
 			if kv := iter.SeekPrefixGE([]byte(key), []byte(key), 0); kv != nil && string(kv.K.UserKey) == key {
-				readable[key] = max(readable[key], kv.SeqNum(), t.SmallestSeqNum)
+				latest[key] = max(latest[key], kv.SeqNum(), t.SmallestSeqNum)
 			}
 		}
 		if iter == nil || iter.Error() != nil {
-			hidden[key] = max(hidden[key], t.LargestSeqNum)
+			latest[key] = max(latest[key], t.LargestSeqNum)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,4 +38,40 @@ func TestEveryOutdatedRowOfADamagedStoreOrItsArchiveIsShadowed(t *testing.T) {
 		must.Do(s.Close())
 	}
 	must.Equal(t, "some older version showed", outdated > 0, true)
+}
+
+// A file of some megabytes has an index of several blocks. A page gives up at the first that is bad, but a lookup uses the others.
+func TestARowIsShadowedByALaterOneBeyondABadBlockOfAnIndex(t *testing.T) {
+	const rows = 1500
+	cfg := quietConfig(vfs.NewMem())
+	cfg.CacheBytes, cfg.Damaged = 256<<20, true
+	s, rng := must.Get(Open(cfg)), rand.NewChaCha8([32]byte{})
+	key := func(n int) string { return fmt.Sprintf("c%0100d", n) }
+	last := key(rows - 1)
+	b := s.NewBuffer()
+	b.Set(last, []byte("old"))
+	b.Commit()
+	s.Flush()
+	for n := range rows {
+		value := make([]byte, blockBytes/2)
+		must.Get(rng.Read(value))
+		b.Set(key(n), value)
+	}
+	b.Commit()
+	s.Flush()
+	path := s.pathOf(s.TableFiles()[1])
+	reader := must.Get(s.openTable(t.Context(), cfg.FS, cfg.FS.PathBase(path)))
+	index := must.Get(reader.Layout()).Index
+	must.Equal(t, "whether the index has several blocks", len(index) > 1, true)
+	must.Do(reader.Close(), s.Close())
+	file := must.Get(cfg.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	must.Get(file.WriteAt([]byte("\xaa\x55"), int64(index[0].Offset)+20))
+	must.Do(file.Close())
+
+	s = must.Get(Open(cfg))
+	defer s.Close()
+	b = s.NewBuffer()
+	page := b.Page(allRows, 1<<30)
+	must.Equal(t, "the page", modelOf(page), model{last: "old"})
+	must.Equal(t, "what is shadowed", b.Shadowed(page), []string{last})
 }

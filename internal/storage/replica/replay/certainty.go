@@ -101,7 +101,7 @@ func (m *Result) Sift(in statemachine.Interval) (page store.Page, unsure []Unsur
 
 // unsureIn returns in order the keys of a page's unsure rows. It also returns those that the log names, and that no bad block's filter lets pass.
 func (m *Result) unsureIn(start string, page store.Page) (keys, absent []string) {
-	keys = m.unsaved.Shadowed(store.Page{Keys: page.Deleted, Doubtful: page.Doubtful}) // a bad block may have written them again
+	keys = m.unsaved.Shadowed(page.Deletions()) // a bad block may have written them again
 	keys = slices.AppendSeq(keys, maps.Keys(m.unsure))
 	for _, hidden := range statemachine.Union(slices.Clone(page.Doubtful)) {
 		for key := range m.history.last {

@@ -1,0 +1,187 @@
+package whole
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+// cards is a table of wide rows, of which each write changes only a few cells. A row's versions can be found in blocks by their random texts.
+type cards struct {
+	*Cluster
+	rows []card
+}
+
+type card struct {
+	ID   int    `json:"id"`
+	N    int    `json:"n"`
+	Memo string `json:"memo"`
+	Tag  string `json:"tag"`
+}
+
+func (c *Cluster) randomText(words int) string {
+	var text strings.Builder
+	for range words {
+		fmt.Fprintf(&text, "%016x", c.Rand.Uint64())
+	}
+	return text.String()
+}
+
+func newCards(c *Cluster, rows int) *cards {
+	t := &cards{Cluster: c}
+	c.change(http.MethodPost, "/v1/tables", `{"name":"cards","primary_key":["id"],"columns":[{"name":"id","type":"int64"},`+
+		`{"name":"n","type":"int64"},{"name":"memo","type":"string"},{"name":"tag","type":"string"}]}`, nil)
+	for id := range rows {
+		t.rows = append(t.rows, card{ID: id, Memo: c.randomText(200)})
+	}
+	t.retag()
+	return t
+}
+
+// retag puts every row with a new tag, and then adds to it.
+func (t *cards) retag() {
+	var ops []string
+	for i := range t.rows {
+		row := &t.rows[i]
+		row.Tag = t.randomText(16)
+		ops = append(ops, fmt.Sprintf(`{"op":"put","table":"cards","row":{"id":%d,"n":%d,"memo":%q,"tag":%q}}`, row.ID, row.N, row.Memo, row.Tag))
+	}
+	t.change(http.MethodPost, "/v1/txn", `{"ops":[`+strings.Join(ops, ",")+`]}`, nil)
+	t.addToAll()
+}
+
+func (t *cards) addToAll() {
+	var ops []string
+	for i := range t.rows {
+		t.rows[i].N += 100
+		ops = append(ops, fmt.Sprintf(`{"op":"add","table":"cards","key":{"id":%d},"column":"n","delta":100}`, i))
+	}
+	t.change(http.MethodPost, "/v1/txn", `{"ops":[`+strings.Join(ops, ",")+`]}`, nil)
+}
+
+// flush ends each node's files, so that the next versions go to others.
+func (t *cards) flush() {
+	for _, m := range t.Storage {
+		time.Sleep(time.Second)
+		m.Stop()
+		m.Start()
+		t.AwaitWhole()
+	}
+}
+
+// layered returns rows that have three versions in three files, and the first two of those.
+func layered(c *Cluster) (_ *cards, first, second []card) {
+	c.Clients.Rest(true)
+	t := newCards(c, 60)
+	t.flush()
+	first = slices.Clone(t.rows)
+	t.retag()
+	t.flush()
+	second = slices.Clone(t.rows)
+	t.addToAll()
+	time.Sleep(time.Second)
+	for _, m := range c.Storage {
+		m.Stop()
+	}
+	return t, first, second
+}
+
+// spoil spoils the blocks of a machine's rows that have a text.
+func (t *cards) spoil(m *Machine, text string) {
+	blocks := slices.DeleteFunc(blocksOf(m), func(b dataBlock) bool {
+		return !slices.ContainsFunc(b.records, func(r storedRecord) bool {
+			return strings.HasPrefix(r.key, statemachine.RowSpace) && strings.Contains(r.value, text)
+		})
+	})
+	if len(blocks) == 0 {
+		t.Fatalf("%v has no block with %.20q", m, text)
+	}
+	for _, b := range blocks {
+		b.spoil()
+	}
+}
+
+// missing checks that each row is absent or as it was last written, and returns those that are absent.
+func (t *cards) missing() (ids []int) {
+	for id, want := range t.rows {
+		var got struct{ Row card }
+		t.Must(func(m *Machine) error {
+			err := m.Call(http.MethodGet, fmt.Sprint("/v1/tables/cards/row?id=", id), "", &got)
+			if strings.Contains(fmt.Sprint(err), "row_not_found") {
+				ids, got.Row = append(ids, id), want
+				return nil
+			}
+			return err
+		})
+		if got.Row != want {
+			t.Fatalf("row %d is %.20v, and not %.20v", id, got.Row, want)
+		}
+	}
+	return ids
+}
+
+// mustHeal ends with every row on every node, each of which has dropped its bad blocks.
+func (t *cards) mustHeal() {
+	t.Mend()
+	t.addToAll()
+	t.check(t.WholeWithin(4 * outageTime))
+	if missing := t.missing(); len(missing) > 0 {
+		t.Fatalf("the rows %v are missing", missing)
+	}
+}
+
+func TestRowsThatChangeInAFewCellsOutlastABadBlockOnEveryReplica(t *testing.T) {
+	for _, nodes := range []int{2, 3} {
+		eachSeed(t, Options{Storage: nodes}, func(c *Cluster) {
+			table, first, second := layered(c)
+			for i, text := range []string{first[55].Memo, second[5].Tag, first[35].Memo}[:nodes] {
+				table.spoil(c.Storage[i], text)
+			}
+			table.mustHeal()
+		})
+	}
+}
+
+func TestARecoveryServesNoRowThatLacksSomeOfItsChanges(t *testing.T) {
+	for _, lost := range []string{"memo", "tag"} {
+		eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+			table, first, second := layered(c)
+			m := c.Storage[0]
+			table.spoil(m, map[string]string{"memo": first[30].Memo, "tag": second[30].Tag}[lost])
+			m.EditDisk(markBadBlock)
+			m.Start()
+			time.Sleep(10 * time.Second)
+			named := c.recoverAll(func() {})[0].Unreadable
+			missing := table.missing()
+			if len(missing) == len(table.rows) || slices.ContainsFunc(missing, func(id int) bool { return !within(named, id) }) {
+				c.Fatalf("the rows %v are missing, and the recovery named %s", missing, named)
+			}
+		})
+	}
+}
+
+func TestADroppedValueLeavesTheDiskThoughLaterWritesChangedOnlyIt(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		table, first, second := layered(c)
+		c.Mend()
+		c.change(http.MethodPatch, "/v1/tables/cards", `{"drop_columns":["tag"]}`, nil)
+		table.addToAll()
+		time.Sleep(3 * time.Minute)
+		for _, b := range blocksOf(c.Storage[0]) {
+			for _, r := range b.records {
+				if strings.Contains(r.value, first[7].Tag) || strings.Contains(r.value, second[7].Tag) {
+					c.Fatalf("three minutes after the drop, %s has a value", b.path)
+				}
+			}
+		}
+		for i := range table.rows {
+			table.rows[i].Tag = ""
+		}
+		table.mustHeal()
+	})
+}

@@ -1,0 +1,14 @@
+# Dropping a bad block brought deleted rows back
+
+**Found by** a model of the store's rows, which checks every reader after bad blocks have been covered and dropped. It failed at its first seed.
+
+**How it showed.** A node that mends itself writes its bad file anew. After the next start, each row that this file had deleted was back at its earlier version, however far from the bad block. It went again at the next compaction of that file, but a write in between built on it.
+
+**The cause.** The new file was written with Pebble's options for the lowest level, to get that level's block size. Those also mark every deletion of one key as obsolete, since nothing can lie beneath it, and readers pass over what is obsolete. The file kept its place on a higher level.
+The earlier test had deletions too, and passed. We suppose that its store compacted its files as it opened, and a compaction ignores the mark.
+
+**The fix** clears that option.
+
+**What is left.** A file that 0.5 has rewritten keeps its marks until it is compacted.
+
+**The test** is `store.TestEveryRowIsRightOnceItsBadBlocksAreDropped`.
