@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/system/timetable"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
@@ -93,7 +94,13 @@ func TestAScheduleFiresOnceThroughFailovers(t *testing.T) {
 		if now := r.snapshotsOf(name); len(now) != 1 || now[0].SnapshotTS != taken[name].SnapshotTS {
 			t.Errorf("schedule %s took %+v, and now has %+v", name, taken[name], now)
 		}
-		r.serves(r.export(`,"max_late_s":600,"snapshot":"`+name+`"`), accountsAt(2+i))
+		_, due := meta.SplitSnapshotName(taken[name].Name)
+		late, settings := taken[name].SnapshotTime.Sub(due) > meta.OnTime, `,"snapshot":"`+name+`"`
+		must.Equal(t, "whether "+name+" is called late", taken[name].LateSeconds > 0, late)
+		if late {
+			settings += `,"max_late_s":600`
+		}
+		r.serves(r.export(settings), accountsAt(2+i))
 	}
 }
 

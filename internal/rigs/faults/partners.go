@@ -218,12 +218,13 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 	var raw json.RawMessage
 	post := request{method: http.MethodPost, path: "/v1/exports", body: append(body, '}'), header: w.idempotent(w.serial.Add(1)), into: &raw, pins: snapshot == ""}
 	call := w.insist(w.finish, post)
-	wasRefused := call.Code == string(base.SnapshotLate)
-	if wasRefused {
+	var refusal string
+	if call.Code == string(base.SnapshotLate) {
+		refusal = call.Message
 		post.body, post.header = fmt.Appendf(nil, `%s,"max_late_s":86400}`, body), w.idempotent(w.serial.Add(1))
 		call = w.insist(w.finish, post)
 	}
-	if call.OK() && (json.Unmarshal(raw, &answer) != nil || !isLatenessTold(answer.Snapshot, answer.Taken, answer.Late, wasRefused)) {
+	if call.OK() && (json.Unmarshal(raw, &answer) != nil || !isLatenessTold(answer.Snapshot, answer.Taken, answer.Late, refusal)) {
 		w.complain(post, call)
 		return nil
 	}
@@ -241,11 +242,14 @@ func (w *workload) describe(x history.Export, snapshot string) *download {
 	return &download{Export: x, path: link.Path, answer: raw, snapshot: answer.Snapshot}
 }
 
-// isLatenessTold reports whether an export says that its snapshot is late exactly if it is, and was given a late one only on request.
-func isLatenessTold(snapshot string, taken time.Time, lateSeconds float64, requested bool) bool {
+// isLatenessTold reports whether an export says that its snapshot is late exactly if it is, and was given a late one only after a refusal.
+// A schedule may have moved on since that refusal, so it was wrong only if it names a snapshot that is on time.
+func isLatenessTold(snapshot string, taken time.Time, lateSeconds float64, refusal string) bool {
 	schedule, due := meta.SplitSnapshotName(snapshot)
-	isLate := schedule != "" && taken.Sub(due) > meta.OnTime
-	return isLate == (lateSeconds > 0) && (requested || !isLate)
+	if schedule != "" && taken.Sub(due) > meta.OnTime {
+		return lateSeconds > 0 && refusal != ""
+	}
+	return lateSeconds == 0 && (refusal == "" || schedule != "" && !strings.Contains(refusal, snapshot))
 }
 
 // release confirms the bytes below an offset, or finishes the export if that is zero.

@@ -539,7 +539,7 @@ func TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas(t *testin
 		c.count(Without(c.Storage, late), "later", 2)
 		c.Mend()
 		c.AwaitWhole()
-		if time.Sleep(failoverTime); strings.Contains(discards(late), `"op":`) {
+		if time.Sleep(failoverTime); discards(late) != "" {
 			c.Fatalf("it has kept %q", discards(late))
 		}
 	})

@@ -253,7 +253,7 @@ func (m *mixture) export(as *client.Client, req client.ExportRequest) (string, e
 		return "", err
 	}
 	var rows strings.Builder
-	err = errors.Join(as.Download(m.ctx, e, &rows, client.DownloadOptions{}), as.DeleteExport(m.ctx, e.ID))
+	err = errors.Join(as.Download(m.ctx, e, &rows, client.DownloadOptions{Renew: client.NoRenewal}), as.DeleteExport(m.ctx, e.ID))
 	return rows.String(), err
 }
 

@@ -82,7 +82,7 @@ func (s *sliced) fetch(e client.Export) ([]byte, error) {
 	defer cancel()
 	var text bytes.Buffer
 	confirm := func(at client.Position) error { return s.client.ConfirmProgress(ctx, e.ID, at.Offset) }
-	if err := s.client.Download(ctx, e, &text, client.DownloadOptions{OnPiece: confirm}); err != nil {
+	if err := s.client.Download(ctx, e, &text, client.DownloadOptions{OnPiece: confirm, Renew: client.NoRenewal}); err != nil {
 		return nil, err
 	}
 	return text.Bytes(), s.client.DeleteExport(ctx, e.ID)

@@ -80,16 +80,14 @@ func TestNoChangesAreToldFromAMissingOrCutBase(t *testing.T) {
 	whole := p.read(p.job.Base)
 	refused := func(want string) {
 		_, err := p.job.ToFile(t.Context(), p.paths.target)
-		if !strings.HasPrefix(fmt.Sprint(err), want) {
-			t.Errorf("got %v, want %s", err, want)
-		}
+		must.Equal(t, "the error", fmt.Sprint(err), want)
 		must.Equal(t, "files of changes", must.Get(filepath.Glob(p.job.Changes.Path+"*")), nil)
 		p.wantNoTarget()
 	}
 	p.must(os.Remove(p.job.Base))
 	refused("there is no earlier copy " + p.job.Base + " to tell the changes from: if this is your first, create it as an empty file")
 	p.must(os.WriteFile(p.job.Base, whole[:70], 0o600))
-	refused("nothing proves that " + p.job.Base + " is as it was pulled")
+	refused("nothing proves that " + p.job.Base + " is as it was pulled, since it has no label and matches no delivery that the cluster remembers: " + startAfresh)
 
 	p.must(os.WriteFile(p.job.Base, whole, 0o600))
 	p.job.Progress = func(done, total int64) {
