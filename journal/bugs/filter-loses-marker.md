@@ -52,6 +52,6 @@ The cost is that `pull` has only 0.1 s to tell the guard of a Ctrl-C, if a filte
 
 **After `-o -`, no bytes can fail the reader behind every filter.** Take a filter that passes only the lines of the true table, each at most once, as a strict `grep` before `awk '!seen[$0]++'` does. Whatever a failed pull writes, the reader gets some true lines and then the end, and that is also what it gets from a whole pull of a smaller table.
 So `pull` would have to keep its output open for ever, which hangs every script that waits for its exit code, or kill programs that it did not start, such as the `less` in `pull -o - | jq . | less`. Writing nothing until all is verified does not help, since no bytes are an empty table.
-Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that fits any text. `pull.TestTheMarkerPassesAFilterThatPicksRows` is expected to fail.
+Behind `iconv`, DuckDB also took all 79 streams, since it guesses a dialect that fits any text. [A later check](../forced-losses.md#a-a-stream-behind-a-filter) put the first case in the fault model. The second is not forced, and stays open.
 
 **With `--exec`,** release 0.5 had the same gap for a reader on another machine or of another user, behind a socket, on macOS, or whose filter died before the guard held its pipe. None of these is left.

@@ -35,7 +35,7 @@ That proof forces only the refusal of the row whose value was destroyed. This pa
 A model's review found that claim wrong. It assumes that the key is destroyed too, but the log can still hold the prepare, with its keys and values. Then the readable bytes say which rows are affected, and the others could be served.
 The claim holds only if the prepare has also left every log.
 
-So nothing shows that a range must stop if it had no such commit, or if a log has the prepare of each. This stays open. To apply the rest of the log, a fix would need the entry that the rows are of, which only the state records, and the locks and floors of that moment.
+So nothing shows that a range must stop if it had no such commit, or if a log has the prepare of each. This [stays open](../forced-losses.md#d-a-lost-state). To apply the rest of the log, a fix would need the entry that the rows are of, which only the state records, and the locks and floors of that moment.
 A recovery now at least [keeps those writes in a file](stateless-recovery-ignores-log.md).
 
 ## A fix that failed

@@ -51,7 +51,7 @@ A page now names the deletions that no bad block can have replaced. The test is 
 
 ## What is left
 
-A replica takes only what is certain. In these cases the disks may have enough, and it stays stalled all the same. No proof covers them, and no fix was tried.
+A replica takes only what is certain. In these cases the disks may have enough, and it stays stalled all the same. No proof covers them, apart from [a part of the first](../forced-losses.md#e-mending), and no fix was tried.
 
 - A table that was made before `upgrade finish` has no sums of versions until it is loaded again or restored, since each segment would have to be scanned for one.
   `replica.TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock` shows this, and is expected to fail.

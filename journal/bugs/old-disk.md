@@ -85,4 +85,4 @@ A lone storage node restarts 1.5 s later. A hello is up to 1.3 KB longer, and a 
 and if B is down, its gap is forgotten after 64 later starts of storage nodes. [A copy of a lone founder](founder-old-copy.md) needs no second stale node.
 
 Nodes that joined such a copy [stop once they reach a serving node of the real cluster](strays-with-a-quorum.md), at the founder's address or by their `--join`. If the founder is down and their `--join` names no real node, no fix is possible.
-They joined after the copy was made, so no real node has their addresses, and they hold just what they would if the copy had been the only folder. `TestStraysStopWhileTheFounderIsDown` shows that, and is expected to fail.
+They joined after the copy was made, so no real node has their addresses, and they hold just what they would if the copy had been the only folder. That case is now [in the fault model](../forced-losses.md#b-strays).

@@ -60,7 +60,7 @@ Among replicas that have all lost their states, the one whose log goes furthest 
 ## What is left
 
 A write that was prepared in the lost state, and whose prepare is in no log, leaves its row as it was. The plan names all of the range's keys, and lists that transaction as [torn](recovery-tears.md).
-`upkeep.TestARecoveryServesNoRowWhosePreparedWriteIsOnlyInALostState` shows that, and is expected to fail.
+`upkeep.TestARecoveryNamesARowWhosePreparedWriteIsOnlyInALostState` shows that.
 
 **A fix was built, and failed.** Each save noted the last entry before the oldest prepare that the state still held, and the log was kept from there as it is for a member that lags. We ran it on three replicas with a log of 32 KiB, and wrote 1.6 MB after a prepare.
 
@@ -72,4 +72,4 @@ A write that was prepared in the lost state, and whose prepare is in no log, lea
 | To the same range, while one replica was down and then got a snapshot | 0 of 3 |
 
 A hold that never gave way would let one undecided attempt fill the disk, and would still do nothing for a replica whose log begins at a snapshot. So it only made the case rarer, and was not kept.
-Leaving out every row whenever a prepare may be missing would serve nothing old, but would empty the range. That was not built. No proof covers this case.
+Leaving out every row whenever a prepare may be missing would serve nothing old, but would empty the range. That was not built. The case has since been [shown to be forced](../forced-losses.md#d-a-lost-state), and is in the fault model.

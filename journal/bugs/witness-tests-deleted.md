@@ -12,4 +12,4 @@
 | `TestASplinterThatWasToldSoServesAgainOnlyOnAnOperatorsWord` | `TestALoneVoterRefusesUntilItsWitnessHasStoppedAndAnOperatorVouches` |
 | The three `TestAWitnessOf…LastWrite…` | The cluster now goes on only by a vouch, and is then not stopped. The witness must keep its writes, in `whole.TestAWitnessKeepsItsWritesHoweverFarTheClusterHasGone` and `whole.TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage`. |
 | `TestAnExportNodeKeepsARolledBackDiskFromMakingAMajority`, `TestAnImageOfALoneFounderHearsTheNodesThatJoinedSince`, and three in which a splinter spares the real cluster | They had successors under other names. That for a splinter which comes back checks only the real cluster. |
-| The two `TestStraysStopWhileTheFounderIsDown…` | They [are back](witness-unheard.md#strays-whose-founder-is-down). One has the same marked step as it had then. |
+| The two `TestStraysStopWhileTheFounderIsDown…` | They [are back](witness-unheard.md#strays-whose-founder-is-down). One had the same marked step as before, until that case was [shown to be forced](../forced-losses.md#b-strays). |

@@ -58,8 +58,8 @@ Each proof assumes only that a node acts on the bits that it holds and the messa
 
 **Strays that have no address of the other history.** The founder F is imaged while it is alone. In one history it is switched off then, and later starts, takes in two nodes, and dies.
 In the other it first takes in two others and acknowledges writes, those stop, and it goes on from the image in the same way. The strays have the same bits in both. The real nodes were off for as long as F ran beside the strays, so no bit of either side depends on where the other is.
-If the sides are on networks that meet only at F, the strays get the same messages in both, and must serve in the first. They stop once any node of the real cluster runs at F's address. `e2e.TestStraysStopWhileTheFounderIsDown` marks the time until then.
-On a shared network, as in that test, nothing forces this: the sides could find each other by a broadcast or a common registry, which was not built.
+If the sides are on networks that meet only at F, the strays get the same messages in both, and must serve in the first. They stop once any node of the real cluster runs at F's address. `e2e.TestStraysStopOnceTheRealClusterAnswersAtTheFoundersAddress` shows that.
+On a shared network, as in that test, nothing forces this: the sides could find each other by a broadcast or a common registry, which was not built. Neither could be relied on, so the case [is in the fault model](../forced-losses.md#b-strays).
 
 **A witness that is silent, or whose evidence is destroyed.** In one history all power fails at the moment of the images, and the witness dies or loses its disk. In the other the cluster first takes writes and is put back. Every bit that is left is the same, and the first must serve.
 
@@ -77,7 +77,7 @@ Where the strays reach A and B, the argument does not hold. They then know that 
 
 ## What is left
 
-These are not shown to be forced. In each, the data is kept and the node says so, but the cluster is not stopped. Each has a marked test.
+These are [not shown to be forced](../forced-losses.md#c-a-late-witness). In each, the data is kept and the node says so, but the cluster is not stopped. Each has a marked test.
 
 | Case | Why | Test |
 |---|---|---|

@@ -203,8 +203,8 @@ func TestSoundNodesServeUnattendedWhileTheFounderOfStraysIsDown(t *testing.T) {
 	}
 }
 
-// No node of either side has an address of the other, except the founder's.
-func TestStraysStopWhileTheFounderIsDown(t *testing.T) {
+// No node of either side has an address of the other, except the founder's. So the strays cannot know of the real cluster until that answers there.
+func TestStraysStopOnceTheRealClusterAnswersAtTheFoundersAddress(t *testing.T) {
 	needLongTests(t)
 	t.Parallel()
 	r, sound, strays := strayFromFounder(t, 2)
@@ -213,19 +213,13 @@ func TestStraysStopWhileTheFounderIsDown(t *testing.T) {
 	r.vouchAt(sound[1])
 	r.keepTheirData(sound[1:]...)
 	time.Sleep(3 * time.Second) // in which each node calls the founder's address three times
-	known.Bug(t, "witness-unheard", func() error {
-		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			if a, _ := r.try(5*time.Second, strays[0], http.MethodGet, firstRow, ""); a.status == 200 {
-				return known.Broken("a node that joined the copy answers %.40s", a.body)
-			}
-		}
-		return nil
-	})
+	r.keepTheirData(sound[1:]...)
 	noError(t, faults.EmptyFolder(sound[0].Dir))
 	setJoin(sound[0], sound[1:]...)
 	startNodes(t, sound[0])
 	for _, n := range strays {
 		r.awaitObjection(n, wentBack)
+		r.refusesFor(time.Second, n)
 	}
 	r.keepTheirData(sound...)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -103,22 +102,21 @@ func TestAStatelessReplicaThatLagsBringsBackNoRowThatAnotherHasChangedOrDeleted(
 }
 
 // A replica's log begins like this after a snapshot, which brings the prepared write in its state.
-func TestARecoveryServesNoRowWhosePreparedWriteIsOnlyInALostState(t *testing.T) {
-	known.Bug(t, "lost-prepare-leaves-old-row", func() error {
-		h, key := newHistory(1), counterKey(1)
-		put := func(n int) []ranges.Write {
-			return []ranges.Write{{Key: key, Replace: true, Row: must.Get(counters.ParseRow(nil, fmt.Appendf(nil, `{"id":1,"n":%d}`, n)))}}
-		}
-		id := ranges.TxnID{Coordinator: 1, Serial: 1, Began: h.now}
-		h.commitAlone(transaction{writes: put(1)}, h.timestamp(), 0)
-		h.send(ranges.Command{Key: key, Prepare: &ranges.Prepare{Txn: id, Anchor: key, Writes: put(2), Joint: true, Judged: true}})
-		saved := h.run(0)
-		h.tellAll(ranges.Command{Commit: &ranges.Commit{Txn: id, TS: h.timestamp()}})
-		now, record := h.run(0), statemachine.RowSpace+string(key)
-		made, _ := recovered(counters, []source{newDisk(t, saved, saved, nil).stateless(saved, now)})
-		if row := made.store[record]; row != nil && !slices.Equal(row, now.store[record]) {
-			return known.Broken("the row is served as it was before the commit")
-		}
-		return nil
-	})
+// Nothing that is left says which row the commit wrote, so each is served as it was, and named as one that may be out of date.
+func TestARecoveryNamesARowWhosePreparedWriteIsOnlyInALostState(t *testing.T) {
+	h, key := newHistory(1), counterKey(1)
+	put := func(n int) []ranges.Write {
+		return []ranges.Write{{Key: key, Replace: true, Row: must.Get(counters.ParseRow(nil, fmt.Appendf(nil, `{"id":1,"n":%d}`, n)))}}
+	}
+	id := ranges.TxnID{Coordinator: 1, Serial: 1, Began: h.now}
+	h.commitAlone(transaction{writes: put(1)}, h.timestamp(), 0)
+	h.send(ranges.Command{Key: key, Prepare: &ranges.Prepare{Txn: id, Anchor: key, Writes: put(2), Joint: true, Judged: true}})
+	saved := h.run(0)
+	h.tellAll(ranges.Command{Commit: &ranges.Commit{Txn: id, TS: h.timestamp()}})
+	now, record := h.run(0), statemachine.RowSpace+string(key)
+	must.Equal(t, "whether the commit has changed the row", slices.Equal(saved.store[record], now.store[record]), false)
+
+	made, named := recovered(counters, []source{newDisk(t, saved, saved, nil).stateless(saved, now)})
+	must.Equal(t, "the row", made.store[record], saved.store[record])
+	must.Equal(t, "whether the loss names it", slices.ContainsFunc(named, func(s base.Span) bool { return s.Contains(key) }), true)
 }

@@ -1,13 +1,14 @@
 package pull
 
 import (
-	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // passesBehind returns a cut at which a failed CSV stream is taken for a whole one behind a filter, or -1.
@@ -44,11 +45,18 @@ func TestTheMarkerPassesFiltersThatTakeOnlyText(t *testing.T) {
 	}
 }
 
-func TestTheMarkerPassesAFilterThatPicksRows(t *testing.T) {
-	known.Bug(t, "filter-loses-marker", func() error {
-		if cut := passesBehind(linesThat(regexp.MustCompile(`^(id,memo,note|1,plain,x)\n`).MatchString)); cut >= 0 {
-			return known.Broken("a stream that failed after %d bytes passes", cut)
-		}
-		return nil
-	})
+// No bytes can fail a reader behind such a filter, so only the pull's own error tells of the failure.
+func TestBehindAFilterThatPicksRowsThePullNamesItsFailure(t *testing.T) {
+	p := newPullTest(t)
+	p.job.Parallel = 1
+	p.atHalf(func() { p.cluster.Expire(base.EndLease) })
+	var stream strings.Builder
+	_, err := p.job.ToWriter(t.Context(), &stream)
+	must.Equal(t, "the pull's error", client.CodeOf(err), client.SnapshotExpired)
+
+	rows := slices.Collect(strings.Lines(string(p.want)))
+	picked := linesThat(func(line string) bool { return slices.Contains(rows, line) })(stream.String())
+	if picked == "" || len(picked) == len(p.want) || !strings.HasPrefix(string(p.want), picked) {
+		t.Errorf("the reader's %d bytes are not some of the table's first rows", len(picked))
+	}
 }
