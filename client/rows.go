@@ -18,6 +18,12 @@ import (
 // Put returns an operation that writes a whole row, given as a JSON object.
 func Put(table string, row json.RawMessage) Op { return Op{Op: "put", Table: table, Row: row} }
 
+// Update returns an operation that sets some columns of a row, and keeps the others. The key and the columns are JSON objects.
+// It fails with [ConditionFailed] if there is no such row.
+func Update(table string, key, set json.RawMessage) Op {
+	return Op{Op: "update", Table: table, Key: key, Set: set}
+}
+
 // Delete returns an operation that removes the row with a key, given as a JSON object.
 func Delete(table string, key json.RawMessage) Op { return Op{Op: "delete", Table: table, Key: key} }
 
@@ -192,7 +198,7 @@ func encodeTransaction(ops []Op) ([]byte, error) {
 	const overheadPerOp = 96
 	size := overheadPerOp
 	for _, op := range ops {
-		size += overheadPerOp + len(op.Table) + len(op.Row) + len(op.Key) + len(op.Column) + len(op.Delta) + len(op.Min)
+		size += overheadPerOp + len(op.Table) + len(op.Row) + len(op.Key) + len(op.Set) + len(op.Column) + len(op.Delta) + len(op.Min)
 	}
 	b := append(make([]byte, 0, size), `{"ops":[`...)
 	for i, op := range ops {
@@ -207,7 +213,7 @@ func encodeTransaction(ops []Op) ([]byte, error) {
 		for _, member := range [...]struct {
 			name  string
 			value json.RawMessage
-		}{{"row", op.Row}, {"key", op.Key}, {"delta", op.Delta}, {"min", op.Min}} {
+		}{{"row", op.Row}, {"key", op.Key}, {"set", op.Set}, {"delta", op.Delta}, {"min", op.Min}} {
 			if member.value == nil {
 				continue
 			}

@@ -23,15 +23,16 @@ type (
 
 // Op is one operation of a transaction.
 type Op struct {
-	Op        string          `json:"op"` // put, delete or add
+	Op        string          `json:"op"` // put, update, delete or add
 	Table     string          `json:"table"`
 	Row       json.RawMessage `json:"row,omitempty"`
 	Key       json.RawMessage `json:"key,omitempty"`
+	Set       json.RawMessage `json:"set,omitempty"`
 	Column    string          `json:"column,omitempty"`
 	Delta     json.RawMessage `json:"delta,omitempty"`
 	Min       json.RawMessage `json:"min,omitempty"` // the least that an add may leave
 	IfVersion *Timestamp      `json:"if_version,omitempty,string"`
-	// AllowYearZero lets a put write back a time in the year 0000, which only release 0.1 took from anyone.
+	// AllowYearZero lets a put or an update write back a time in the year 0000, which only release 0.1 took from anyone.
 	AllowYearZero bool `json:"allow_year_zero,omitempty"`
 }
 

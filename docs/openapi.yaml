@@ -1379,6 +1379,7 @@ components:
                   code: {$ref: "#/components/schemas/Code"}
                   message: {type: string, minLength: 1}
                   reason: {$ref: "#/components/schemas/Reason"}
+                  op_index: {type: integer, minimum: 0, description: "The place, from 0, of a transaction's operation that failed."}
                   due_in_s: {type: number, description: "When a schedule will take the snapshot that an export asked for, if it will."}
 
   schemas:
@@ -1530,15 +1531,16 @@ components:
       additionalProperties: false
       required: [op, table]
       properties:
-        op: {type: string, enum: [put, delete, add]}
+        op: {type: string, enum: [put, update, delete, add]}
         table: {type: string}
         row: {type: object, description: For put.}
-        key: {type: object, description: For delete and add.}
+        key: {type: object, description: "For update, delete and add."}
+        set: {type: object, minProperties: 1, description: "For update: the new values of some columns outside the key."}
         column: {type: string, description: For add.}
         delta: {description: For add; a string for a decimal., oneOf: [{type: integer, format: int64}, {type: string}]}
         min: {description: "For add, in the form of delta. A sum below it gives condition_failed.", oneOf: [{type: integer, format: int64}, {type: string}]}
         if_version: {$ref: "#/components/schemas/Timestamp"}
-        allow_year_zero: {type: boolean, description: "For a put that writes back a time in the year 0000, which release 0.1 could store, and which PostgreSQL and Python cannot read."}
+        allow_year_zero: {type: boolean, description: "For a put or an update that writes back a time in the year 0000, which release 0.1 could store, and which PostgreSQL and Python cannot read."}
     Grant:
       type: object
       description: The slice of a table to which a partner is confined. In an export, only an admin is shown it.

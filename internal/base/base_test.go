@@ -3,6 +3,7 @@ package base
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"testing"
 )
 
@@ -43,10 +44,10 @@ func TestCodeOf(t *testing.T) {
 }
 
 func TestAnErrorKeepsItsFieldsWhenEncoded(t *testing.T) {
-	for _, want := range []Error{{}, {Busy, "why", EndIdle, 7, 0}, {Busy, "why", EndIdle, 7, 1.5}} {
+	for _, want := range []Error{{}, {Busy, "why", EndIdle, 7, 0, nil}, {Busy, "why", EndIdle, 7, 1.5, nil}, {Overflow, "why", "", 0, 0, new(0)}} {
 		var got Error
 		encoded, _ := want.MarshalMsg(nil)
-		if rest, err := got.UnmarshalMsg(encoded); got != want || err != nil || len(rest) > 0 || len(encoded) > want.Msgsize() {
+		if rest, err := got.UnmarshalMsg(encoded); !reflect.DeepEqual(got, want) || err != nil || len(rest) > 0 || len(encoded) > want.Msgsize() {
 			t.Errorf("%#v came back from %q as %#v: %v", want, encoded, got, err)
 		}
 	}

@@ -60,9 +60,27 @@ type Error struct {
 	RetryAfter time.Duration `json:"-"`
 	// DueInSeconds, unless it is zero, says that a schedule has yet to take the snapshot that was asked for, and when it will.
 	DueInSeconds float64 `json:"due_in_s,omitempty"`
+	// OpIndex, unless it is nil, is the place of a transaction's operation that failed, counted from zero.
+	OpIndex *int `json:"op_index,omitempty" since:"6"`
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// OpNumber is the place of an operation in its transaction, counted from one. Zero names none.
+type OpNumber uint16
+
+// Blame returns a failure, which may be nil, as that of the operation.
+func (n OpNumber) Blame(failure *Error) *Error {
+	if failure == nil || n == 0 {
+		return failure
+	}
+	blamed := *failure
+	blamed.OpIndex = new(int(n) - 1)
+	return &blamed
+}
+
+// IsZero lets an encoding leave a number out.
+func (n OpNumber) IsZero() bool { return n == 0 }
 
 // Errorf returns an [Error] with a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {

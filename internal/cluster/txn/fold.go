@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
@@ -31,22 +32,44 @@ func fold(ops []Op) ([]ranges.Write, *base.Error) {
 func absorb(w *ranges.Write, op Op) (failure *base.Error) {
 	if op.IfVersion != nil {
 		if w.IfVersion != nil && *w.IfVersion != *op.IfVersion {
-			return base.Errorf(base.ConditionFailed, "one row cannot have both version %s and version %s", *w.IfVersion, *op.IfVersion)
+			return op.Number.Blame(base.Errorf(base.ConditionFailed, "one row cannot have both version %s and version %s", *w.IfVersion, *op.IfVersion))
 		}
-		w.IfVersion = op.IfVersion
+		w.IfVersion, w.VersionOp = op.IfVersion, cmp.Or(w.VersionOp, op.Number)
 	}
-	add := ranges.Add{Column: op.Table.Place(op.Column), Delta: op.Delta, Min: op.Min}
+	add := ranges.Add{Column: op.Table.Place(op.Column), Delta: op.Delta, Min: op.Min, Op: op.Number}
+	set, isSet := slices.BinarySearchFunc(w.Sets, add.Column, comparePlace)
 	switch {
 	case op.Kind == Put:
 		w.Replace, w.Row = true, op.Table.ToStored(op.Row)
 	case op.Kind == Delete:
 		w.Replace, w.Row = true, nil
+	case op.Kind == Update && w.Replace:
+		w.Row, failure = ranges.Updated(op.Table, op.Key, w.Row, op.Sets)
+		return op.Number.Blame(failure)
+	case op.Kind == Update:
+		w.Sets, w.SetOp = overlay(w.Sets, op.Sets), cmp.Or(w.SetOp, op.Number)
 	case w.Replace:
 		w.Row, failure = add.To(op.Table.Places(), op.Key, w.Row)
+	case isSet:
+		w.Sets[set].Cell, failure = add.ToCell(op.Table.Places(), op.Key, w.Sets[set].Cell)
 	default:
 		w.Adds = append(w.Adds, add)
 	}
 	return failure
+}
+
+func comparePlace(a schema.Assignment, place int) int { return cmp.Compare(a.Place, place) }
+
+// overlay adds some later assignments to a write's own, in place of any to the same columns.
+func overlay(own, later []schema.Assignment) []schema.Assignment {
+	for _, a := range later {
+		if i, found := slices.BinarySearchFunc(own, a.Place, comparePlace); found {
+			own[i] = a
+		} else {
+			own = slices.Insert(own, i, a)
+		}
+	}
+	return own
 }
 
 // byRange cuts writes, which are in key order, into one batch for each range.

@@ -16,6 +16,7 @@ const (
 	Put Kind = iota
 	Delete
 	Add
+	Update
 )
 
 // Op is one operation, already checked against its table.
@@ -23,20 +24,28 @@ type Op struct {
 	Kind      Kind
 	Table     *schema.Table
 	Key       base.Key
-	Row       schema.Row     // for Put
-	Column    int            // for Add
-	Delta     schema.Number  // for Add
-	Min       *schema.Number // for Add; optional
+	Row       schema.Row          // for Put
+	Column    int                 // for Add
+	Delta     schema.Number       // for Add
+	Min       *schema.Number      // for Add; optional
+	Sets      []schema.Assignment // for Update
 	IfVersion *base.Timestamp
+	Number    base.OpNumber // zero before [ranges.UpdatesSince]
 }
 
-// StoredBytes returns the length of the row that an operation puts, as it is stored. Every estimate of a transaction's size rests on it.
-func (o *Op) StoredBytes() int64 {
-	if o.Row == nil {
-		return 0
+// StoredBytes returns the length of the row that an operation puts, or of the cells that it sets, as they are stored. Every estimate of a transaction's size rests on it.
+func (o *Op) StoredBytes() (n int64) {
+	if o.Row != nil {
+		return int64(o.Table.StoredBytes(o.Row))
 	}
-	return int64(o.Table.StoredBytes(o.Row))
+	for _, a := range o.Sets {
+		n += int64(assignmentBytes + len(a.Cell))
+	}
+	return n
 }
+
+// assignmentBytes is what a cell that is set takes in a command, besides itself.
+const assignmentBytes = 8
 
 // OpWeight is what an operation costs beyond its bytes.
 const OpWeight = 1 << 10

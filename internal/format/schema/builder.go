@@ -107,9 +107,12 @@ func (b *Builder) AppendRow(dst []byte) (Row, error) {
 // CheckSizeAtVersion4 refuses a row that the release of cluster version 4 could not restore. Its limit leaves out only the nulls that end a row.
 func (t *Table) CheckSizeAtVersion4(row Row) error { return t.checkSize(row, true) }
 
+// mostEscapeBytes is the most bytes of JSON that one stored byte becomes.
+const mostEscapeBytes = 6
+
 func (t *Table) checkSize(row Row, innerNullsCount bool) error {
-	// An escape makes at most six bytes of one, so nearly all rows are known to fit unrendered.
-	if t.fixedBytes+6*len(row) <= MaxRowBytes {
+	// Nearly all rows are known to fit unrendered.
+	if t.fixedBytes+mostEscapeBytes*len(row) <= MaxRowBytes {
 		return nil
 	}
 	_, free := t.def.uncounted()

@@ -7,6 +7,48 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Place)
+	o = msgp.AppendBytes(o, z.Cell)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Place, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	z.Cell, bts, err = msgp.ReadBytesBytes(bts, z.Cell)
+	if err != nil {
+		err = msgp.WrapError(err, "Cell")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Assignment) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.BytesPrefixSize + len(z.Cell)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2

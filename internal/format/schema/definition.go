@@ -86,3 +86,11 @@ const (
 
 // rawBytes is how a message holds JSON.
 type rawBytes []byte
+
+//msgp:tuple Assignment
+
+// Assignment gives one column a value.
+type Assignment struct {
+	Place int    // see [Table.Place]
+	Cell  []byte // as in a [Row]
+}

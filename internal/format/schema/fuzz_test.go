@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 
@@ -65,5 +66,34 @@ func FuzzDecodeKey(f *testing.F) {
 		if back, err := table.ParseKey(object); !bytes.Equal(back, key) && base.CodeOf(err) != base.TooLarge {
 			t.Fatalf("%x decodes to %s, which encodes to %x (%v)", key, object, back, err)
 		}
+	})
+}
+
+// An update of a row that was stored before its last columns were added gives what a put of the merged object would.
+func FuzzParseAssignments(f *testing.F) {
+	for _, set := range []string{`{"memo":"a\"b"}`, `{"late":"2027-01-10T00:00:00Z","n":-5}`, `{"doc":{"a":[1]},"memo":null}`, `{"id":1}`, `{}`, `{"n":1,"n":2}`} {
+		f.Add([]byte(set))
+	}
+	columns := []Column{
+		{Name: "n", Type: Int64}, {Name: "id", Type: Int64}, {Name: "memo", Type: String, Nullable: true},
+		{Name: "doc", Type: JSON, Nullable: true}, {Name: "late", Type: Timestamp, Nullable: true},
+	}
+	early := must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: columns[:3]}))
+	table := must.Get(Compile(Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: columns}))
+	const old = `{"n":1,"id":2,"memo":"old"}`
+	f.Fuzz(func(t *testing.T, set []byte) {
+		all, err := table.ParseAssignments(set, false)
+		if err != nil {
+			return
+		}
+		var merged map[string]json.RawMessage
+		must.Do(json.Unmarshal([]byte(old), &merged), json.Unmarshal(set, &merged))
+		object := []byte("{")
+		for name, value := range merged {
+			object = fmt.Appendf(object, "%q:%s,", name, value)
+		}
+		object[len(object)-1] = '}'
+		got, _ := table.FromStored(new([]byte), table.Assign(must.Get(early.ParseRow(nil, []byte(old))), all))
+		must.Equal(t, "the row", got, must.Get(table.ParseRow(nil, object)))
 	})
 }

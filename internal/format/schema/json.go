@@ -17,6 +17,7 @@ const (
 	wholeRow members = iota
 	keyOnly          // other columns are errors
 	keyOfAny         // other members are skipped
+	nonKey           // the key's columns are errors
 )
 
 // jsonParser feeds JSON to a [Builder]. Parsers are pooled, so that parsing does not allocate.
@@ -131,7 +132,9 @@ func (p *jsonParser) readObject(want members) error {
 			i, known = t.byName[string(name)]
 		}
 		switch {
-		case known && (want == wholeRow || t.columns[i].inKey):
+		case known && want == nonKey && t.columns[i].inKey:
+			err = badRequest("cannot set key column %q: delete the row, and put another", t.columns[i].name)
+		case known && (want == wholeRow || want == nonKey || t.columns[i].inKey):
 			err = p.readValue(i)
 		case want == keyOfAny:
 			err = invalidJSON(p.decoder.SkipValue())

@@ -155,11 +155,14 @@ func (t *Table) WithNumber(row Row, column int, n Number) Row {
 	c := &t.columns[column]
 	cell := t.seek(row, column)
 	out := make(Row, 0, len(row)+2*binary.MaxVarintLen64)
-	out = c.appendPresent(append(out, row[:len(row)-len(cell)]...))
-	if c.kind == kindDecimal {
-		out = appendDecimalValue(out, n)
-	} else {
-		out = binary.AppendVarint(out, int64(n.Lo))
-	}
+	out = c.appendNumberCell(append(out, row[:len(row)-len(cell)]...), n)
 	return append(out, c.skip(cell)...)
+}
+
+func (c *column) appendNumberCell(dst []byte, n Number) []byte {
+	dst = c.appendPresent(dst)
+	if c.kind == kindDecimal {
+		return appendDecimalValue(dst, n)
+	}
+	return binary.AppendVarint(dst, int64(n.Lo))
 }

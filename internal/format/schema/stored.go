@@ -26,7 +26,7 @@ const mostCellBytes = 1 + 2*binary.MaxVarintLen64
 // StoredBound returns the most bytes that a stored row has besides its texts, and whether it can have any. No format writes a text in fewer bytes than are stored.
 func (t *Table) StoredBound() (bytes int64, hasTexts bool) {
 	places := t.Places().columns
-	return int64(len(places)) * mostCellBytes, slices.ContainsFunc(places, func(c column) bool { return c.kind.in(1<<kindString | 1<<kindJSON | 1<<kindBytes) })
+	return int64(len(places)) * mostCellBytes, slices.ContainsFunc(places, func(c column) bool { return c.isText() })
 }
 
 // Place returns a column's position among [Table.Places]. It is the same at every revision, and no other column ever has it.

@@ -37,11 +37,18 @@ func (t *Table) CheckWritable(row Row) error {
 		for ; at < i; at++ {
 			row = t.columns[at].skip(row)
 		}
-		c := &t.columns[i]
-		if value, ok := c.present(row); ok {
-			if micros, _ := readInt(value); micros < yearOne {
-				return badRequest("column %q: the time %s %v", c.name, appendTimestamp(nil, micros), ErrTimeRange)
-			}
+		if err := t.columns[i].checkWritable(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkWritable is [Table.CheckWritable] for the timestamp at the start of cell.
+func (c *column) checkWritable(cell []byte) error {
+	if value, ok := c.present(cell); ok {
+		if micros, _ := readInt(value); micros < yearOne {
+			return badRequest("column %q: the time %s %v", c.name, appendTimestamp(nil, micros), ErrTimeRange)
 		}
 	}
 	return nil

@@ -55,6 +55,8 @@ func clientOp(op history.Op, table string) client.Op {
 	switch {
 	case op.Row != nil:
 		out = client.Put(table, op.Row.AppendJSON(nil, op.ID))
+	case op.Set != nil:
+		out = client.Update(table, clientKey(op.Key), op.Set.AppendSet(nil))
 	case op.Delta != 0:
 		out = client.Add(table, clientKey(op.Key), "balance", op.Delta)
 	}

@@ -96,6 +96,9 @@ func (w *workload) invent(ctx context.Context, rng *rand.Rand) history.Txn {
 			t.Ops = append(t.Ops, op)
 		}
 	}
+	if t.ID%updateEvery == 0 {
+		t.Ops = w.withUpdate(t, rng)
+	}
 	if rng.IntN(3) == 0 {
 		t.Ops = append(t.Ops, history.Op{Key: receipt(t.Ops[0].Key, t.ID), Row: &history.Row{Writer: t.ID}})
 	}
@@ -103,6 +106,21 @@ func (w *workload) invent(ctx context.Context, rng *rand.Rand) history.Txn {
 		t.Ops = w.withPassingRow(t)
 	}
 	return t
+}
+
+// updateEvery says which transactions have an update besides their other operations.
+const updateEvery = 5
+
+// withUpdate adds an update of an account, whose adds it must not disturb, or at times of a register, which may be absent.
+func (w *workload) withUpdate(t history.Txn, rng *rand.Rand) []history.Op {
+	op := history.Op{Key: w.anyAccount(rng), Set: &history.Row{Writer: t.ID, Memo: history.Memo(rng.IntN(history.Memos))}}
+	if rng.IntN(4) == 0 {
+		op.Key = anyRegister(rng)
+	}
+	if slices.ContainsFunc(t.Ops, func(o history.Op) bool { return o.Key == op.Key }) {
+		return t.Ops
+	}
+	return append(t.Ops, op)
 }
 
 func anyDelta(rng *rand.Rand) int64 { return (1 + rng.Int64N(100)) * (2*rng.Int64N(2) - 1) }

@@ -47,11 +47,20 @@ func (r *row) line(f base.Format) string {
 	return fmt.Sprintf(layout, r.id, number(r.numbers[0]), number(r.numbers[1]), r.memo)
 }
 
+// set renders the memo and one number, as an update has them.
+func (r *row) set(number int) []byte {
+	value := "null"
+	if n := r.numbers[number]; n != nil {
+		value = fmt.Sprint(*n)
+	}
+	return fmt.Appendf(nil, `{"memo":%q,"%c":%s}`, r.memo, 'a'+number, value)
+}
+
 type op struct {
 	kind      txn.Kind
 	key       key
-	row       *row
-	number    int // which one to add to
+	row       *row // that is put, or from which an update takes the memo and one number
+	number    int  // which one to add to or set
 	delta     int64
 	least     *int64 // that the sum may be
 	ifVersion *base.Timestamp
@@ -83,6 +92,12 @@ func run(ops []op, k key, before version) (after *row, failures []base.Code) {
 			failures = append(failures, base.ConditionFailed)
 		}
 		switch {
+		case o.kind == txn.Update:
+			if after == nil { // as after a wrong version, the later operations may fail in ways of their own
+				after, failures = &row{id: k.id}, append(failures, base.ConditionFailed)
+			}
+			after = new(*after)
+			after.numbers[o.number], after.memo = o.row.numbers[o.number], o.row.memo
 		case o.kind != txn.Add:
 			after = o.row
 		case after == nil || after.numbers[o.number] == nil:

@@ -62,6 +62,7 @@ func (w *world) startClients() {
 		kinds: pick(w,
 			[]txn.Kind{txn.Put, txn.Put, txn.Delete, txn.Add, txn.Add},
 			[]txn.Kind{txn.Put, txn.Add, txn.Add, txn.Add, txn.Add, txn.Add, txn.Add, txn.Add},
+			[]txn.Kind{txn.Put, txn.Put, txn.Delete, txn.Update, txn.Update, txn.Update, txn.Add, txn.Add, txn.Add},
 			[]txn.Kind{txn.Put, txn.Put, txn.Delete}),
 		conditions: pick(w, 0, 0.05, 0.3),
 		extremes:   pick(w, 0, 0.2, 0.9),
@@ -91,6 +92,8 @@ func (w *world) someOp() op {
 	// The lower of two draws makes the first keys hot.
 	o := op{kind: pick(w, w.mix.kinds...), key: w.keys[min(w.rand.IntN(len(w.keys)), w.rand.IntN(len(w.keys)))]}
 	switch o.kind {
+	case txn.Update:
+		o.row, o.number = w.someRow(o.key.id), w.rand.IntN(2)
 	case txn.Put:
 		o.row = w.someRow(o.key.id)
 	case txn.Add:
@@ -206,7 +209,9 @@ func (c *call) encode() txn.Request {
 		if o.least != nil {
 			e.Min = new(number(*o.least))
 		}
-		if o.row != nil {
+		if o.kind == txn.Update {
+			e.Sets = must.Get(layout.ParseAssignments(o.row.set(o.number), false))
+		} else if o.row != nil {
 			e.Row = must.Get(layout.ParseRow(nil, []byte(o.row.line(base.NDJSON))))
 		}
 		encoded.Ops = append(encoded.Ops, e)

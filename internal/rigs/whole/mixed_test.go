@@ -114,8 +114,17 @@ func (m *mixture) write() {
 	m.table.counts[0]++
 	m.table.put(ids[0]+1, m.step)
 	m.table.remove(ids[1] + 1)
-	m.commit(client.Add(mixedTable, []byte(`{"id":0}`), "n", 1), client.Put(mixedTable, []byte(m.table.row(ids[0]+1))),
-		client.Delete(mixedTable, fmt.Appendf(nil, `{"id":%d}`, ids[1]+1)))
+	ops := []client.Op{
+		client.Add(mixedTable, []byte(`{"id":0}`), "n", 1), client.Put(mixedTable, []byte(m.table.row(ids[0]+1))),
+		client.Delete(mixedTable, fmt.Appendf(nil, `{"id":%d}`, ids[1]+1)),
+	}
+	if columns := m.table.columns; len(columns) > 0 { // the counter's row may have been stored before that column was added
+		c := columns[m.step%len(columns)]
+		value := fmt.Sprintf(`"%s of step %d, updated at %d"`, c.name, c.birth, m.step)
+		m.table.cells[modelCell{0, c}] = value
+		ops = append(ops, client.Update(mixedTable, []byte(`{"id":0}`), fmt.Appendf(nil, `{%q:%s}`, c.name, value)))
+	}
+	m.commit(ops...)
 }
 
 func (m *mixture) retry() {

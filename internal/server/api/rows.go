@@ -80,7 +80,7 @@ func (s *server) commit(c *call) error {
 // commitBody tries a transaction on the call's view. One with an id is refused only after its tables have been asked for an earlier duplicate's outcome.
 func (s *server) commitBody(c *call, room *txnRoom, body []byte) error {
 	open := func(name string) (*meta.OpenTable, error) { return s.tableAsSent(c, name) }
-	ops, err := input.ParseOps(body, open)
+	ops, err := input.ParseOps(body, c.view.ClusterVersion, open)
 	switch {
 	case err == nil && room.isTooSmallFor(ops):
 		if err := room.reenter(c.ctx(), txn.Weigh(ops)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -18,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/input"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 const (
@@ -280,4 +282,13 @@ func TestAReaderCannotCommitOnAStream(t *testing.T) {
 	s := startNode(t, smallTable).withNewKey(`{"name":"r","role":"reader"}`).dialStream()
 	s.call(stream.Read, 1, "ledger", "id=1").answerTo(1).want(200)
 	s.call(stream.Commit, 2, "", deleteOne).answerTo(2).wantError(403, base.Forbidden, "reader")
+}
+
+func TestAnEarlierClusterVersionTakesNoUpdateAndLogsNoPlaces(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = ranges.UpdatesSince - 1 })
+	n.do("POST", "/v1/txn", opsOf(`{"op":"update","table":"ledger","key":{"id":1},"set":{"memo":""}}`)).wantError(400, base.BadRequest, "upgrade finish")
+	n.do("POST", "/v1/txn", transfer).want(200)
+	must.Equal(t, "the number of an operation", n.cluster.takeLast().(txn.Request).Ops[0].Number, 0)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // MaxOps is the most operations that a transaction may have.
@@ -20,6 +21,8 @@ const MaxOps = 10_000
 
 var errPutsTooLong = base.Errorf(base.TooLarge,
 	"the rows that the transaction puts come to over %d MiB as they are stored, with the places of any dropped columns: send it as several smaller transactions", txn.MaxRowBytes>>20)
+
+var errNoUpdates = base.Errorf(base.BadRequest, "update needs cluster version %d: run 'tidemark upgrade finish'", ranges.UpdatesSince)
 
 // The members of an operation.
 const (
@@ -29,13 +32,14 @@ const (
 	keyField
 	columnField
 	deltaField
+	setField
 	minField
 	ifVersionField
 	yearZeroField
 	opFields
 )
 
-var opFieldNames = [opFields]string{"op", "table", "row", "key", "column", "delta", "min", "if_version", "allow_year_zero"}
+var opFieldNames = [opFields]string{"op", "table", "row", "key", "column", "delta", "set", "min", "if_version", "allow_year_zero"}
 
 // rawOp is an operation's members as they stand in the body. One that is absent or null is empty.
 type rawOp [opFields][]byte
@@ -48,6 +52,7 @@ var opShapes = map[string]struct {
 	"put":    {txn.Put, []int{rowField}},
 	"delete": {txn.Delete, []int{keyField}},
 	"add":    {txn.Add, []int{keyField, columnField, deltaField}},
+	"update": {txn.Update, []int{keyField, setField}},
 }
 
 // opScanner cuts a transaction's body into raw operations, without copying.
@@ -59,9 +64,9 @@ type opScanner struct {
 
 var opScanners = sync.Pool{New: func() any { return new(opScanner) }}
 
-// ParseOps reads {"ops": [...]}, and calls open to find each table.
+// ParseOps reads {"ops": [...]}, for a cluster of some version, and calls open to find each table.
 // The operations share no memory with body.
-func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
+func ParseOps(body []byte, version base.Version, open func(table string) (*meta.OpenTable, error)) ([]txn.Op, error) {
 	ops := make([]txn.Op, 0, 4)
 	tables := opTables{open: open}
 	var putBytes int64
@@ -72,11 +77,22 @@ func ParseOps(body []byte, open func(table string) (*meta.OpenTable, error)) ([]
 		}
 		op, err := raw.parse(table)
 		ops = append(ops, op)
-		if putBytes += op.StoredBytes(); err == nil && putBytes > txn.MaxRowBytes {
+		putBytes += op.StoredBytes()
+		switch {
+		case err != nil:
+			return err
+		case putBytes > txn.MaxRowBytes:
 			return errPutsTooLong
+		case version >= ranges.UpdatesSince:
+			ops[len(ops)-1].Number = base.OpNumber(len(ops))
+		case op.Kind == txn.Update:
+			return errNoUpdates
 		}
-		return err
+		return nil
 	})
+	if refusal := base.AsError(err); refusal != nil && refusal.OpIndex != nil && version < ranges.UpdatesSince { // it may be logged as an outcome
+		refusal.OpIndex = nil
+	}
 	if err == nil && len(ops) == 0 {
 		err = base.Errorf(base.BadRequest, `a transaction needs at least one operation in "ops"`)
 	}
@@ -162,7 +178,7 @@ func (p *opScanner) scanOps(yield func(rawOp) error) error {
 			err = yield(raw)
 		}
 		if err != nil {
-			return At("ops", i, err)
+			return base.OpNumber(i + 1).Blame(base.AsError(At("ops", i, err)))
 		}
 	}
 	return p.close()
@@ -255,8 +271,8 @@ func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
 		return op, err
 	}
 	yearZero := string(raw[yearZeroField])
-	if yearZero != "" && (op.Kind != txn.Put || yearZero != "true" && yearZero != "false") {
-		return op, base.Errorf(base.BadRequest, "only put takes %q, as true or false", opFieldNames[yearZeroField])
+	if yearZero != "" && (op.Kind != txn.Put && op.Kind != txn.Update || yearZero != "true" && yearZero != "false") {
+		return op, base.Errorf(base.BadRequest, "only put and update take %q, as true or false", opFieldNames[yearZeroField])
 	}
 	if op.Kind == txn.Put {
 		if op.Row, err = t.ParseRow(make([]byte, 0, len(raw[rowField])), raw[rowField]); err != nil {
@@ -274,6 +290,10 @@ func (raw *rawOp) parse(t *meta.OpenTable) (op txn.Op, err error) {
 		return op, err
 	}
 	op.Key = base.RowKey(t.ID, primaryKey)
+	if op.Kind == txn.Update {
+		op.Sets, err = t.Schema.ParseAssignments(raw[setField], yearZero == "true")
+		return op, err
+	}
 	if op.Kind == txn.Add {
 		column, err := raw.text(columnField)
 		if err != nil {
@@ -300,7 +320,7 @@ func (raw *rawOp) kind() (txn.Kind, error) {
 	}
 	shape, ok := opShapes[string(name)]
 	if !ok {
-		return 0, base.Errorf(base.BadRequest, "unknown op %.100q: use put, delete or add", name)
+		return 0, base.Errorf(base.BadRequest, "unknown op %.100q: use put, update, delete or add", name)
 	}
 	for field := rowField; field <= minField; field++ {
 		switch needed, given := slices.Contains(shape.needs, field), len(raw[field]) > 0; {

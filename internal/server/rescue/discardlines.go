@@ -30,6 +30,7 @@ type line struct {
 	Table  string          `json:"table,omitempty"`
 	Key    json.RawMessage `json:"key,omitempty"`
 	Row    json.RawMessage `json:"row,omitempty"`
+	Set    json.RawMessage `json:"set,omitempty"`
 	Column string          `json:"column,omitempty"`
 	Delta  string          `json:"delta,omitempty"`
 
@@ -137,6 +138,11 @@ func operations(op line, w ranges.Write, table *schema.Table) (lines []line, fit
 			lines = append(lines, sum)
 		}
 	}
+	if set := setColumns(w.Sets, table); set != nil {
+		update := op
+		update.Op, update.Set = "update", set
+		lines = append(lines, update)
+	}
 	switch {
 	case len(w.Row) > 0:
 		row, fits := table.FromStored(new([]byte), w.Row)
@@ -147,7 +153,7 @@ func operations(op line, w ranges.Write, table *schema.Table) (lines []line, fit
 		return append(lines, op), json.Valid(op.Row)
 	case w.Replace:
 		op.Op = "delete"
-	case len(w.Adds) == 0:
+	case len(w.Adds)+len(w.Sets) == 0:
 		op.Op = "check"
 	default:
 		return lines, true
@@ -155,23 +161,44 @@ func operations(op line, w ranges.Write, table *schema.Table) (lines []line, fit
 	return append(lines, op), true
 }
 
+// setColumns returns some assignments as a JSON object, or nil if the table has none of their columns.
+func setColumns(all []schema.Assignment, table *schema.Table) (object json.RawMessage) {
+	for _, a := range all {
+		if more, shown := table.AppendAssignment(append(object, ','), a); shown {
+			object = more
+		}
+	}
+	if object == nil {
+		return nil
+	}
+	object[0] = '{'
+	return append(object, '}')
+}
+
 // erase returns some lines without the values of some columns. An undecoded command may have any, so it goes whole.
 func erase(lines []line, columns []string) ([]line, error) {
 	lines = slices.DeleteFunc(lines, func(l line) bool { return l.Undecoded != nil || l.Command != nil || slices.Contains(columns, l.Column) })
-	for i, l := range lines {
-		if l.Row == nil {
-			continue
-		}
-		var row map[string]json.RawMessage
-		if err := json.Unmarshal(l.Row, &row); err != nil {
+	for i := range lines {
+		if err := errors.Join(eraseMembers(&lines[i].Row, columns), eraseMembers(&lines[i].Set, columns)); err != nil {
 			return nil, err
 		}
-		for _, column := range columns {
-			delete(row, column)
-		}
-		lines[i].Row, _ = json.Marshal(row) // it has just been parsed
 	}
 	return lines, nil
+}
+
+func eraseMembers(object *json.RawMessage, names []string) (err error) {
+	if *object == nil {
+		return nil
+	}
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(*object, &members); err != nil {
+		return err
+	}
+	for _, name := range names {
+		delete(members, name)
+	}
+	*object, err = json.Marshal(members)
+	return err
 }
 
 func encodeLines(w io.Writer, lines []line) error {

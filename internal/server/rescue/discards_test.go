@@ -34,11 +34,13 @@ var someWrites = []ranges.Write{
 	{Key: keyOf("1"), Replace: true, Row: must.Get(ledger.ParseRow(nil, []byte(`{"id":1,"memo":"secret","n":4}`)))},
 	{Key: keyOf("2"), Replace: true, IfVersion: new(base.Timestamp(3))},
 	{Key: keyOf("3"), Adds: []ranges.Add{{Column: 2, Delta: schema.Number{Lo: 7}}}},
+	{Key: keyOf("4"), Sets: must.Get(ledger.ParseAssignments([]byte(`{"n":5,"memo":"secret"}`), false))},
 }
 
 const someLines = `{"op":"put","table":"ledger","key":{"id":1},"row":{"id":1,"memo":"secret","n":4},"version":"8","range":9,"term":1,"index":1}
 {"op":"delete","table":"ledger","key":{"id":2},"if_version":"3","version":"8","range":9,"term":1,"index":1}
 {"op":"add","table":"ledger","key":{"id":3},"column":"n","delta":"7","version":"8","range":9,"term":1,"index":1}
+{"op":"update","table":"ledger","key":{"id":4},"set":{"memo":"secret","n":5},"version":"8","range":9,"term":1,"index":1}
 `
 
 type rig struct {
@@ -108,7 +110,7 @@ func TestADroppedColumnLeavesTheDiscards(t *testing.T) {
 		r.appendWrites()
 		must.Equal(t, "whether the log must be wiped", r.discard(ledgerRange, catalogWith(first)).Erased, first == dropped)
 		must.Get(r.Tend(catalogWith(dropped)))
-		must.Equal(t, "the copy, if it is dropped "+name, r.text(), strings.Replace(someLines, `"memo":"secret",`, "", 1))
+		must.Equal(t, "the copy, if it is dropped "+name, r.text(), strings.ReplaceAll(someLines, `"memo":"secret",`, ""))
 	}
 }
 
@@ -135,7 +137,7 @@ func TestADiscardedVerdictIsKeptWithTheWritesThatItCommits(t *testing.T) {
 	r, now := newRig(t), base.Time(time.Hour)
 	for serial := range uint64(3) {
 		r.append(ledgerRange, statemachine.Encode(nil, &ranges.Command{
-			Key: keyOf("1"), Now: now, Prepare: &ranges.Prepare{Txn: ranges.TxnID{Coordinator: 2, Serial: serial, Began: now}, Writes: someWrites[2:]},
+			Key: keyOf("1"), Now: now, Prepare: &ranges.Prepare{Txn: ranges.TxnID{Coordinator: 2, Serial: serial, Began: now}, Writes: someWrites[2:3]},
 		}))
 	}
 	verdict := ranges.Verdict{Txn: ranges.TxnID{Coordinator: 2, Serial: 1, Began: now}, TS: 8}

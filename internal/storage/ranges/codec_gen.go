@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Add) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.Column)
 	o, err = z.Delta.MarshalMsg(o)
 	if err != nil {
@@ -27,6 +27,11 @@ func (z *Add) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Min")
 			return
 		}
+	}
+	o, err = z.Op.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Op")
+		return
 	}
 	return
 }
@@ -75,6 +80,14 @@ func (z *Add) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Op.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Op")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -95,6 +108,7 @@ func (z *Add) Msgsize() (s int) {
 	} else {
 		s += z.Min.Msgsize()
 	}
+	s += z.Op.Msgsize()
 	return
 }
 
@@ -6138,8 +6152,8 @@ func (z *Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -6164,6 +6178,24 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Replace)
 	o = msgp.AppendBytes(o, z.Row)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sets)))
+	for za0002 := range z.Sets {
+		o, err = z.Sets[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets", za0002)
+			return
+		}
+	}
+	o, err = z.VersionOp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "VersionOp")
+		return
+	}
+	o, err = z.SetOp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SetOp")
+		return
+	}
 	return
 }
 
@@ -6240,6 +6272,43 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets")
+			return
+		}
+		if cap(z.Sets) >= int(zb0003) {
+			z.Sets = (z.Sets)[:zb0003]
+		} else {
+			z.Sets = make([]schema.Assignment, zb0003)
+		}
+		for za0002 := range z.Sets {
+			bts, err = z.Sets[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sets", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.VersionOp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionOp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SetOp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetOp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6264,6 +6333,10 @@ func (z *Write) Msgsize() (s int) {
 	for za0001 := range z.Adds {
 		s += z.Adds[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.Row)
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.Row) + msgp.ArrayHeaderSize
+	for za0002 := range z.Sets {
+		s += z.Sets[za0002].Msgsize()
+	}
+	s += z.VersionOp.Msgsize() + z.SetOp.Msgsize()
 	return
 }

@@ -169,13 +169,21 @@ func NewSplit(key base.Key, right base.RangeID) Command {
 	return Command{Key: key, Split: &Split{Right: right, DivideHistory: true}}
 }
 
-// Write is all that a transaction does to one row: check its version, add to it, then replace it.
+// UpdatesSince is the version from which a [Write] may set columns, and names its operations.
+const UpdatesSince base.Version = 6
+
+// Write is all that a transaction does to one row: check its version, add to it, set some of its columns, then replace it.
 type Write struct {
 	Key       base.Key
 	IfVersion *base.Timestamp
 	Adds      []Add
 	Replace   bool
 	Row       []byte `msg:",zerocopy"` // with Replace; empty deletes the row
+	// Sets are in the order of their places. With any, the row must exist.
+	Sets []schema.Assignment `msg:",omitempty" since:"6"`
+	// These are the operations that a failure of IfVersion or of Sets is blamed on.
+	VersionOp base.OpNumber `msg:",omitzero" since:"6"`
+	SetOp     base.OpNumber `msg:",omitzero" since:"6"`
 }
 
 // Add adds to one column.
@@ -183,6 +191,7 @@ type Add struct {
 	Column int // see [schema.Table.Place]
 	Delta  schema.Number
 	Min    *schema.Number // if not nil, the least that the sum may be
+	Op     base.OpNumber  `msg:",omitzero" since:"6"`
 }
 
 // Status says how a command went.

@@ -38,6 +38,7 @@ type unsureRow struct {
 	guessed  base.Timestamp // of the latest write that may have been made, and that the guesser has left out
 	hidden   bool           // it may still have texts that are in a bad block
 	longest  int            // of all its versions, kept or not
+	set      int            // the bytes of all the cells that writes may have set in it
 }
 
 func (u *unsureRow) add(v Version) {
@@ -97,6 +98,7 @@ func (d *doubts) suppose(r *Range, w Write, current Version, ts base.Timestamp) 
 		d.rows[w.Key] = u
 		u.add(current)
 	}
+	u.set += w.setBytes()
 	row, _ := r.evaluate(new(w.unconditional()), u.latest()) // an add that fails gives no version
 	u.add(Version{ts, row})
 	return u

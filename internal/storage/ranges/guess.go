@@ -143,7 +143,7 @@ func (g *guesser) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	return out
 }
 
-func (w *Write) tests() bool { return w.IfVersion != nil || len(w.Adds) > 0 }
+func (w *Write) tests() bool { return w.IfVersion != nil || len(w.Adds) > 0 || len(w.Sets) > 0 }
 
 func (g *guesser) isUnsure(key base.Key) bool {
 	g.current(key) // which finds out whether it can be read
@@ -264,7 +264,7 @@ func (g *guesser) suppose(w Write, ts base.Timestamp) *unsureRow {
 // unconditional returns a write that does the same wherever this one passes.
 func (w Write) unconditional() Write {
 	if w.IfVersion = nil; w.Replace {
-		w.Adds = nil
+		w.Adds, w.Sets = nil, nil
 	}
 	return w
 }

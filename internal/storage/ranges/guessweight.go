@@ -55,7 +55,7 @@ func (g *guesser) doubtsWeight(c *OnePhase) bool {
 			most += int64(length)
 			continue
 		}
-		if most += int64(max(length, u.longest)) + cells; u.hidden {
+		if most += int64(max(length, u.longest)+u.set) + cells; u.hidden {
 			segment, bytes := g.doubts.hiddenTexts(w.Key)
 			hidden[segment] = bytes
 		}

@@ -9,21 +9,29 @@ import (
 // reach bounds what some writes can make of the columns that they add to, whichever of them commit and in whatever order.
 // Any such value is one row's number plus some of the adds, so it lies between the sum of all the
 // negative numbers involved and the sum of all the positive ones.
+// If some of them set columns, it also bounds the row's length, under the key wholeRow.
 type reach map[int]bounds
+
+const wholeRow = -1
 
 type bounds struct {
 	low, high schema.Number
 	// A minimum needs a closer bound than low, which is the least of the rows' numbers plus all the negative adds.
 	leastRow, debits, minimum schema.Number
 	hasRow, hasMinimum        bool
+	// For wholeRow, the texts of any row are no longer than the longest whole row's plus all that is set.
+	longestRow, set int
 }
 
-// reachOf returns the reach of some writes, or nil if one of their adds could fail.
+// reachOf returns the reach of some writes, or nil if one of their adds or sets could fail.
 func reachOf(table *schema.Table, writes []*Write) reach {
 	r := reach{}
 	for _, w := range writes {
 		for _, a := range w.Adds {
 			r[a.Column] = bounds{}
+		}
+		if len(w.Sets) > 0 {
+			r[wholeRow] = bounds{}
 		}
 	}
 	if slices.ContainsFunc(writes, func(w *Write) bool { return !r.widen(table, w) }) {
@@ -46,6 +54,9 @@ func (r reach) widen(table *schema.Table, w *Write) bool {
 			return false
 		}
 	}
+	if !r.widenBySets(table, w) {
+		return false
+	}
 	if !w.Replace {
 		return true
 	}
@@ -53,15 +64,49 @@ func (r reach) widen(table *schema.Table, w *Write) bool {
 		if len(w.Row) == 0 {
 			return false
 		}
-		n, present := table.Number(w.Row, column)
-		if !b.hasRow || n.Less(b.leastRow) {
-			b.leastRow, b.hasRow = n, true
-		}
-		if !present || !r.include(table, column, b, n) {
+		if column == wholeRow {
+			b.longestRow = max(b.longestRow, table.TextBytes(w.Row))
+			if !r.includeLength(table, b) {
+				return false
+			}
+		} else if n, present := table.Number(w.Row, column); !present || !r.includeValue(table, column, n) {
 			return false
 		}
 	}
 	return true
+}
+
+// widenBySets is the part of [reach.widen] for the columns that a write sets.
+func (r reach) widenBySets(table *schema.Table, w *Write) bool {
+	if len(w.Sets) == 0 {
+		return true
+	}
+	for _, a := range w.Sets {
+		if _, addedTo := r[a.Place]; !addedTo {
+			continue
+		}
+		if n, present := table.NumberIn(a.Place, a.Cell); !present || !r.includeValue(table, a.Place, n) {
+			return false
+		}
+	}
+	b, known := r[wholeRow]
+	b.set += w.setBytes()
+	return known && r.includeLength(table, b)
+}
+
+// includeLength gives the whole row the bounds b, and reports whether it is still sure to be within its limit.
+func (r reach) includeLength(table *schema.Table, b bounds) bool {
+	r[wholeRow] = b
+	return table.SurelyFits(b.longestRow + b.set)
+}
+
+// includeValue allows for a number that takes the place of a column's.
+func (r reach) includeValue(table *schema.Table, column int, n schema.Number) bool {
+	b := r[column]
+	if !b.hasRow || n.Less(b.leastRow) {
+		b.leastRow, b.hasRow = n, true
+	}
+	return r.include(table, column, b, n)
 }
 
 // include gives a column the bounds b, widened by n, and reports whether every add still succeeds.

@@ -52,7 +52,7 @@ func (t *trace) doubtWrites(writes []Write, like possibleWrite) {
 	for _, like.Write = range writes {
 		row := t.doubt(like.Key)
 		row.writes = append(row.writes, like)
-		t.mayDelete = t.mayDelete || len(like.Row) == 0 && (like.Replace || len(like.Adds) == 0)
+		t.mayDelete = t.mayDelete || len(like.Row) == 0 && (like.Replace || len(like.Adds)+len(like.Sets) == 0)
 	}
 }
 

@@ -50,8 +50,11 @@ func (r *Range) floor(v Version) base.Timestamp {
 // check returns why w cannot be applied to old, or else appends the sums that it makes.
 func (r *Range) check(sums []columnSum, w *Write, old Version) ([]columnSum, *base.Error) {
 	if w.IfVersion != nil && *w.IfVersion != old.TS {
-		return nil, base.Errorf(base.ConditionFailed, "%s has version %s, not %s",
-			describe(r.table, w.Key), old.TS, *w.IfVersion)
+		return nil, w.VersionOp.Blame(base.Errorf(base.ConditionFailed, "%s has version %s, not %s",
+			describe(r.table, w.Key), old.TS, *w.IfVersion))
+	}
+	if failure := r.checkSets(w, old.Row); failure != nil {
+		return nil, w.SetOp.Blame(failure)
 	}
 	return appendSums(sums, r.table, w.Key, old.Row, w.Adds)
 }
@@ -62,6 +65,8 @@ func (r *Range) evaluate(w *Write, old Version) (schema.Row, *base.Error) {
 	switch {
 	case failure != nil:
 		return nil, failure
+	case !w.Replace && len(w.Sets) > 0:
+		return r.table.Assign(withSums(r.table, old.Row, sums), w.Sets), nil
 	case !w.Replace:
 		return withSums(r.table, old.Row, sums), nil
 	case len(w.Row) == 0:
@@ -96,29 +101,42 @@ const usualSums = 4
 func appendSums(sums []columnSum, table *schema.Table, key base.Key, row schema.Row, adds []Add) ([]columnSum, *base.Error) {
 	for _, a := range adds {
 		if len(row) == 0 {
-			return nil, base.Errorf(base.ConditionFailed, "cannot add to %s: it does not exist", describe(table, key))
-		}
-		fail := func(code base.Code, why string) ([]columnSum, *base.Error) {
-			return nil, base.Errorf(code, "cannot add to column %q of %s: %s",
-				table.Definition().Columns[a.Column].Name, describe(table, key), why)
+			return nil, a.Op.Blame(base.Errorf(base.ConditionFailed, "cannot add to %s: it does not exist", describe(table, key)))
 		}
 		i := slices.IndexFunc(sums, func(s columnSum) bool { return s.column == a.Column })
 		if i < 0 {
 			value, ok := table.Number(row, a.Column)
 			if !ok {
-				return fail(base.ConditionFailed, "it is null")
+				return nil, a.failsOnNull(table, key)
 			}
 			i, sums = len(sums), append(sums, columnSum{a.Column, value})
 		}
-		var fits bool
-		if sums[i].value, fits = table.Sum(a.Column, sums[i].value, a.Delta); !fits {
-			return fail(base.Overflow, "the sum does not fit")
-		}
-		if a.Min != nil && sums[i].value.Less(*a.Min) {
-			return fail(base.ConditionFailed, `the sum would be below its "min"`)
+		var failure *base.Error
+		sums[i].value, failure = a.sum(table, key, sums[i].value)
+		if failure != nil {
+			return nil, failure
 		}
 	}
 	return sums, nil
+}
+
+func (a *Add) sum(table *schema.Table, key base.Key, value schema.Number) (schema.Number, *base.Error) {
+	sum, fits := table.Sum(a.Column, value, a.Delta)
+	switch {
+	case !fits:
+		return sum, a.fails(table, key, base.Overflow, "the sum does not fit")
+	case a.Min != nil && sum.Less(*a.Min):
+		return sum, a.fails(table, key, base.ConditionFailed, `the sum would be below its "min"`)
+	}
+	return sum, nil
+}
+
+func (a *Add) failsOnNull(table *schema.Table, key base.Key) *base.Error {
+	return a.fails(table, key, base.ConditionFailed, "it is null")
+}
+
+func (a *Add) fails(table *schema.Table, key base.Key, code base.Code, why string) *base.Error {
+	return a.Op.Blame(base.Errorf(code, "cannot add to column %q of %s: %s", table.Definition().Columns[a.Column].Name, describe(table, key), why))
 }
 
 func withSums(table *schema.Table, row schema.Row, sums []columnSum) schema.Row {

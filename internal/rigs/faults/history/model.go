@@ -93,6 +93,11 @@ func (r Row) AppendJSON(dst []byte, id int64) []byte {
 	return append(append(append(dst, `,"memo":`...), r.Memo.fields().json...), '}')
 }
 
+// AppendSet appends the columns that an update sets.
+func (r Row) AppendSet(dst []byte) []byte {
+	return fmt.Appendf(dst, `{"memo":%s,"writer":%d}`, r.Memo.fields().json, r.Writer)
+}
+
 // appendJSONAt is AppendJSON for a row of any table.
 func (r Row) appendJSONAt(dst []byte, key Key) []byte {
 	if key.Table == LedgerTable {
@@ -114,10 +119,11 @@ func (r Row) appendLine(dst []byte, key Key, format string) []byte {
 	return append(append(dst, r.Memo.fields().csv...), '\n')
 }
 
-// Op is one operation: a put if Row is set, an add if Delta is, and otherwise a delete.
+// Op is one operation: a put if Row is set, an update if Set is, an add if Delta is, and otherwise a delete.
 type Op struct {
 	Key
 	Row       *Row    `json:",omitempty"`
+	Set       *Row    `json:",omitempty"` // all but its balance
 	Delta     int64   `json:",omitempty"`
 	Min       *int64  `json:",omitempty"`
 	IfVersion *uint64 `json:",omitempty"`
@@ -129,6 +135,8 @@ func (op Op) AppendJSON(dst []byte, table string) []byte {
 	switch {
 	case op.Row != nil:
 		dst = op.Row.appendJSONAt(append(dst, `"op":"put","row":`...), op.Key)
+	case op.Set != nil:
+		dst = op.Set.AppendSet(fmt.Appendf(dst, `"op":"update","key":{"id":%d},"set":`, op.ID))
 	case op.Delta != 0:
 		dst = fmt.Appendf(dst, `"op":"add","key":{"id":%d},"column":"balance","delta":%d`, op.ID, op.Delta)
 	default:
@@ -147,8 +155,10 @@ func (op Op) AppendJSON(dst []byte, table string) []byte {
 // An absent row is nil, and has version 0.
 func (op Op) apply(row *Row, version uint64) (after *Row, code string) {
 	switch {
-	case op.IfVersion != nil && *op.IfVersion != version, op.Delta != 0 && row == nil:
+	case op.IfVersion != nil && *op.IfVersion != version, (op.Delta != 0 || op.Set != nil) && row == nil:
 		return nil, "condition_failed"
+	case op.Set != nil:
+		return &Row{Balance: row.Balance, Writer: op.Set.Writer, Memo: op.Set.Memo}, ""
 	case op.Delta == 0:
 		return op.Row, ""
 	case op.Delta > 0 && row.Balance > math.MaxInt64-op.Delta, op.Delta < 0 && row.Balance < math.MinInt64-op.Delta:
