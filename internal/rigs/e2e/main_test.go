@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
@@ -29,6 +30,8 @@ func TestMain(m *testing.M) {
 	defer func() { _ = os.RemoveAll(buildDir) }()
 	// Most of these tests wait for clocks, so even two cores have room for more than two. -parallel still decides.
 	must.Do(flag.Set("test.parallel", strconv.Itoa(max(3, runtime.GOMAXPROCS(0)))))
+	flag.Parse()
+	quick.Only("TestDemo")
 	m.Run()
 }
 

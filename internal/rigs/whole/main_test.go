@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // One process can tell only one story at a time (see [Try]). So a large machine runs a process for each test, and one at a time for
@@ -20,6 +22,7 @@ const coresPerProcess, threadsPerProcess = 8, 4
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	quick.Only("TestFeaturesInAnyOrderAgreeWithAModel")
 	processes := runtime.GOMAXPROCS(0) / coresPerProcess
 	if processes < 2 || !isPlainRun() {
 		m.Run()
