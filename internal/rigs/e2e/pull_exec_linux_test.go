@@ -10,9 +10,17 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
+
+func keepsAccessTimes(t *testing.T) bool {
+	var mount unix.Statfs_t
+	noError(t, unix.Statfs(os.TempDir(), &mount))
+	return mount.Flags&unix.ST_NOATIME == 0
+}
 
 func TestPullExec(t *testing.T) {
 	t.Parallel()
@@ -23,6 +31,15 @@ func TestPullExec(t *testing.T) {
 			out, _ := f.run(t, 0, "pull", "ledger", "--exec", script)
 			must.Equal(t, "whether "+script+" prints the table", out == string(f.content()), true)
 		}
+	})
+
+	t.Run("it may map its input, as polars does", func(t *testing.T) {
+		python, err := exec.LookPath("python3")
+		if err != nil || !keepsAccessTimes(t) {
+			t.Skip("it needs python3, and a file system that keeps access times")
+		}
+		out, _ := f.run(t, 0, "pull", "ledger", "--exec", python+` -c 'import mmap, sys; sys.stdout.buffer.write(mmap.mmap(0, 0, prot=mmap.PROT_READ))'`)
+		must.Equal(t, "whether it prints the table", out == string(f.content()), true)
 	})
 
 	t.Run("it reads each container", func(t *testing.T) {
@@ -45,7 +62,8 @@ func TestPullExec(t *testing.T) {
 			"cat | (cat; exit 7) | cat >/dev/null; echo published":   failed,
 			"(exit 7); cat >/dev/null; echo published":               failed,
 			"rows=$( (cat; exit 7) | wc -l; echo 0); echo published": failed,
-			"head -n 1 >/dev/null":                                   early,
+			"true":                 early,
+			"head -n 1 >/dev/null": early,
 			fmt.Sprintf("head -c %d >/dev/null", len(f.content())-1): early,
 		} {
 			if out, said := f.run(t, 1, "pull", "ledger", "--exec", script); out != "" || !strings.Contains(said, why) {

@@ -115,6 +115,16 @@ func TestAnEndedDownloadGivesWayToItsSchedulesLaterSnapshot(t *testing.T) {
 	wantFile(t, file, f.content())
 }
 
+// A Parquet file stores nothing until a row group is full, so a run that went back to its stored bytes would fetch the same group for ever.
+func TestAParquetFileOutlastsExportsThatAreShorterThanARowGroup(t *testing.T) {
+	f, night := newNightFixture(t)
+	file := t.TempDir() + "/copy.parquet"
+	f.run(t, 0, "pull", "ledger", "-o", file, "--snapshot", "night", "--lease", "3s", "--limit-rate", "30kB", "--parallel", "1")
+	must.Equal(t, "the copy is the snapshot's", textOf(t, file) == string(night), true)
+	deliveries := must.Get(f.client.Deliveries(t.Context(), client.DeliveryFilter{Table: "ledger"}))
+	must.Equal(t, "whether it took several exports, and the last is verified", []bool{len(deliveries) > 2, deliveries[0].Verified}, []bool{true, true})
+}
+
 func TestARunOutlastsItsExportsWhileTheSnapshotLives(t *testing.T) {
 	f, night := newNightFixture(t)
 	for name, c := range map[string]struct{ flags, copy string }{

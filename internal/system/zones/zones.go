@@ -33,8 +33,11 @@ func Load(name string) (*time.Location, error) {
 	}
 	// A stored schedule may spell its zone in any way in which some machine found the file.
 	wanted := strings.TrimPrefix(path.Clean(cmp.Or(name, "UTC")), "posix/")
-	if wanted == "UTC" {
+	switch wanted {
+	case "UTC":
 		return time.UTC, nil
+	case "posixrules": // which the database's own build links to this zone
+		wanted = "America/New_York"
 	}
 	for _, f := range all.File {
 		if !strings.EqualFold(f.Name, wanted) {

@@ -31,10 +31,10 @@ func hoursAhead(zone *time.Location) int {
 
 func TestAZoneDependsOnNoMachinesFiles(t *testing.T) {
 	must.Equal(t, "by the machine's files", hoursAhead(must.Get(time.LoadLocation("Asia/Almaty"))), 6)
-	for name, want := range map[string]int{"Asia/Almaty": 5, "posix/Asia/Almaty": 5, "./Asia//Almaty": 5, "asia/almaty": 5, "": 0, "UTC": 0} {
+	for name, want := range map[string]int{"Asia/Almaty": 5, "posix/Asia/Almaty": 5, "./Asia//Almaty": 5, "asia/almaty": 5, "": 0, "UTC": 0, "posixrules": -5} {
 		must.Equal(t, name, hoursAhead(must.Get(Load(name))), want)
 	}
-	for _, name := range []string{"Asia/Atlantis", "Asia", ".", "Local", "localtime", "posixrules", "right/Asia/Almaty", "/etc/localtime", "../Asia/Almaty"} {
+	for _, name := range []string{"Asia/Atlantis", "Asia", ".", "Local", "localtime", "right/Asia/Almaty", "/etc/localtime", "../Asia/Almaty"} {
 		if _, err := Load(name); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("the zone %q gave %v", name, err)
 		}

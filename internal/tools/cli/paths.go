@@ -8,9 +8,15 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// remoteLocation matches what other tools take for a place on another machine, as in s3://bucket, remote:folder or user@host:/folder.
-// That is a colon before the first slash, unless a digit or a space follows it, as in a time of day or a title.
-var remoteLocation = regexp.MustCompile(`^[^/]*:[^\d\s]`)
+// localColons matches the colons that local names have: those of a time of day, and one before a space, as in a title.
+var localColons = regexp.MustCompile(`\d(:[0-5]\d){1,2}(\D|$)|:\s`)
+
+// looksRemote reports whether other tools would take a path for a place on another machine, as they do s3://bucket, remote: and host:9000/folder.
+// That is so if it has any other colon before its first slash.
+func looksRemote(path string) bool {
+	first, _, _ := strings.Cut(path, "/")
+	return strings.Contains(localColons.ReplaceAllString(first, ""), ":")
+}
 
 // takesPaths matches the usage line of a command whose arguments include paths.
 var takesPaths = regexp.MustCompile(`\b(FILE|DIR|FOLDER)\b`)
@@ -28,7 +34,7 @@ func refuseURLs(cmd *cobra.Command, args []string) error {
 		}
 	})
 	for _, path := range paths {
-		if remoteLocation.MatchString(path) {
+		if looksRemote(path) {
 			scheme, _, _ := strings.Cut(path, ":") // the rest may have a password
 			return usageErrorf("a location that begins with %q looks like a URL, and this command takes only local paths: "+
 				"if it is one, begin it with ./", scheme+":")

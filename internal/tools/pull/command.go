@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrytide/tidemark/client"
 )
 
@@ -81,6 +83,7 @@ func (c Command) run(ctx context.Context, shell []string, input *os.File, contai
 	}
 	opens := watchOpens(input)
 	defer opens.close()
+	accessed := watchAccess(input)
 
 	process := exec.CommandContext(ctx, shell[0], slices.Concat(shell[1:], []string{"-c", "--", c.Script})...)
 	process.Stdin, process.Stdout, process.Stderr = input, c.Stdout, c.Stderr
@@ -92,12 +95,23 @@ func (c Command) run(ctx context.Context, shell []string, input *os.File, contai
 		return err
 	}
 
-	// The command shares the file's offset, unless it has opened /dev/stdin. A reader of Parquet starts at the end, and need not return there.
+	// The command shares the file's offset, so that tells how far it has read. But it tells nothing of one that has opened /dev/stdin,
+	// has mapped the file and left the offset alone, or reads Parquet, which starts at the end. Their exit code decides.
 	offset, err := input.Seek(0, io.SeekCurrent)
-	if err == nil && offset < size && !opens.seen() && (container != Parquet || offset == 0) {
-		return errors.New("the command ended before it had read the whole export")
+	untold := opens.seen() || offset == 0 && accessed() || offset > 0 && container == Parquet
+	if err == nil && offset < size && !untold {
+		return errors.New("the command ended before it had read the whole export; if it needs only the size or the end, put 'cat |' before it")
 	}
 	return err
+}
+
+// watchAccess returns a function that reports whether a file has been read or mapped since. It says no where the file system keeps no access times.
+func watchAccess(f *os.File) (accessed func() bool) {
+	err := unix.Futimes(int(f.Fd()), []unix.Timeval{{}, unix.NsecToTimeval(time.Now().UnixNano())})
+	return func() bool {
+		var info unix.Stat_t
+		return err == nil && unix.Fstat(int(f.Fd()), &info) == nil && info.Atim.Sec > 0
+	}
 }
 
 // awaitExit waits only briefly after an interrupt, and never kills a script that is cleaning up.

@@ -210,7 +210,7 @@ func (f *folderRun) resume(ctx context.Context) (_ Manifest, err error) {
 	if err == nil {
 		manifest, err = f.complete(ctx, exports)
 	}
-	if client.CodeOf(err) == client.SnapshotExpired && !slices.ContainsFunc(f.tables, func(r *run) bool { return r.gained }) {
+	if client.CodeOf(err) == client.SnapshotExpired && !slices.ContainsFunc(f.tables, func(r *run) bool { return r.received.Load() }) {
 		if err := m.checkCurrent(ctx, f.tables[0].state.source(), unusable(fmt.Sprintf("an export of the last run has ended (%v)", err))); err != nil {
 			return Manifest{}, err
 		}

@@ -123,7 +123,7 @@ func (p *part) store(piece *client.Received, ofExport []byte) (err error) {
 
 // advance marks a position as soon as the file holds just the text below it.
 func (p *part) advance(at client.Position, ofExport []byte) error {
-	p.run.gained = true
+	p.run.received.Store(true)
 	stored := func() {
 		reached := &mark{Position: at, File: p.content}
 		if p.hashed && ofExport != nil {
@@ -163,6 +163,7 @@ func (p *part) receive(ctx context.Context) (err error) {
 		}
 	case Parquet:
 		p.packer, err = newParquetWriter(w, p.transfer.export, p.content.Size)
+		p.transfer.renew = p.renew
 	default:
 		return p.transfer.run(ctx, p.store)
 	}
@@ -209,7 +210,7 @@ func (p *part) checkpoint() error {
 	if err := p.run.save(); err != nil {
 		return err
 	}
-	p.saved = latest
+	p.saved, p.run.kept = latest, true
 	p.transfer.safe.Store(latest.Offset)
 	return nil
 }

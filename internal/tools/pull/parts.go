@@ -95,7 +95,8 @@ func (r *partsRun) download(ctx context.Context, export client.Export, turn *syn
 		if err := r.stage(describePart(p), data); err != nil {
 			return err
 		}
-		r.gained = true
+		r.received.Store(true)
+		r.kept = true
 		r.safe.Store(p.Offset + p.Bytes)
 		if r.count(&r.got, p.Bytes); !hasTurn && r.got.Load() > smallExportBytes {
 			turn.Lock()

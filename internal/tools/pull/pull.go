@@ -152,8 +152,9 @@ type run struct {
 	paths paths
 	claim *claim
 	state state
-	// gained is set once this run has received a piece.
-	gained bool
+	// received is set once this run has had a piece, and kept once it has stored bytes that a renewal would not fetch again.
+	received atomic.Bool
+	kept     bool
 	// changes is the run that writes [Job.Changes].
 	changes *run
 }
@@ -207,7 +208,7 @@ func (r *run) resume(ctx context.Context) (Result, error) {
 	}
 	result, err := r.continueExport(ctx)
 	// A node may learn a few seconds late that an export has ended, so only new bytes show that this run has used it.
-	if client.CodeOf(err) == client.SnapshotExpired && !r.gained {
+	if client.CodeOf(err) == client.SnapshotExpired && !r.received.Load() {
 		return r.renewIfCurrent(ctx, unusable(fmt.Sprintf("the last run's export has ended (%v)", err)))
 	}
 	return result, err

@@ -99,10 +99,10 @@ func (j Job) isGone(ctx context.Context, e client.Export) bool {
 func goOn(ctx context.Context, runs []*run, err error, renew func() error) error {
 	for fruitless := 0; ; fruitless++ {
 		for _, r := range runs {
-			if r.gained {
+			if r.kept {
 				fruitless = 0
 			}
-			r.gained = false
+			r.kept = false
 		}
 		first := runs[0]
 		ended := first.state.source()
@@ -121,6 +121,25 @@ func (r *run) renew(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	return r.continueExport(ctx)
+}
+
+// renew is the [client.Renewal] of a Parquet file, whose open row group is only in memory. Going back to the stored bytes would fetch that again,
+// and for ever if no export lasts as long. If this fails, [run.renew] still has its turn.
+func (p *part) renew(ctx context.Context, ended client.Export, cause error) (client.Export, error) {
+	r := p.run
+	if !r.received.Load() { // the export may be an earlier run's, and its snapshot last night's
+		return client.Export{}, cause
+	}
+	req := r.Request
+	req.Where = ended.Where
+	next, err := r.Client.RenewalOf(req)(ctx, ended, cause)
+	if err != nil {
+		return client.Export{}, err
+	}
+	p.saving.Lock()
+	defer p.saving.Unlock()
+	r.state.Export = &next
+	return next, r.save()
 }
 
 // renew goes on with a folder under new exports. The old ones that are still active end first, since a key may have only so many.
