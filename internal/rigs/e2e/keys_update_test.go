@@ -91,3 +91,17 @@ func TestAnUpdateGivesBackNoTableThatWasRevokedMeanwhile(t *testing.T) {
 	must.Equal(t, said, strings.Contains(said, "changed meanwhile"), true)
 	must.Equal(t, "the tables", must.Get(f.client.Keys(t.Context()))[1].Tables, []string{"entries"})
 }
+
+func TestAnUpdateWidensNoGrantUnaskedBeforeTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	u := startRelease(t, newRelease("027a84c09ff7ac6c08fd28cd6125fc808a0f5ee3", ""))
+	noError(t, u.command(u.old, "keys", "create", "acme", "--role", "partner", "--tables", "ledger", "--where", "id>=100").Run())
+	update := []string{"keys", "update", "acme", "--where", "id<500"}
+	operator := func() client.Operator { return must.Get(u.admin.Keys(t.Context()))[1].Grants[0].Where[0].Op }
+	if u.command(u.today, update...).Run() == nil {
+		t.Error("a wider grant was taken without --widen")
+	}
+	must.Equal(t, "the condition", operator(), ">=")
+	noError(t, u.command(u.today, append(update, "--widen")...).Run())
+	must.Equal(t, "the condition after --widen", operator(), "<")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // expiryFlag is a flag's time of day, or never.
@@ -103,13 +106,50 @@ func updateKey(ctx context.Context, c *client.Client, name string, change client
 		return client.Key{}, err
 	}
 	change.Tables, change.Grants = splitGrants(grants)
-	change.Widen = flags.widen
+	if flags.widen {
+		change.Widen, err = judgesWidening(ctx, c)
+	} else {
+		err = refuseWidening(ctx, c, keys[i], grants)
+	}
+	if err != nil {
+		return client.Key{}, err
+	}
 	key, err := c.ChangeKeyIfMatch(ctx, name, keys[i].ETag, change)
 	if client.CodeOf(err) == client.PreconditionFailed {
 		return key, base.Errorf(base.PreconditionFailed, "key %q was changed meanwhile, so this changed nothing: look at it with 'tidemark keys', and run this again", name)
 	}
 	return key, err
 }
+
+// judgesWidening reports whether the cluster is to be told of --widen. Until then it may have nodes that refuse the field.
+func judgesWidening(ctx context.Context, c *client.Client) (bool, error) {
+	status, err := c.Status(ctx)
+	return status.ClusterVersion >= int(meta.WideningSince), err
+}
+
+// refuseWidening makes the cluster's own check, which that does not until its upgrade is finished.
+func refuseWidening(ctx context.Context, c *client.Client, key client.Key, next []client.Grant) error {
+	for _, was := range key.Grants {
+		i := indexOfTable(next, was.Table)
+		if i < 0 || reflect.DeepEqual(was, next[i]) {
+			continue
+		}
+		def, err := c.Table(ctx, was.Table)
+		if err != nil {
+			return err
+		}
+		table, err := schema.Compile(def)
+		if err != nil {
+			return err
+		}
+		if err := table.RefuseWidening(key.Name, sliceOf(was), sliceOf(next[i])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sliceOf(g client.Grant) schema.Slice { return schema.Slice{Columns: g.Columns, Where: g.Where} }
 
 func newKeysRotateCommand(flags *clientFlags) *cobra.Command {
 	var overlap time.Duration

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -87,6 +88,24 @@ func TestAMissingColumnErasesNothingInATableThatAppearsMeanwhile(t *testing.T) {
 	_, err := loadOne(t.Context(), c, file(t, "id,n\n1,70\n"), Options{Definition: new(other.table.Definition())})
 	wantError(t, err, `lacks column "holder"`)
 	must.Equal(t, "the table", c.export(base.CSV), holders)
+}
+
+// writtenMeanwhile is a cluster whose table gets its rows just after a load has found it empty.
+type writtenMeanwhile struct{ *fakeCluster }
+
+func (writtenMeanwhile) Scan(context.Context, client.ScanRequest) (client.Page, error) {
+	return client.Page{}, nil
+}
+
+func TestAMissingColumnErasesNothingInRowsThatAreWrittenMeanwhile(t *testing.T) {
+	known.Bug(t, "load-trusts-empty-table", func() error {
+		c := filledHolders(t)
+		_, err := loadOne(t.Context(), writtenMeanwhile{c}, file(t, "id,n\n1,70\n"), Options{})
+		if table := c.export(base.CSV); !strings.Contains(table, "Ann") {
+			return known.Broken("the load gave %v, and left %q", err, table)
+		}
+		return nil
+	})
 }
 
 func TestAFileOfChangesIsRefusedWhateverTheOptions(t *testing.T) {

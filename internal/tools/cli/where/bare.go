@@ -3,6 +3,7 @@ package where
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/quarrytide/tidemark/client"
@@ -37,10 +38,22 @@ func isClear(text string, of schema.Type) bool {
 	return true
 }
 
+func namesColumn(table *schema.Table, word string) bool {
+	return slices.ContainsFunc(table.Definition().Columns, func(c client.Column) bool { return strings.EqualFold(c.Name, word) })
+}
+
+// likeColumn refuses a word that SQL would take for a column, as in payer != payee.
+func likeColumn(column string, op client.Operator, word string) error {
+	return fmt.Errorf("%q is also the name of a column, and a condition cannot compare two columns. For exactly that text, write %s", word, asOneValue(column, op, word))
+}
+
+func asOneValue(column string, op client.Operator, value string) string {
+	return flag(fmt.Sprintf("%s %s %s", spell(column), op, quote(value)))
+}
+
 // unclear refuses a value, and spells both of its readings.
 func unclear(column string, op client.Operator, value string) error {
-	asOne := flag(fmt.Sprintf("%s %s %s", spell(column), op, quote(value)))
-	return fmt.Errorf("%q is not clearly one value. For exactly that text, write %s. %s", value, asOne, otherReading(column, op, value))
+	return fmt.Errorf("%q is not clearly one value. For exactly that text, write %s. %s", value, asOneValue(column, op, value), otherReading(column, op, value))
 }
 
 func otherReading(column string, op client.Operator, value string) string {

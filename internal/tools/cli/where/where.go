@@ -73,6 +73,9 @@ func Parse(table *schema.Table, text string) (client.Condition, error) {
 		if bare && !isClear(value, columnType) {
 			return client.Condition{}, unclear(column, op, value)
 		}
+		if bare && columnType == schema.String && namesColumn(table, value) {
+			return client.Condition{}, likeColumn(column, op, value)
+		}
 		if columnType != schema.JSON || !strings.HasPrefix(value, `"`) { // double quotes are part of a json value
 			value = unquote(value)
 		}

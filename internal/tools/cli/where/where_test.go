@@ -93,6 +93,7 @@ func TestARefusalSpellsBothReadings(t *testing.T) {
 		`kind=card|wire`:           {`--where "kind = 'card|wire'"`, `--where 'kind in card,wire'`},
 		`kind!=“internal”`:         {`--where "kind != '“internal”'"`, `--where 'kind != internal'`},
 		`kind=a or bank=7`:         {`--where "kind = 'a or bank=7'"`, `there is no "or"`},
+		`kind!=Bank`:               {`--where "kind != 'Bank'"`, `cannot compare two columns`},
 		`kind=$it's`:               {`--where "kind = '\$it''s'"`, `its own --where`},
 		`kind=null`:                {`--where "kind = 'null'"`, `--where 'kind is null'`},
 	} {
