@@ -109,6 +109,11 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, op := range ops {
+		if op.IfVersion != nil && c.rows[string(c.table.AppendKey(nil, must.Get(c.table.ParseRow(nil, op.Row))))] != nil {
+			return 0, base.Errorf(base.ConditionFailed, "the row exists")
+		}
+	}
 	touched := map[int]bool{}
 	for _, op := range ops {
 		row := must.Get(c.table.ParseRow(nil, op.Row))

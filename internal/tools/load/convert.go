@@ -28,6 +28,8 @@ type row struct {
 	json []byte
 	// yearZero says that it is an exported row with a time that no new row may have.
 	yearZero bool
+	// onlyNew says that it leaves out a column without the user's word. The table was empty, so it is put only if its key still has no row.
+	onlyNew bool
 }
 
 // block is the rows of a chunk.
@@ -94,7 +96,7 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 			arena = make([]byte, 0, max(chunkBytes/4, 4*len(record)))
 		}
 		arena = r.table.AppendKey(arena[len(arena):], c.row)
-		next := row{key: arena, json: record, yearZero: c.yearZero}
+		next := row{key: arena, json: record, yearZero: c.yearZero, onlyNew: c.sparse && !r.opts.NullMissing}
 		if asItIs {
 			kept += len(record) + 1
 		} else {
@@ -137,6 +139,7 @@ type converter struct {
 	builder  *schema.Builder
 	row      schema.Row
 	yearZero bool      // of that row
+	sparse   bool      // that row leaves out a column
 	amounts  []float64 // of that row, by column
 	scratch  []byte
 	orders   []shownOrder // of all rows so far
@@ -168,9 +171,8 @@ func (r *reading) newConverter() *converter {
 // parse sets c.row, and reports whether the server would take the record as it is.
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.exactJSON && !c.hasDoubtfulTime(record) {
-		var sparse bool
-		c.row, sparse, err = c.table.ParseSparseRow(c.row[:0], record)
-		if err == nil && (!sparse || !c.opts.everyColumn) {
+		c.row, c.sparse, err = c.table.ParseSparseRow(c.row[:0], record)
+		if err == nil && (!c.sparse || !c.opts.everyColumn) {
 			return true, c.checkTimes(record)
 		}
 		c.exactJSON = c.layout.filler(record)
@@ -197,8 +199,10 @@ func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.row, err = c.builder.AppendRow(c.row[:0]); err != nil {
 		return false, err
 	}
-	if column, lacks := c.builder.Unset(); lacks && c.opts.everyColumn {
-		return false, wouldErase("row", column)
+	var missing string
+	missing, c.sparse = c.builder.Unset()
+	if c.sparse && c.opts.everyColumn {
+		return false, wouldErase("row", missing)
 	}
 	return false, cmp.Or(c.checkTimes(record), c.refuseNullWords(fields), c.refuseStray(record, fields), c.refuseSwallowedRows(record, fields))
 }

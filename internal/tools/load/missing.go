@@ -4,6 +4,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,10 @@ import (
 
 // lookTime bounds the search for a row, since a load may be replacing a table whose ranges are down.
 const lookTime = 5 * time.Second
+
+// errWouldEraseNewRow follows a row that was sent as [row.onlyNew].
+var errWouldEraseNewRow = errors.New("a row leaves out a column, which would erase its value in a row that the table has got since the load began, " +
+	"from another writer or from an earlier line: add the column, or pass --null-missing to make missing columns null")
 
 // mayErase reports whether the table may have values that the user has not agreed to lose to a missing column.
 func (j *job) mayErase(ctx context.Context, def client.Table) bool {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -98,14 +97,15 @@ func (writtenMeanwhile) Scan(context.Context, client.ScanRequest) (client.Page, 
 }
 
 func TestAMissingColumnErasesNothingInRowsThatAreWrittenMeanwhile(t *testing.T) {
-	known.Bug(t, "load-trusts-empty-table", func() error {
-		c := filledHolders(t)
-		_, err := loadOne(t.Context(), writtenMeanwhile{c}, file(t, "id,n\n1,70\n"), Options{})
-		if table := c.export(base.CSV); !strings.Contains(table, "Ann") {
-			return known.Broken("the load gave %v, and left %q", err, table)
+	for _, text := range []string{"id,n\n1,70\n", `{"id":1,"n":70}` + "\n", `{"N":"70","ID":1}` + "\n"} {
+		for _, source := range sources {
+			c := filledHolders(t)
+			_, err := loadOne(t.Context(), writtenMeanwhile{c}, source(t, text), Options{})
+			wantError(t, err, "--null-missing")
+			must.Equal(t, "the table", c.export(base.CSV), holders)
 		}
-		return nil
-	})
+	}
+	must.Get(loadOne(t.Context(), writtenMeanwhile{filledHolders(t)}, file(t, `{"id":1,"holder":null,"n":70}`+"\n"+`{"id":3}`+"\n"), Options{}))
 }
 
 func TestAFileOfChangesIsRefusedWhateverTheOptions(t *testing.T) {

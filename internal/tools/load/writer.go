@@ -69,7 +69,9 @@ type lane struct {
 type batch struct {
 	json bytes.Buffer // which grows in fewer steps than a slice
 	ends []int
-	keys keySpan
+	// onlyNew is that of each row.
+	onlyNew []bool
+	keys    keySpan
 	// yearZero says that some row needs [client.Op.AllowYearZero].
 	yearZero bool
 }
@@ -116,7 +118,7 @@ func (w *writer) put(rows []row) error {
 			w.queue(l)
 		}
 		b.json.Write(r.json)
-		b.ends = append(b.ends, b.json.Len())
+		b.ends, b.onlyNew = append(b.ends, b.json.Len()), append(b.onlyNew, r.onlyNew)
 		b.keys.include(r.key)
 		b.yearZero = b.yearZero || r.yearZero
 		w.openBytes += len(r.json)
@@ -196,6 +198,9 @@ func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 	for i, end := range b.ends {
 		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
 		ops[i].AllowYearZero = b.yearZero
+		if b.onlyNew[i] {
+			ops[i] = ops[i].If(0)
+		}
 	}
 	return w.commitInParts(ops)
 }
@@ -208,6 +213,8 @@ func (w *writer) commitInParts(ops []client.Op) error {
 		w.rows.Add(int64(len(ops)))
 	case code == client.OutcomeUnknown:
 		w.uncertain.Add(int64(len(ops)))
+	case code == client.ConditionFailed:
+		return fmt.Errorf("%w (%w)", errWouldEraseNewRow, err)
 	case code == client.TooLarge && len(ops) > 1:
 		if err = w.commitInParts(ops[:len(ops)/2]); err == nil {
 			err = w.commitInParts(ops[len(ops)/2:])
