@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// MaxFruitlessRenewals is how many new exports in a row may end before they have brought a byte.
-	MaxFruitlessRenewals = 3
+	// leastRenewals is how many new exports in a row a download tries, although none brings a byte.
+	leastRenewals = 3
 	// abandonTimeout bounds the deletion of an export that only this package knows of. One that misses it ends by its idle limit.
 	abandonTimeout = 10 * time.Second
 	// anyDelay is the longest that a request may allow a snapshot to be late.
@@ -30,6 +30,25 @@ func NoRenewal(_ context.Context, _ Export, cause error) (Export, error) { retur
 func (e Export) Renewable(err error) bool {
 	ended, ok := errors.AsType[*Error](err)
 	return ok && ended.Code == SnapshotExpired && ended.Reason != base.EndReleased && e.Snapshot != ""
+}
+
+// Patience decides how often a download is renewed without progress.
+type Patience struct {
+	retryFor  time.Duration
+	fruitless int
+	since     time.Time
+}
+
+// NewPatience returns that of a download which has just begun, or has just made progress.
+func (c *Client) NewPatience() *Patience { return &Patience{retryFor: c.retryFor, since: time.Now()} }
+
+// Allows counts an export that has ended with err, and reports whether to ask for another. Running out of time may be an outage's doing,
+// so that is borne for [Config.RetryFor]. Any other end may come again at once, and gets only a few tries.
+func (p *Patience) Allows(err error) bool {
+	p.fruitless++
+	ended, ok := errors.AsType[*Error](err)
+	ranOut := ok && (ended.Reason == base.EndLease || ended.Reason == base.EndIdle)
+	return p.fruitless <= leastRenewals || ranOut && time.Since(p.since) < p.retryFor
 }
 
 // SameBytes reports whether two exports, both described while they were active, are one file. A snapshot's name can be used again,
@@ -97,14 +116,14 @@ type leg struct {
 func (c *Client) renewing(ctx context.Context, export Export, renew Renewal, download func(Export) leg) error {
 	var own Export
 	defer func() { c.abandon(ctx, own) }()
-	for fruitless := 0; ; fruitless++ {
+	for patience := c.NewPatience(); ; {
 		last := download(export)
 		if last.gained {
-			fruitless = 0
+			patience = c.NewPatience()
 		}
 		if callers, ok := errors.AsType[takeError](last.err); ok {
 			return callers.error
-		} else if !last.export.Renewable(last.err) || fruitless == MaxFruitlessRenewals {
+		} else if !last.export.Renewable(last.err) || !patience.Allows(last.err) {
 			return last.err
 		}
 		var err error

@@ -3,11 +3,18 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
@@ -175,4 +182,43 @@ func TestTheClientGoesOnUnderANewExportUnlessItsOwnWasDeleted(t *testing.T) {
 	await(t, "the new exports to be deleted", func() bool {
 		return !slices.ContainsFunc(must.Get(f.client.Exports(ctx)), func(e client.Export) bool { return e.State == "active" })
 	})
+}
+
+// Exports that run out while nothing arrives are an outage like any other, which a run outlasts for as long as --retry-for says.
+func TestARunOutlastsManyExportsThatBringNothing(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"-o copy", "-o - > copy"} {
+		t.Run(target, func(t *testing.T) {
+			t.Parallel()
+			const fruitless = 5
+			proxy := httptest.NewUnstartedServer(nil)
+			defer proxy.Close()
+			// A second node could learn late that an export has ended.
+			f := fillPullFixture(t, startCluster(t, 1, "--public-url=http://"+proxy.Listener.Addr().String()))
+			takeSnapshotOf(t, f.client, "ledger", "night")
+			night := f.content()
+			var asked atomic.Int64
+			node := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(f.cluster.URLs()[0])))
+			node.ModifyResponse = func(answer *http.Response) error { // the first exports run out before pull hears of them
+				if answer.StatusCode != http.StatusCreated || asked.Add(1) > fruitless {
+					return nil
+				}
+				body := must.Get(io.ReadAll(answer.Body))
+				answer.Body = io.NopCloser(bytes.NewReader(body))
+				var export client.Export
+				must.Do(json.Unmarshal(body, &export))
+				var err error
+				for err == nil && export.State == "active" {
+					time.Sleep(50 * time.Millisecond)
+					export, err = f.client.Export(t.Context(), export.ID)
+				}
+				return err
+			}
+			proxy.Config.Handler = node
+			proxy.Start()
+			dir := t.TempDir()
+			mustRun(t, f.shell(t, dir, "tidemark pull ledger --snapshot night --lease 1s --url "+proxy.URL+" "+target))
+			must.Equal(t, "whether it took more exports, and the copy is the snapshot's", []bool{asked.Load() > fruitless, readText(t, dir+"/copy") == string(night)}, []bool{true, true})
+		})
+	}
 }

@@ -97,16 +97,16 @@ func (j Job) isGone(ctx context.Context, e client.Export) bool {
 
 // goOn calls renew for as long as the runs' exports end before their instant does. err is how the last try ended.
 func goOn(ctx context.Context, runs []*run, err error, renew func() error) error {
-	for fruitless := 0; ; fruitless++ {
+	first := runs[0]
+	for patience := first.Client.NewPatience(); ; {
 		for _, r := range runs {
 			if r.kept {
-				fruitless = 0
+				patience = first.Client.NewPatience()
 			}
 			r.kept = false
 		}
-		first := runs[0]
 		ended := first.state.source()
-		if !ended.Renewable(err) || fruitless == client.MaxFruitlessRenewals || first.isGone(ctx, ended) {
+		if !ended.Renewable(err) || !patience.Allows(err) || first.isGone(ctx, ended) {
 			return err
 		}
 		err = renew()
